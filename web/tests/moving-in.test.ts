@@ -117,6 +117,16 @@ test('bad and oversized files are refused with the reason, and change nothing', 
   assert.deepEqual([...(await exported(bo, board))], [0, 0]);
 });
 
+test('the example names a file that holds more than one update', async () => {
+  const [documents, state] = [join(root, 'appended'), join(root, 'appended-state')];
+  mkdirSync(documents);
+  const updates = [1, 2].map((seed) => Y.encodeStateAsUpdate(randomDocument(seed, 5)));
+  writeFileSync(join(documents, 'two'), Buffer.concat(updates));
+  cpSync(join(WEB, 'examples/move-in.js'), join(root, 'move-in.js'));
+  const moved = run(process.execPath, ['move-in.js', world.cluster.federationPath, documents, state], root);
+  await assert.rejects(moved, { code: 1, stderr: /^two: \d+ bytes follow its end/ });
+});
+
 test('the example moves a folder, though it is killed again and again', async () => {
   const [documents, state] = [join(root, 'documents'), join(root, 'state')];
   mkdirSync(documents);

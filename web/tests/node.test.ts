@@ -1,15 +1,13 @@
 // What only Node.js has: a folder, other processes and threads, kills, and an exit.
 
 import assert from 'node:assert/strict';
-import { spawn } from 'node:child_process';
-import { once } from 'node:events';
 import { readFileSync, readdirSync, statSync, symlinkSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
-import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 
 import { buildHarness } from './support/harness.js';
 import { Line } from './support/line.js';
+import { scriptsIn } from './support/scripts.js';
 import { World } from './support/world.js';
 
 const world = await World.start();
@@ -21,35 +19,7 @@ after(async () => {
   await world.stop();
 });
 
-const PRELUDE = `
-  import * as Y from 'yjs';
-  import { Tessellate, TessellateProvider } from 'tessellate-sync';
-  const federation = ${JSON.stringify(federation)};
-  const open = (name) => Tessellate.open({ federation, name });
-  const codeOf = (opening) => opening.then((client) => client.close().then(() => 'opened'), (error) => error.code ?? error.message);
-  const event = (emitter, name) => new Promise((resolve) => emitter.once(name, resolve));
-`;
-let scripts = 0;
-
-function start(code: string) {
-  const file = join(root, `script-${scripts++}.js`);
-  writeFileSync(file, PRELUDE + code);
-  const child = spawn(process.execPath, [file], { cwd: root, stdio: ['pipe', 'pipe', 'inherit'] });
-  after(() => child.kill('SIGKILL'));
-  return {
-    child,
-    exited: once(child, 'close'),
-    lines: createInterface(child.stdout)[Symbol.asyncIterator](),
-  };
-}
-
-/** The lines of a script, which has to exit by itself. */
-async function output(code: string): Promise<string[]> {
-  const [{ exited, lines }, printed] = [start(code), [] as string[]];
-  for await (const text of lines) printed.push(text);
-  assert.deepEqual(await exited, [0, null]);
-  return printed;
-}
+const { start, output } = scriptsIn(root, federation);
 
 test('the process exits after close, with providers left over and no relay in reach', async () => {
   const script = `

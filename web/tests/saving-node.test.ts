@@ -1,4 +1,4 @@
-// The provider's tests again, in Node.js.
+// The tests of saving again, in Node.js.
 
 process.env.TESSELLATE_TEST_RUNTIME = 'node';
 await import('./saving.test.js');

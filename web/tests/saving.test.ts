@@ -15,7 +15,7 @@ import {
   save,
   shows,
 } from './support/harness.js';
-import { World, becomes, openTab } from './support/world.js';
+import { IN_NODE, World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -271,3 +271,35 @@ test('an export has the edits of a board that the device has never opened', asyn
   }, board);
   assert.deepEqual(keys, ['saved']);
 });
+
+test('a null secret is no secret', async () => {
+  const ada = await newUser(world, root);
+  const second = await openTab(ada);
+  assert.equal(await second.evaluate(() => lib.start({ recoveryKey: null as never })), ada.id);
+});
+
+if (!IN_NODE)
+  test('a download that does not fit is given up, and the device goes on', async () => {
+    // Chromium remembers how much room a database has, so the quota is set before there is one.
+    const visitor = await world.visitor(root);
+    const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
+    const session = await visitor.context.newCDPSession(page);
+    await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 4 << 20 });
+    const [ada, bo] = [
+      await newUser(world, root),
+      { ...visitor, page, id: await page.evaluate(() => lib.start()) },
+    ];
+    const board = await createBoard(ada);
+    await invite(ada, bo, 'editor');
+    const id = await ada.page.evaluate(() => {
+      const parts = Array.from({ length: 150 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
+      return provider.board.addAttachment(new Blob(parts));
+    });
+    await assert.rejects(
+      page.evaluate((id) => provider.board.attachment(id), id),
+      /Quota/i,
+    );
+    await page.reload();
+    await save(await resume(page, board), 'after', 'x'.repeat(200_000));
+    await becomes(ada.page, () => map.has('after'), true);
+  });

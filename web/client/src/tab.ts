@@ -179,7 +179,8 @@ export class Tab {
   }
 
   private greet(): void {
-    const secret = this.device ? undefined : (this.options.linkCode ?? this.options.recoveryKey);
+    // Plain JavaScript may give `null`, as from `localStorage`.
+    const secret = (!this.device && (this.options.linkCode ?? this.options.recoveryKey)) || undefined;
     const hello: ToHost = { type: 'hello', tab: this.id, version: PROTOCOL_VERSION, secret };
     this.toHost.postMessage(hello);
   }
@@ -196,6 +197,13 @@ export class Tab {
       this.line = undefined;
       this.everyone.postMessage(news satisfies ToEveryone);
     }
+    this.handleHostFailure(news);
+  }
+
+  /** A download may be what filled the disk, so the next host is not asked for it. */
+  private handleHostFailure(news: News & { type: 'failed' }): void {
+    for (const [id, { request, reject }] of this.calls)
+      if (request.method === 'attachment' && this.calls.delete(id)) reject(errorOf(news));
     this.onNews(news);
   }
 
@@ -204,7 +212,7 @@ export class Tab {
       if (this.device) this.stop(new TessellateError('signed-out', 'this device has been signed out'));
       else this.candidate.stepBack();
     } else if (message.type === 'failed') {
-      if (message.host === this.host) this.onNews(message);
+      if (message.host === this.host) this.handleHostFailure(message);
     } else {
       this.greet();
     }

@@ -3,6 +3,7 @@
 
 import * as buffer from 'lib0/buffer';
 import * as encoding from 'lib0/encoding';
+import { parse } from 'smol-toml';
 
 import type { UserId } from './types.js';
 
@@ -20,10 +21,18 @@ export interface TokenTerms {
   validForSeconds: number;
 }
 
+function newestSecret(keys: string): string {
+  try {
+    const newest = (parse(keys.replace(/^\uFEFF/, '')).secrets as unknown[]).at(-1);
+    if (typeof newest === 'string' && /^[0-9a-f]{64}$/i.test(newest)) return newest;
+  } catch {
+    // The parser's message would quote the secrets.
+  }
+  throw new Error('`keys` is not the text of a key file');
+}
+
 export async function signToken({ keys, user, validForSeconds }: TokenTerms): Promise<string> {
-  const secrets = /^\s*secrets\s*=\s*\[([^\]]*)\]/m.exec(keys)?.[1];
-  const newest = secrets?.match(/\b[0-9a-f]{64}\b/gi)?.at(-1);
-  if (!newest) throw new Error('`keys` is not the text of a key file');
+  const newest = newestSecret(keys);
   if (!/^[0-9a-f]{64}$/i.test(user)) throw new Error("`user` is not a user's id");
   const expiry = Math.ceil(Date.now() / 1000) + validForSeconds;
   if (!Number.isSafeInteger(expiry) || validForSeconds <= 0)

@@ -6,6 +6,7 @@ import * as Y from 'yjs';
 /** `tab` gets the variables that tests use. `site` serves the federation file. */
 export function makeHarness(tab: typeof globalThis, site: string) {
   const harness = {
+    variables: tab,
     Y,
     Tessellate,
     TessellateProvider,

@@ -8,8 +8,22 @@ import { Superseded } from './disk.js';
 import { Host, type Surroundings } from './host.js';
 import { IndexedDb } from './indexed-db.js';
 
+let makeRoom: (() => Promise<void>) | undefined;
+let isEnding = false;
+
 /** The tab replaces this worker, and the device resumes from its disk. */
 function end(error?: unknown): void {
+  if (isEnding) return;
+  isEnding = true;
+  const isFull = error instanceof DOMException && error.name === 'QuotaExceededError';
+  if (!isFull || !makeRoom) return report(error);
+  // Otherwise a download that does not fit would leave no room for edits, or even for the next start.
+  void makeRoom()
+    .catch(() => undefined)
+    .then(() => report(error));
+}
+
+function report(error: unknown): void {
   const failure = error === undefined || error instanceof Superseded ? undefined : failureOf(error);
   if (failure) console.error('The Tessellate device stopped', error);
   postMessage({ type: 'ended', failure } satisfies FromWorker);
@@ -36,7 +50,9 @@ onmessage = async ({ data: start }: MessageEvent<Start>) => {
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
   const claim = IndexedDb.claim(start, () => end());
-  const [database] = await Promise.all([claim, start.job === 'host' && loadCore()]);
+  const loaded = start.job === 'host' ? loadCore() : undefined;
+  if (loaded) makeRoom = () => loaded.then(() => IndexedDb.makeRoom(start));
+  const [database] = await Promise.all([claim, loaded]);
   if (start.job === 'host') return Host.start(start, database, surroundings);
   await database.erase();
   end();

@@ -46,6 +46,7 @@ export function makeCalls(
     hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
       await stored((core) => core.forgetRecoveryKey());
+      await driver.disk.database.shredRecoveryKey?.();
       tellAll({ type: 'recovery-key-kept' });
     },
     published: async () => {

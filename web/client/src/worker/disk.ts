@@ -19,7 +19,8 @@ export interface Database {
   /** Writes all or nothing, and resolves once that is durable. */
   commit(writes: Write[]): Promise<void>;
   dropLateEdits(): Promise<void>;
-  erase(): Promise<void>;
+  /** Call it once the deletion of the key's row is durable. A browser offers no way to remove the old bytes. */
+  shredRecoveryKey?(): Promise<void>;
 }
 
 /** A later host has claimed the store. */
@@ -30,7 +31,7 @@ export class Disk {
   private last: Promise<void> = Promise.resolve();
   private isNextPlanned = false;
 
-  constructor(private readonly database: Database) {}
+  constructor(readonly database: Database) {}
 
   write(writes: Write[]): void {
     for (const write of writes) this.writes.push(write);

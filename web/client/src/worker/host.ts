@@ -30,6 +30,8 @@ export interface Surroundings {
   postMessage(message: FromHost): void;
   onMessage(listener: (message: ToHost) => void): void;
   onLockFree(name: string, listener: () => void): void;
+  /** Killing the process must lose nothing that a document has shown, so updates wait for the disk. */
+  showsOnlyStored?: boolean;
   /** The network has come back. */
   onOnline?(listener: () => void): void;
 }
@@ -61,6 +63,8 @@ export class Host {
     const host = new Host(start, worker, database.term, core, new Disk(database));
     await host.driver.durable();
     if (late.length > 0) await database.dropLateEdits();
+    // In case the last start was cut short, or was of an earlier release.
+    if (!core.unkeptRecoveryKey()) await database.shredRecoveryKey?.();
     worker.onOnline?.(() => host.driver.act((core) => core.reconnectNow()));
     worker.onMessage((message) => host.receive(message));
     new BroadcastChannel(names.host(start.device)).onmessage = ({ data }: MessageEvent<ToHost>) =>
@@ -123,21 +127,34 @@ export class Host {
   private addTab(id: string): Guest {
     const name = names.tab(this.start.device, id);
     const channel = id === this.start.tab ? undefined : new BroadcastChannel(name);
-    const tab: Guest = {
-      tell: (message) => (channel ?? this.worker).postMessage({ ...message, host: this.term }),
-      views: new Map(),
+    const post = (message: ToTab) => {
+      if (this.tabs.get(id) === tab) (channel ?? this.worker).postMessage({ ...message, host: this.term });
     };
+    const tab: Guest = { tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post, views: new Map() };
     this.tabs.set(id, tab);
     // The lock comes free when the tab has gone. Its last messages may still be on their way.
     this.worker.onLockFree(name, () => {
       setTimeout(() => {
         for (const view of tab.views.keys()) this.closeView(tab, view);
         this.tabs.delete(id);
-        tab.tell = () => undefined;
         channel?.close();
       }, LINGER_MS);
     });
     return tab;
+  }
+
+  /** Holds updates back until they are stored, and other messages behind them. */
+  private behindDisk(post: Guest['tell']): Guest['tell'] {
+    let [last, waiting] = [Promise.resolve(), 0];
+    return (message) => {
+      const shows = 'updates' in message && message.type !== 'presence' && message.updates.length > 0;
+      if (!shows && waiting === 0) return post(message);
+      waiting++;
+      last = Promise.all([last, shows && this.driver.durable()]).then(() => {
+        waiting--;
+        post(message);
+      });
+    };
   }
 
   private async answer(tab: Guest, { id, method, args }: Request & { type: 'call' }): Promise<void> {

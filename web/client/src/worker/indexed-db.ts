@@ -4,7 +4,7 @@ import { type DBSchema, type IDBPDatabase, openDB, unwrap } from 'idb';
 
 import { storageCleared } from '../errors.js';
 import { OTHER_RELEASE, type Start, type Term, names } from '../protocol.js';
-import type { KeyRange, Row, Write } from './core.js';
+import { type KeyRange, type Row, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded } from './disk.js';
 
 const VERSION = 2;
@@ -50,6 +50,14 @@ export class IndexedDb implements Database {
     if (tabs.length <= 1) await hosts.clear();
     await Promise.all([hosts.put(last, last), hosts.put(term, CURRENT), done]);
     return new IndexedDb(database, term);
+  }
+
+  /** Deletes unfinished downloads. It writes nothing, since a browser that is out of room allows only deletions. */
+  static async makeRoom({ store }: Start): Promise<void> {
+    const database = await openDB<Schema>(store, VERSION);
+    const keys = (await database.getAllKeys('rows')).map((key) => new Uint8Array(key as ArrayBuffer));
+    const { store: rows, done } = database.transaction('rows', 'readwrite');
+    await Promise.all([...new Rows(keys).unfinishedDownloads().map((key) => rows.delete(key)), done]);
   }
 
   private constructor(

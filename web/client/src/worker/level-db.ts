@@ -1,7 +1,7 @@
 // The device's store in Node.js.
 
-import { existsSync } from 'node:fs';
-import { mkdir } from 'node:fs/promises';
+import { constants, existsSync, writeSync } from 'node:fs';
+import { type FileHandle, mkdir, open as openFile, readdir, rename, rm } from 'node:fs/promises';
 import { join } from 'node:path';
 
 import { type BatchOperation, ClassicLevel } from 'classic-level';
@@ -14,42 +14,59 @@ type Level = ClassicLevel<Uint8Array, Uint8Array>;
 type Operation = BatchOperation<Level, Uint8Array, Uint8Array>;
 
 /** The first byte of a key. */
-const [ROW, LATE, COMMIT] = [0, 1, 2];
+const [ROW, LATE, COMMIT, SHREDDED] = [0, 1, 2, 3];
 const NUMBER_BYTES = 6;
+/** The core's table of notes, in which a new user's recovery key waits. No row has either key. */
+const NOTES = [keyOf(ROW, Buffer.from('q')), keyOf(ROW, Buffer.from('r'))] as const;
+/** A file in the store's folder with the number of a commit that was synced. */
+const LAST_COMMIT = 'last-commit';
 
 export class LevelDb implements Database {
   /** Terms are only compared within one process. */
   readonly term = Number(process.hrtime.bigint() / 1000n);
 
-  /**
-   * LevelDB's lock keeps other processes out, but a process loses it when another of its own threads tries for it.
-   * So threads first compete for an empty database, and only the winner touches the real one.
-   */
+  /** Opens the store, and changes nothing in one that is damaged. */
   static async claim(folder: string): Promise<LevelDb> {
-    const gate = await open(folder, 'gate');
-    let level: Level | undefined;
+    const gate = await openGate(folder);
+    let [level, file]: [Level?, FileHandle?] = [];
     try {
-      level = await open(folder, 'store');
-      const [last] = await level.keys(range(COMMIT)).all();
-      return new LevelDb(gate, level, last ? Buffer.from(last).readUIntBE(1, NUMBER_BYTES) : 0);
+      level = await openStore(folder);
+      file = await openFile(join(level.location, LAST_COMMIT), constants.O_RDWR | constants.O_CREAT, 0o600);
+      return new LevelDb(gate, level, file, await countCommits(level, file));
     } catch (error) {
-      await level?.close();
+      await Promise.all([level?.close(), file?.close()]);
       await gate.close();
       throw error;
+    }
+  }
+
+  /** Works on a damaged store too. */
+  static async erase(folder: string): Promise<void> {
+    const gate = await openGate(folder);
+    try {
+      // Opening it is the only way to try its lock.
+      await openStore(folder).then(
+        (level) => level.close(),
+        (error: unknown) => (error instanceof TessellateError ? Promise.reject(error) : undefined),
+      );
+      // The move is all or nothing, and the next start finishes the rest.
+      await rename(join(folder, 'store'), join(folder, 'erased'));
+      await rm(join(folder, 'erased'), { recursive: true });
+      const directory = await openFile(folder);
+      // Windows cannot sync a folder.
+      await directory.sync().catch(() => undefined);
+      await directory.close();
+    } finally {
+      await gate.close();
     }
   }
 
   private constructor(
     private readonly gate: Level,
     private readonly level: Level,
+    private readonly lastCommit: FileHandle,
     private commits: number,
   ) {}
-
-  /** Each commit replaces the last one's number. LevelDB skips a damaged part of its log, which leaves two. */
-  async checkWhole(): Promise<void> {
-    if ((await this.level.keys(range(COMMIT)).all()).length > 1)
-      throw new Error(`${this.level.location} is damaged: some of its writes are missing`);
-  }
 
   async readKeys(): Promise<Uint8Array[]> {
     return (await this.level.keys(range(ROW)).all()).map((key) => key.subarray(1));
@@ -77,15 +94,20 @@ export class LevelDb implements Database {
     await this.write(await this.deletions(range(LATE)));
   }
 
-  async erase(): Promise<void> {
-    // The batch is all or nothing. Only deleting the files removes the old bytes.
-    await this.level.batch(await this.deletions({}), { sync: true });
-    await this.level.close();
-    await ClassicLevel.destroy(this.level.location);
+  /** A deletion is only appended. Its value goes once a compaction has brought the two together. */
+  async shredRecoveryKey(): Promise<void> {
+    if (await this.level.has(keyOf(SHREDDED))) return;
+    // The first round may only move the log into a table. In the second, the new deletions pull that table in.
+    for (let round = 0; round < 2; round++) {
+      await this.level.batch(NOTES.map((key) => ({ type: 'del', key })));
+      await this.level.compactRange(...NOTES);
+    }
+    await this.level.put(keyOf(SHREDDED), number(0));
   }
 
   async close(): Promise<void> {
     await this.level.close();
+    await this.lastCommit.close();
     await this.gate.close();
   }
 
@@ -104,9 +126,48 @@ export class LevelDb implements Database {
       { type: 'put', key: keyOf(COMMIT, next), value: next },
     );
     await this.level.batch(operations, { sync: true });
+    // It needs no sync of its own: an older number only notices less.
+    writeSync(this.lastCommit.fd, next, 0, NUMBER_BYTES, 0);
     // Writes to a deleted file succeed.
     if (!existsSync(this.level.location)) throw storageCleared();
   }
+}
+
+/**
+ * LevelDB's lock keeps other processes out, but a process loses it when another of its own threads tries for it.
+ * So threads first compete for an empty database, and only the winner touches the real one.
+ */
+async function openGate(folder: string): Promise<Level> {
+  const gate = await open(folder, 'gate').catch(async (error: unknown) => {
+    if (error instanceof TessellateError) throw error;
+    await ClassicLevel.destroy(join(folder, 'gate'));
+    return open(folder, 'gate');
+  });
+  await rm(join(folder, 'erased'), { recursive: true, force: true });
+  return gate;
+}
+
+async function openStore(folder: string): Promise<Level> {
+  const location = join(folder, 'store');
+  const files = existsSync(location) ? await readdir(location) : [];
+  // LevelDB would start a new database, and delete the tables.
+  if (!files.includes('CURRENT') && files.some((file) => /\.(ldb|log)$/.test(file)))
+    throw new Error(`${location} is damaged: its file CURRENT is missing`);
+  return open(folder, 'store');
+}
+
+/**
+ * Each commit replaces the last one's number. LevelDB skips a damaged part of its log, which leaves two numbers,
+ * or at the log's end one that is behind the file's.
+ */
+async function countCommits(level: Level, file: FileHandle): Promise<number> {
+  const keys = await level.keys(range(COMMIT)).all();
+  const [commits = 0, ...others] = keys.map((key) => Buffer.from(key).readUIntBE(1, NUMBER_BYTES));
+  if (others.length > 0) throw new Error(`${level.location} is damaged: some of its writes are missing`);
+  const { buffer } = await file.read(Buffer.alloc(NUMBER_BYTES), 0, NUMBER_BYTES, 0);
+  if (buffer.readUIntBE(0, NUMBER_BYTES) <= commits) return commits;
+  const advice = `to go on without them, delete ${join(level.location, LAST_COMMIT)}`;
+  throw new Error(`${level.location} is damaged: its latest writes are missing; ${advice}`);
 }
 
 async function open(folder: string, name: string): Promise<Level> {

@@ -22,12 +22,14 @@ class Socket extends WebSocket {
 Object.assign(globalThis, { WebSocket: Socket });
 
 const [port, start] = [parentPort as MessagePort, workerData as Start];
-const claim = LevelDb.claim(start.store);
+const claim =
+  start.job === 'host' ? LevelDb.claim(start.store) : LevelDb.erase(start.store).then(() => undefined);
 
 const surroundings: Surroundings = {
   postMessage: (message) => port.postMessage(message),
   onMessage: (listener) =>
     port.on('message', (message: ToHost | 'stop') => message === 'stop' || listener(message)),
+  showsOnlyStored: true,
   onLockFree(name, listener) {
     const channel = new BroadcastChannel(names.freed(name));
     channel.onmessage = () => {
@@ -43,7 +45,7 @@ let isStopping = false;
 async function stop(): Promise<void> {
   if (isStopping) return;
   isStopping = true;
-  await claim.then((database) => database.close()).catch(() => undefined);
+  await claim.then((database) => database?.close()).catch(() => undefined);
   process.exit();
 }
 
@@ -61,9 +63,7 @@ async function load(): Promise<void> {
 
 async function run(): Promise<void> {
   const [database] = await Promise.all([claim, start.job === 'host' && load()]);
-  if (start.job === 'host')
-    return database.checkWhole().then(() => Host.start(start, database, surroundings));
-  await database.erase();
+  if (start.job === 'host' && database) return Host.start(start, database, surroundings);
   end();
 }
 

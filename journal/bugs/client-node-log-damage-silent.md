@@ -1,0 +1,15 @@
+# Damage at the end of a store's log dropped `local` edits without an error
+
+A model tester of 6dba9c2 found it while testing the clients.
+
+**How it showed.** One bit changed in LevelDB's log. The store opened, said `saved`, and lacked 18 of 20 edits. SQLite did the same with the log of a killed process.
+
+**Cause.** Both take a bad record for the log's end, as they must after a power cut. Only something outside the log can tell the two apart.
+
+**Fix.** After each sync the commit's number is written to a small file. A store that is behind that file does not open, and the message says how to go on without the lost writes. The file is never synced, since an older number only notices less.
+
+**Test.** `web/tests/node-store.test.ts`: "damage at the end of the log is reported". `crates/sdk/src/storage/sqlite.rs`: `damage_to_the_log_of_a_killed_process_is_noticed`.
+
+**Cost.** One small write for each sync, and in SQLite one more page in the log. A copy that is taken while the device runs may be behind its own count, and then needs that file deleted.
+
+A browser keeps IndexedDB's log itself, and we did not try to damage it. The census notices a missing row there, but not a whole transaction that is lost from the end.

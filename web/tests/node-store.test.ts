@@ -1,0 +1,132 @@
+// The folder of a device in Node.js: damage, kills, a full disk, and what erasing removes.
+
+import assert from 'node:assert/strict';
+import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, test } from 'node:test';
+
+import { signToken } from 'tessellate-sync/tokens';
+
+import { buildHarness } from './support/harness.js';
+import { Line } from './support/line.js';
+import { scriptsIn } from './support/scripts.js';
+import { World } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+const line = new Line();
+const { start, output } = scriptsIn(root, await line.reroute(world.cluster.federation));
+after(async () => {
+  line.close();
+  await world.stop();
+});
+
+const filesOf = (name: string) =>
+  readdirSync(join(root, name, 'store')).map((file) => join(root, name, 'store', file));
+const tryOpen = async (name: string) => (await output(`console.log(await codeOf(open('${name}')))`)).join();
+
+async function offline<T>(work: () => Promise<T>): Promise<T> {
+  line.cut();
+  return work().finally(() => line.mend());
+}
+
+test('damage at the end of the log is reported', async () => {
+  await offline(() =>
+    output(`
+      const client = await open('tail');
+      const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+      provider.doc.getText().insert(0, 'the last words');
+      await client.close();`),
+  );
+  const log = filesOf('tail').find((file) => file.endsWith('.log')) ?? '';
+  const bytes = readFileSync(log);
+  bytes.write('T', bytes.lastIndexOf('the last words'));
+  writeFileSync(log, bytes);
+  for (let tries = 0; tries < 2; tries++) assert.match(await tryOpen('tail'), /is damaged/);
+});
+
+test('a store without its CURRENT file is left alone, and any damaged store can be erased', async () => {
+  await tryOpen('pointer');
+  await tryOpen('pointer');
+  rmSync(join(root, 'pointer/store/CURRENT'));
+  const before = filesOf('pointer');
+  assert.match(await tryOpen('pointer'), /is damaged/);
+  assert.deepEqual(filesOf('pointer'), before);
+  for (const database of ['store', 'gate']) writeFileSync(join(root, 'pointer', database, 'CURRENT'), '');
+  await output(`await Tessellate.erase({ name: 'pointer' })`);
+  assert.deepEqual(readdirSync(join(root, 'pointer')), ['gate']);
+});
+
+test('no file holds the recovery key once the user has kept it', async () => {
+  for (const restarts of [0, 2]) {
+    const name = `key-${restarts}`;
+    const [key = ''] = await output(`
+      for (let count = 0; count < ${restarts}; count++) await codeOf(open('${name}'));
+      const client = await open('${name}');
+      console.log(client.recoveryKey);
+      await client.confirmRecoveryKeyKept();
+      await client.close();`);
+    // Tables are compressed, so the key may be in pieces.
+    const pieces = key.slice('tsl1-recovery-'.length).match(/.{12}/g) ?? [];
+    assert.ok(pieces.length > 4);
+    const holds = (file: string) => pieces.some((piece) => readFileSync(file).includes(piece));
+    assert.deepEqual(filesOf(name).filter(holds), []);
+  }
+});
+
+test('signOut() erases its own folder, wherever the process has gone', async () => {
+  const printed = await output(`
+    import { existsSync, mkdirSync } from 'node:fs';
+    mkdirSync('elsewhere');
+    await codeOf(open('elsewhere/same'));
+    const client = await open('same');
+    process.chdir('elsewhere');
+    await client.signOut();
+    console.log(existsSync('../same/store'), existsSync('same/store'));
+    await client.close();`);
+  assert.deepEqual(printed, ['false true']);
+});
+
+test('close() rejects if the disk has refused an edit', async () => {
+  const script = `
+    import { randomBytes } from 'node:crypto';
+    const client = await open('full');
+    const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+    provider.doc.getMap().set('report', new Uint8Array(randomBytes(2 << 20)));
+    console.log(await client.close().catch((error) => error.code));`;
+  assert.deepEqual(await offline(() => output(script, '-f 1024')), ['unsaved']);
+});
+
+test('a process that is killed keeps every edit that it has shown', async () => {
+  const writer = await world.nativeUser('writer');
+  const board = await writer.command('group', 'create');
+  const [user = ''] = await output(`
+    const client = await open('reader');
+    await client.published();
+    console.log(client.user);
+    await client.close();`);
+  await writer.command('group', 'add', board, user, '--role', 'viewer');
+  const prelude = `
+    const client = await open('reader');
+    const provider = new TessellateProvider(client, '${board}', new Y.Doc());
+    const map = provider.doc.getMap('board');`;
+  for (let round = 1; round <= 10; round++) {
+    const { exited, lines } = start(`${prelude}
+      await event(provider, 'synced');
+      map.observe(() => process.kill(process.pid, 'SIGKILL'));
+      console.log('ready');`);
+    await lines.next();
+    await Promise.all([writer.command('board', 'set', board, String(round), 'x'.repeat(20_000)), exited]);
+    const count = `${prelude} await event(provider, 'save-state'); console.log(map.size); await client.close();`;
+    assert.deepEqual(await offline(() => output(count)), [String(round)]);
+  }
+});
+
+test('signToken reads the key file as TOML, comments and all', async (context) => {
+  context.mock.method(Date, 'now', () => 1e12);
+  const [key, other] = ['11'.repeat(32), '22'.repeat(32)];
+  const sign = (keys: string) => signToken({ keys, user: other, validForSeconds: 60 });
+  const commented = `\uFEFFsecrets = [\r\n"${other}", # [old]\r\n"${key}", # public key ${other}\r\n]`;
+  assert.equal(await sign(commented), await sign(`secrets = ["${key}"]`));
+  await assert.rejects(sign(`secrets = ["${key}"`), (error: Error) => !error.message.includes(key));
+});
