@@ -31,6 +31,8 @@ pub struct Edits {
     edit_holders: Map<(GroupId, EditId), RelaySet>,
     /// The relays that each edit was sent to.
     edit_takers: Map<(GroupId, EditId), RelaySet>,
+    /// The newest epoch in which each edit was sealed.
+    sealed_in: Map<(GroupId, EditId), u64>,
     /// A hash of the board that each set of marks has made.
     boards: Map<(GroupId, Hash), (Dev, Hash)>,
 }
@@ -98,6 +100,12 @@ impl Edits {
             && lost.any(|(_, update)| filled.add(update.clone()).is_ok() && !filled.is_missing_dependencies())
     }
 
+    pub fn epochs_with_saved_edits(&self, group: GroupId) -> impl Iterator<Item = u64> {
+        let saved =
+            self.made.iter().filter(move |made| made.group == group && made.state == Some(EditState::Saved));
+        saved.filter_map(|made| self.sealed_in.get(&(made.group, made.id)).copied())
+    }
+
     /// The edits that are too large for a record, with their sizes.
     pub fn oversized(&self) -> impl Iterator<Item = (&Made, usize)> {
         let sizes = self.updates.iter().map(Bytes::len);
@@ -107,6 +115,15 @@ impl Edits {
     pub fn see_submitted(&mut self, to: Option<RelayId>, topic: &Topic, records: &Records) {
         for edit in records.iter().filter_map(|record| edits_in(topic, record)).flatten() {
             to.into_iter().for_each(|relay| _ = self.edit_takers.entry(edit).or_default().insert(relay));
+        }
+        for record in records.iter() {
+            let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { continue };
+            for edit in edits_in(topic, record).into_iter().flatten() {
+                self.sealed_in
+                    .entry(edit)
+                    .and_modify(|epoch| *epoch = header.epoch.max(*epoch))
+                    .or_insert(header.epoch);
+            }
         }
         self.submitted.extend(records.iter().map(|record| Record::digest(topic, record)));
     }

@@ -3,6 +3,7 @@
 mod dials;
 mod edits;
 mod epochs;
+mod keys;
 mod logs;
 mod removal;
 mod secrecy;
@@ -22,6 +23,8 @@ use self::dials::Dials;
 use self::edits::Edits;
 pub use self::edits::{MAP, Made, TEXT, read_map, read_text};
 use self::epochs::Epochs;
+use self::keys::Keys;
+pub use self::keys::held_keys;
 use self::logs::Logs;
 use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
@@ -43,6 +46,7 @@ pub struct Checks {
     pub trims: Trims,
     pub dials: Dials,
     synced: Synced,
+    keys: Keys,
     logs: Logs,
 }
 
@@ -59,6 +63,7 @@ impl Checks {
             trims: Trims::default(),
             dials: Dials::default(),
             synced: Synced::default(),
+            keys: Keys::default(),
             logs: Logs::default(),
         }
     }
@@ -156,6 +161,7 @@ impl Checks {
 
     pub fn see_device_start(&mut self, device: Dev, core: &SimDevice) {
         self.secrecy.see_device_start(device);
+        self.keys.see_device_start(device, core);
         self.trims.see_device_start(device, core);
     }
 
@@ -199,6 +205,7 @@ impl Checks {
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);
                 self.secrecy.see_event(device, core, event);
+                self.keys.see_event(device, core, event);
                 self.trims.see_event(device, core, event);
                 if let membership::Event::Epoch { group, .. } = event {
                     self.removals.see_epoch_entered(core, *group);

@@ -9,7 +9,7 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::sockets::Direction;
 use super::{Dev, PATIENCE, Place, World, ms};
-use crate::checks::{Made, Skips, read_map, read_text};
+use crate::checks::{Made, Skips, held_keys, read_map, read_text};
 
 /// Seven oversized edits take a line of 64 kbit/s more than the whole minute. So a run whose narrow lines need
 /// more than a quarter of it for such edits has their time, and this.
@@ -145,6 +145,7 @@ impl World {
             members.iter().for_each(|member| self.open(*member, group));
             self.unmet_epochs(group, &members)?;
             self.unmet_boards(group, &members)?;
+            self.unmet_keys(group, &members)?;
             self.unmet_copies(Topic::Board(group))?;
             self.unmet_copies(Topic::Intents(group))?;
             members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
@@ -203,6 +204,25 @@ impl World {
                     format!("{made:?} is {state:?}")
                 })?;
             }
+        }
+        Ok(())
+    }
+
+    /// A board that a member merged long ago shows nothing about the keys that a newcomer would need.
+    fn unmet_keys(&mut self, group: GroupId, members: &[Dev]) -> Unmet {
+        let mut first = None;
+        for member in members {
+            let held = held_keys(self.handsets[member.0].core.as_mut().expect("it was started"), group);
+            let (other, theirs) = first.get_or_insert_with(|| (*member, held.clone()));
+            require(held == *theirs, || {
+                format!("{member:?} holds the keys {held:?} of {group:?}, and {other:?} {theirs:?}")
+            })?;
+            let is_open =
+                |epoch: &u64| held.contains(epoch) || Some(*epoch) == self.checks.epochs.newest(group);
+            let closed = self.checks.edits.epochs_with_saved_edits(group).find(|epoch| !is_open(epoch));
+            require(closed.is_none(), || {
+                format!("no member can read what was saved in epoch {closed:?} of {group:?}")
+            })?;
         }
         Ok(())
     }
