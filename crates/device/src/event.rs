@@ -80,7 +80,7 @@ pub enum Event {
     Changed {
         group: GroupId,
     },
-    /// The relay turned a write away for now. It stays on the device, which tries again.
+    /// The relay turned a write or a subscription away for now. The device keeps the write, and tries again.
     Throttled {
         group: GroupId,
         refusal: Refusal,

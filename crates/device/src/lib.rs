@@ -23,6 +23,7 @@ mod link;
 pub mod membership;
 mod outbox;
 mod reading;
+mod refusals;
 mod rows;
 mod sealing;
 mod store;

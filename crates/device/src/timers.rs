@@ -9,6 +9,10 @@ pub const FIRST_RETRY: Duration = Duration::from_secs(1);
 pub const AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A request is repeated, however often it has failed and whatever the relay has said.
 pub const LONGEST_RETRY: Duration = Duration::from_secs(8);
+/// Refusals of one request add up to this wait: another relay is tried.
+pub const REFUSED_FOR: Duration = Duration::from_secs(6);
+/// Two relays' word that they will not take a record is stale: a second is asked again.
+pub const REFUSAL_STANDS: Duration = Duration::from_secs(300);
 /// After relays have agreed on the date: one that contradicts them may cause another poll.
 pub const VERDICT_STANDS: Duration = Duration::from_secs(2);
 /// No further part has come: the link no longer excuses a late answer.

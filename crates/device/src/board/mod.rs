@@ -249,7 +249,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
-        self.witnesses.handle_refused(context.retry_time(Some(refusal), 2));
+        self.witnesses.handle_refused(context, refusal);
     }
 
     pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, records: &Records) {

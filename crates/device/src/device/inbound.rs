@@ -316,6 +316,10 @@ impl<S: Store, D: Document> Device<S, D> {
             Topic::Board(group) => self.boards.get_mut(&group),
             _ => None,
         };
+        if matches!((operation, &refusal), (Operation::Epoch | Operation::Subscribe, Refusal::Quota(_))) {
+            let throttled = |group| Event::Throttled { group, refusal: refusal.clone() };
+            core.context.events.extend(topic.group().map(throttled));
+        }
         match (operation, board) {
             (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),
             (Operation::Subscribe, board) => {
@@ -342,16 +346,12 @@ impl<S: Store, D: Document> Device<S, D> {
                     mailbox.handle_no_page(core, Some(&refusal));
                 }
             }
-            (Operation::Epoch, _) if matches!(refusal, Refusal::Quota(_)) => {
-                let throttled = |group| Event::Throttled { group, refusal: refusal.clone() };
-                core.context.events.extend(topic.group().map(throttled));
-            }
             (Operation::AskWitnesses, Some(board)) => {
                 board.handle_witnesses_refused(&mut core.context, &refusal)
             }
             (Operation::AskWitnesses, None) => {
                 if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
-                    mailbox.witnesses.handle_refused(core.context.retry_time(Some(&refusal), 2));
+                    mailbox.witnesses.handle_refused(&mut core.context, &refusal);
                 }
             }
             _ => {}

@@ -238,7 +238,7 @@ impl Outbox {
         self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
-            (queue.paused_until, queue.failures) = (context.now(), 0);
+            (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
             }

@@ -16,6 +16,7 @@ use crate::carrier::Carrier;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::membership::{ContentKey, Host};
+use crate::refusals::PutOff;
 use crate::rows::{Table, Ticket};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditId, EditState, Edits, Event, Store, merge_updates};
@@ -43,8 +44,10 @@ pub(super) struct Queue {
     pub failures: u32,
     /// After a refusal that names no record, they go one at a time to find the culprit.
     pub is_careful: bool,
-    /// The relays that have refused for good what one alone must not stop: a blob, or a record of the directory.
+    /// The relays that have refused for good, which one alone must not, and when the first did.
     pub refused_at: RelaySet,
+    pub refused_since: Time,
+    pub put_off: PutOff,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
@@ -87,6 +90,8 @@ impl Queue {
             failures: 0,
             is_careful: false,
             refused_at: RelaySet::default(),
+            refused_since: Time::default(),
+            put_off: PutOff::default(),
             has_backlog: false,
             recall: Recall::default(),
             sent: 0,
@@ -205,6 +210,7 @@ impl Queue {
                 context.emit(Event::Edits { group, edits, state: EditState::Saved });
             }
             (self.saved, self.progress_at, self.failures) = (self.saved + 1, context.now(), 0);
+            self.put_off = PutOff::default();
         }
     }
 

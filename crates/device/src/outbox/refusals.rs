@@ -11,6 +11,7 @@ use crate::link::Trouble;
 use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::rows::Table;
+use crate::timers::REFUSAL_STANDS;
 use crate::{EditState, Event, Store, blob};
 
 /// Refusals in a row after which another relay is tried.
@@ -34,19 +35,17 @@ impl Outbox {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
             Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
             Refusal::BadCredential if core.membership.is_revoked() => true,
-            // Otherwise one relay could stop a revocation by saying that its signer is revoked, or has no quota.
-            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential
-                if matches!(topic, Topic::Keys(_)) =>
-            {
+            // Otherwise one relay could stop any record, such as a revocation, by saying that it has no quota.
+            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
+                if queue.refused_at.is_empty() || core.context.now() - queue.refused_since > REFUSAL_STANDS {
+                    (queue.refused_at, queue.refused_since) = (RelaySet::default(), core.context.now());
+                }
                 core.context.link.relay().into_iter().for_each(|relay| _ = queue.refused_at.insert(relay));
                 let is_seconded = queue.refused_at.len() >= WITH_ONE_HONEST;
                 if !is_seconded && queue.first_unsaved().is_some() {
                     core.context.report(Trouble::Stuck);
                 }
                 is_seconded
-            }
-            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
-                true
             }
             _ => false,
         };
@@ -68,7 +67,10 @@ impl Outbox {
                 }
             }
         } else {
-            queue.paused_until = core.context.retry_time(Some(&refusal), queue.failures);
+            queue.paused_until = match refusal == Refusal::DiskFull || is_lasting && !is_about_access {
+                true => core.context.retry_time(Some(&refusal), queue.failures),
+                false => queue.put_off.add(&mut core.context, &refusal, queue.failures),
+            };
             queue.failures +=
                 u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
             if refusal == Refusal::DiskFull {

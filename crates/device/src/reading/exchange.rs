@@ -8,6 +8,7 @@ use crate::agenda::doubled;
 use crate::context::Context;
 use crate::link::Trouble;
 use crate::membership::Host;
+use crate::refusals::PutOff;
 
 /// Failures in a row after which another relay is tried.
 const PATIENCE: u32 = 8;
@@ -25,6 +26,7 @@ pub(crate) struct Exchange {
     failures: u32,
     /// Timeouts, each weighed against the answers that have come since.
     lost: u32,
+    put_off: PutOff,
 }
 
 impl Exchange {
@@ -74,7 +76,10 @@ impl Exchange {
     /// The relay refused, or its answer was of no use.
     pub fn retry_later<S: Store>(&mut self, context: &mut Context<S>, refusal: Option<&Refusal>) {
         self.is_asked = false;
-        self.due = context.retry_time(refusal, self.failures);
+        self.due = match refusal {
+            Some(refusal) => self.put_off.add(context, refusal, self.failures),
+            None => context.retry_time(None, self.failures),
+        };
         if !matches!(refusal, Some(Refusal::TooFast { .. })) {
             self.fail(context, 1);
         }

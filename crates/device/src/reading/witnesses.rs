@@ -6,7 +6,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{Hash, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 
 use super::timers::{ASK_EVERY, DELIVERY_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
 use crate::Store;
@@ -16,6 +16,7 @@ use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
+use crate::refusals::PutOff;
 
 /// Rounds that may fail while too few relays are ready, before the own relay is doubted for saying so.
 const FAILURES_AMONG_BUSY: u32 = 3;
@@ -37,6 +38,7 @@ pub(crate) struct Witnesses {
     suspicions: u32,
     /// In each log, the first record that the last round left unconfirmed.
     unconfirmed: Vec<Place>,
+    put_off: PutOff,
 }
 
 struct Round {
@@ -114,8 +116,9 @@ impl Witnesses {
     }
 
     /// The own relay will not ask for now.
-    pub fn handle_refused(&mut self, retry_at: Time) {
+    pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.round = None;
+        let retry_at = self.put_off.add(context, refusal, 2);
         self.plan(retry_at);
     }
 
@@ -127,6 +130,7 @@ impl Witnesses {
         }
         let has_succeeded = self.conclude(core, epoch.flatten(), feed, is_complete);
         if has_succeeded {
+            self.put_off = PutOff::default();
             let context = &mut core.context;
             self.plan(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
         }

@@ -112,3 +112,14 @@ impl Public {
         Ok(Public(client().load_group(ExternalSnapshot::from_bytes(bytes)?)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mls_rs_never_sees_a_new_group_that_is_larger_than_one_leaf_could_be() {
+        let started = Public::start(&[0; MAX_NEW_GROUP_BYTES + 1], UserId([0; 32]), DeviceId([0; 32]));
+        assert!(matches!(started, Err(Error::Invalid("a new MLS group must hold its maker alone"))));
+    }
+}

@@ -25,6 +25,8 @@ pub const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// A reset re-keys every member, so each device may make only so many.
 const RESET_INTERVAL_S: u64 = 10;
 const FREE_BALLOTS: u32 = 3;
+/// A signed first epoch of this size costs little to refuse, so the relays validate it side by side.
+const SMALL_CREATION_BYTES: usize = 4 << 10;
 
 /// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
 /// kind, so that a liar displaces only its own. A request keeps its place against a lower one only once it has been
@@ -34,6 +36,8 @@ pub struct Voter {
     prepares: BTreeMap<(RelayId, Via), Pending<Prepare>>,
     accepts: BTreeMap<RelayId, Pending<(Accept, Value)>>,
     creation: Option<(NodeId, Value)>,
+    /// A device has asked for it, so the peers get it as soon as it is known to be valid.
+    owes_creation: bool,
     pub verifier: Verifier,
     /// Kept so that a repeated request costs no signature.
     last_promise: Option<(Promise, RoundMark)>,
@@ -122,7 +126,10 @@ impl<H: Host> Group<'_, H> {
         }
         self.follow(caller.session, 0, 1);
         if self.slot() == 0 {
-            self.tell_peers(&EpochPeerMessage::Create(value.clone()));
+            self.voter.owes_creation = value.size() > SMALL_CREATION_BYTES || !job::is_complete(&value);
+            if !self.voter.owes_creation {
+                self.tell_peers(&EpochPeerMessage::Create(value.clone()));
+            }
             self.handle_create(self.host.id(), value);
         }
     }
@@ -274,7 +281,11 @@ impl<H: Host> Group<'_, H> {
         }
         if let Some((from, value)) = self.voter.creation.take().filter(|_| self.slot() == 0) {
             let choice = Choice { group: self.id, slot: 0, ballot: Ballot::ZERO, value: Hash(self.id.0) };
-            if self.is_recovered() && self.is_valid(choice.value, &value) && self.is_cleared(&choice, from) {
+            let is_valid = self.is_valid(choice.value, &value);
+            if is_valid && std::mem::take(&mut self.voter.owes_creation) {
+                self.tell_peers(&EpochPeerMessage::Create(value.clone()));
+            }
+            if is_valid && self.is_recovered() && self.is_cleared(&choice, from) {
                 self.cast(choice);
             } else {
                 self.voter.creation = Some((from, value));

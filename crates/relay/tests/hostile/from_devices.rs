@@ -1,7 +1,7 @@
 //! What any admitted device can send.
 
 use rand::RngExt;
-use tessellate_group::{Action, Directory, Identity, Intent, Mail, Revocation, Role};
+use tessellate_group::{Action, Directory, Identity, Intent, Mail, Member, Revocation, Role};
 use tessellate_relay::Limits;
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Request, ToDevice};
@@ -265,4 +265,29 @@ fn connections_that_do_not_read_hold_only_so_much_together() {
     let open = idlers.iter().filter(|client| !arena.rig.clients[**client].is_closed).count();
     assert!((100..190).contains(&open), "{open} connections hold 6 MB each");
     assert!(!arena.rig.clients[arena.client].is_closed);
+}
+
+#[test]
+fn an_invalid_first_epoch_reaches_no_other_relay() {
+    let mut arena = Arena::new(1, Limits::default());
+    arena.rig.take_out(node(4, 0));
+    arena.rig.run_ms(100);
+    let add = |_| {
+        let device = crate::device::Device::new(&mut arena.rig.rng);
+        let packages = vec![device.keyring.last_resort().clone()];
+        Action::Add { user: device.identity.user(), role: Role::Editor, packages, revocations: vec![] }
+    };
+    let adds = (0..10).map(add).collect();
+    let (_, value) = Member::create(&arena.mal.identity, adds, 0, &mut arena.rig.rng).unwrap();
+    for (is_valid, value) in
+        [(true, value.to_wire()), (false, epoch::Value { body: "x".into(), ..value.to_wire() })]
+    {
+        let (group, request) = (GroupId(value.hash().0), epoch::EpochRequest::Create(value));
+        arena.request(arena.client, Request::Epoch { group, request });
+        arena.rig.run_ms(100);
+        let is_creation =
+            |message| matches!(message, Ok(peer::PeerMessage::Epoch(epoch::EpochPeerMessage::Create(_))));
+        let mut frames = arena.rig.undelivered.drain(..);
+        assert_eq!(frames.any(|(_, frame)| codec::messages(&frame).any(is_creation)), is_valid);
+    }
 }

@@ -158,3 +158,43 @@ fn a_relay_cannot_fill_a_users_directory_for_good() {
     arena.rest();
     assert_eq!(arena.refusals(arena.client), []);
 }
+
+/// See `journal/bugs/one-relay-fills-the-others.md`.
+#[test]
+#[should_panic(expected = "a relay has stored without limit")]
+fn one_relay_stores_only_so_much_at_another() {
+    let limits = Limits { user_bytes_per_month: 1 << 20, group_stored_bytes: 1 << 20, ..Limits::default() };
+    let (mut arena, topic, mut after) = (arena(limits), Topic::Board(GroupId([9; 32])), Head::START);
+    for _ in 0..1000 {
+        let record = [1; 60_000];
+        arena.tell(node(0, 0), &arena.batch(vec![entry(topic, run(log(7), after, &record))]));
+        after = after.next(&Record::digest(&topic, &record));
+    }
+    assert!(arena.stored_bytes(0, topic) < 32 << 20, "a relay has stored without limit");
+}
+
+#[test]
+fn entries_that_wait_on_a_story_do_not_slow_each_append() {
+    let (mut arena, topic) = (arena(Limits::default()), inbox(1));
+    let story = |log, byte| Run { log, after: Head::START, records: [[byte; 60_000]; 2].iter().collect() };
+    // The second is a branch at once, since it has the name of another relay's log.
+    let forged = LogId { relay: RelayId::ALL[2], run: 7 };
+    [1, 2].into_iter().for_each(|byte| arena.offer(vec![page(topic, vec![], vec![story(forged, byte)])]));
+    let records = [[3; 60_000]; 3].iter().collect();
+    arena.tell(node(0, 0), &arena.batch(vec![entry(topic, Run { records, ..story(log(7), 3) })]));
+    let after = Head::START.next(&Record::digest(&topic, b"another story"));
+    for batch in 0..4u8 {
+        let entries = (0..1000).map(|_| entry(topic, run(log(7), after, &[batch]))).collect();
+        // These are checked as they come, which this test does not measure.
+        let frame = encode(&arena.batch(entries));
+        arena.rig.nodes.get_mut(&node(0, 0)).unwrap().handle_peer_frame(
+            node(4, 0),
+            peer::Lane::Control,
+            &frame,
+        );
+    }
+    arena.rest();
+    let client = arena.rig.connect(node(1, 0), 2);
+    arena.rig.submit(client, topic, 10, false);
+    arena.rest();
+}

@@ -24,6 +24,7 @@ mod pending;
 mod presence;
 mod reading;
 mod refused_work;
+mod refusing;
 mod removal;
 mod restarts;
 mod resuming;

@@ -248,6 +248,7 @@ impl RunningLookups {
             Step::ReadOn(reading) => {
                 let topic = Topic::Keys(reading.user);
                 let page = read_page(&shared.store, &topic, &reading.logs, &reading.cursor, PAGE_BYTES);
+                shared.heavy_reads.count(reading.user.0, page.bytes);
                 spawn(shared, reading, page);
                 None
             }

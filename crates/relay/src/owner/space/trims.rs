@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, LogId, covers_base};
+use tessellate_wire::log::{Head, LogId, covers_base, head_of};
 use tessellate_wire::{BlobId, GroupId, Time, Topic};
 
 use super::snapshot_list::Snapshot;
@@ -63,11 +63,11 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
     let applied = snapshots.0.remove(index);
     let logs = shared.topic(&board).logs.clone();
     // A device may have seen records that no relay kept. That log is left as it is.
-    let stored = |(log, head): &(LogId, Head)| {
-        let span = logs.iter().find(|span| span.log == *log)?;
-        (span.base.position < head.position && head.position <= span.head.position).then_some((*span, *head))
+    let stored = |span: &LogSpan| {
+        let head = head_of(&applied.notice.covers, span.log);
+        (span.base.position < head.position && head.position <= span.head.position).then_some((*span, head))
     };
-    let cuts: Vec<(LogSpan, Head)> = applied.notice.covers.iter().filter_map(stored).collect();
+    let cuts: Vec<(LogSpan, Head)> = logs.iter().filter_map(stored).collect();
     if cuts.iter().any(|(span, head)| hash_at(&shared.store, &board, span, head.position) != Some(head.hash))
     {
         return tracing::warn!(?group, "not trimming: the snapshot follows another story of the board");
