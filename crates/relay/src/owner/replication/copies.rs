@@ -118,7 +118,7 @@ impl Copies {
         let (batch, now) = (copy.id(), shared.cx.now());
         let mut topics = Vec::new();
         for (index, Waiting { entry, need, .. }) in copy.waiting().enumerate() {
-            shared.topic(&need.parked_on(entry.topic)).parked.insert(Slot { need: *need, batch, index });
+            shared.topic(&need.parked_on(entry.topic)).parked.insert_new(Slot { need: *need, batch, index });
             topics.push(entry.topic);
         }
         self.pending_bytes += copy.bytes;
@@ -310,7 +310,7 @@ impl Copy {
         let state = shared.topic(&entry.topic);
         let is_missing = |&&(log, position): &&_| state.kin(log).all(|span| span.head.position < position);
         if let Some(&(log, position)) = entry.builds_on.iter().find(is_missing) {
-            return Some(Need::of(log, position));
+            return Some(Need::Position(log, position));
         }
         let (except, stale) = shared.doubts(&entry.topic, &entry.run.records, place.leaves.start);
         self.statement.except.extend(except);

@@ -109,8 +109,8 @@ impl<S: Store> Owner<S> {
             };
             match absorbed {
                 Absorbed::Held => place.is_held = true,
-                Absorbed::Gap if is_origins => return Some(Need::of(run.log, run.after.position)),
-                Absorbed::Gap => return Some(Need::of(run.log, place.end.position)),
+                Absorbed::Gap if is_origins => return Some(Need::Position(run.log, run.after.position)),
+                Absorbed::Gap => return Some(Need::Position(run.log, place.end.position)),
                 Absorbed::Unverifiable => {
                     copy.leave_out(place);
                     return None;
