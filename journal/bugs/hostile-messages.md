@@ -1,0 +1,22 @@
+# A seeded test of hostile messages, and what it found
+
+The fuzzer changes real messages a little, and the simulator's liar tells plausible lies. Neither found the crashes and freezes that a model tester of 6dba9c2 found by reading.
+
+**Method.** `crates/relay/tests/hostile` plays a user and a relay against four cores on the real storage engine. Each seed keeps to two topics and a few positions, so that its attacks build on each other.
+Work is counted as the bytes that a store reads and writes, and as signatures. The thread's processor time catches the rest.
+
+**At 6dba9c2.** Of 32 seeds, 30 fail: 18 for too much work, and 12 for positions that overflow, in two places. Those are panics only in a debug build, and are the way into
+[the poisoned log](review-liar-poisons-log.md). An earlier version of the harness also met [the graft's panic](review-liar-graft-panic.md).
+
+**After the fixes.** It found two more, and following up the first found a third.
+
+- A batch with many entries for one topic tried all waiting entries again for each. A turn took 5 s. They are now tried once, and only after growth.
+- A trim read a log's hash for each time that a notice named the log (seeds 95 and 138). It now goes by the logs that it holds.
+- On a topic with a branch, every append tried all 4,096 waiting entries, at a read each: 241 MB for one small record. Each is now tried when it comes, and when a log reaches it.
+  `entries_that_wait_on_a_story_do_not_slow_each_append` shows it.
+
+**Wrong guess.** The profile of the first showed only hashing, which was put down to long appends: the store finds a hash by hashing from the start of one. Appends are now stored in pieces of 64 KiB, which bounds that cost, and the seed took as long as before.
+
+**What it does not try.** Hostile votes and values beyond a few messages, relays of several nodes, and memory as such, which shows only where it comes from the store.
+
+**Cost.** About 40 s in CI.
