@@ -8,7 +8,7 @@
 
 **Fix.** The old owner becomes the shards' keeper (`epochs/custody.rs`). It offers them at every tick (`owner/handover.rs`), even after its map has dropped it. The heir pulls its records and copies its votes (`epochs/inheriting.rs`). That makes the heir's disk *intact*, exactly as a rebooted one is, and the ordinary recovery does the rest. The heir releases the keeper when it is whole and has the records on disk.
 
-**Test.** `membership/moves.rs` in the simulator: three, four and five movers with trimmed epochs, and reboots throughout. Each ended in "cannot vote" or a lost saved edit before the fix. `end_to_end/moves.rs` does it with processes.
+**Test.** `membership/moves.rs` in the simulator: three, four and five movers with trimmed epochs, and reboots throughout. Each ended in "cannot vote" or a lost saved edit before the fix. `end_to_end/moves.rs` does it with processes, and `moving_seeds.rs` beside restarts and a lost disk. Two planted bugs, `heir-skips-the-votes` and `heir-trusts-an-outdated-keeper`, each fork a group in a script.
 
 ## Designs that lost
 
@@ -26,6 +26,7 @@ These were reasoned through and not built.
 
 - **A keeper can be out of date.** The heir may have recovered without it, voted and been wiped. So the heir first hears three relays, and refuses votes that are older than a life of its own that it cannot remember. Its first guess at an incarnation goes out before it reads the keeper's ledger, since a higher one would erase that evidence at its peers.
 - **A third node may have voted in between.** Its announcement can be erased in the same way, so the maps decide: the heir must have gained the shards in the map after the keeper's last.
+- **A keeper can hear of its heir before it hears of the map.** Any later incarnation of its relay used to make a node call its whole disk old. Seeds 1159 and 1554 of the first 3,600 so ended with three relays that had no votes to give. Another *node's* announcement now sets aside only the shards that it names, and they are handed on if that node turns out to be their heir. The script is `keepers_that_hear_of_their_heirs_before_the_map_still_hand_over_their_votes`.
 - **Skipping to a checkpoint needs two relays' word.** With five movers each heir has only its keeper's, so its own relay's word is enough.
 - **The keeper's feed must not be pruned** under an heir's long listing, or that starts again for ever. Heirs count as followers.
 

@@ -15,8 +15,11 @@ use tessellate_wire::{Federation, NodeId, RelayId};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Custody {
     kept: Vec<Kept>,
-    /// Owned shards whose votes were copied from their keeper, or that the operator has vouched for.
+    /// Owned shards that are intact besides [`super::memory::Memory`]'s one range, as when their keeper's votes are copied.
     pub inherited: Vec<Range<u16>>,
+    /// Owned shards that were intact until another node of this relay announced itself for them, as an heir does that
+    /// has the map sooner. The two disks together still have every vote.
+    pub contested: Vec<Contested>,
     /// What this disk has announced since it was last whole.
     attempts: Vec<Announced>,
     /// The latest of this node's lives whose votes the disk may lack. A keeper's votes from before it are out of date.
@@ -30,6 +33,15 @@ pub struct Kept {
     pub owned_in: u64,
     /// The life in which it last voted for them. `None` if the disk may lack some of the relay's votes.
     pub votes: Option<Incarnation>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Contested {
+    pub shards: Range<u16>,
+    /// The other node's number.
+    pub by: u16,
+    /// This node's life until then.
+    pub life: Incarnation,
 }
 
 impl Custody {
@@ -80,6 +92,7 @@ impl Custody {
 
     pub fn note_whole(&mut self) {
         self.inherited.clear();
+        self.contested.clear();
         self.attempts.clear();
     }
 
@@ -96,6 +109,7 @@ impl Custody {
     pub fn note_forgotten(&mut self, life: Incarnation) {
         self.forgotten = self.forgotten.max(life);
         self.inherited.clear();
+        self.contested.clear();
     }
 
     pub fn disown_kept_votes(&mut self) {

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::{
-    Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
+    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
 };
 use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
-use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, encode};
+use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, encode};
 
-use super::custody::{Custody, Kept, runs};
+use super::custody::{Contested, Custody, Kept, runs};
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -229,21 +229,19 @@ impl Memory {
     }
 
     pub fn absorb(&mut self, host: &mut impl Host, announcements: &[Announcement]) {
-        let federation = host.federation().clone();
+        let (federation, relay) = (host.federation().clone(), self.relay);
         let news = announcements.iter().filter(|announcement| self.ledger.record(&federation, announcement));
         let news: Vec<_> = news.collect();
         if news.is_empty() {
             return;
         }
-        for Announcement { statement, .. } in news.into_iter().filter(|news| news.relay == self.relay) {
+        for Announcement { statement, .. } in news.into_iter().filter(|news| news.relay == relay) {
             if self.custody.is_from_another_disk(statement) {
                 self.custody.note_forgotten(statement.incarnation);
             }
-        }
-        let has_rival = |shards| self.ledger.rival(self.relay, shards).is_some();
-        if has_rival(&self.intact) || self.custody.inherited.iter().any(has_rival) {
-            // A later incarnation has existed, so this disk is an old one.
-            self.disown_votes();
+            if statement.incarnation >= self.life() {
+                self.yield_to(host.id().number, statement);
+            }
         }
         if self.ledger.rival(self.relay, &self.owned).is_some() {
             self.reincarnate(host);
@@ -314,7 +312,7 @@ impl Memory {
         let owned = owned_shards(host);
         let has_gained = !owned.is_empty() && (owned.start < self.owned.start || owned.end > self.owned.end);
         if owned != self.owned {
-            self.keep_all_but(&owned);
+            self.keep_all_but(&owned, host.federation());
         }
         self.intact = common_shards(&self.intact, &owned);
         self.custody.inherited.iter_mut().for_each(|shards| *shards = common_shards(shards, &owned));
@@ -326,6 +324,7 @@ impl Memory {
         if may_have_been_away {
             self.intact = 0..0;
             self.custody.inherited.clear();
+            self.custody.contested.clear();
         }
         self.map_version = federation.operator(self.relay).map_version;
         let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
@@ -333,15 +332,43 @@ impl Memory {
         has_gained || may_have_been_away
     }
 
-    fn keep_all_but(&mut self, owned: &Range<u16>) {
+    fn keep_all_but(&mut self, owned: &Range<u16>, federation: &Federation) {
         self.custody.let_go(owned);
-        for votes in [None, Some(self.life())] {
-            let is_given = |shard| self.owned.contains(&shard) && !owned.contains(&shard);
-            for shards in runs(|shard| is_given(shard) && self.intact_end(shard).is_some() == votes.is_some())
-            {
-                self.custody.keep(Kept { shards, owned_in: self.map_version, votes });
-            }
+        let contested = std::mem::take(&mut self.custody.contested);
+        let votes_of = |shard| {
+            let heir = federation.owner(self.relay, Shard(shard)).number;
+            let by_heir = contested.iter().find(|part| part.by == heir && part.shards.contains(&shard));
+            self.intact_end(shard).map(|_| self.life()).or(by_heir.map(|part| part.life))
+        };
+        let given = self.owned.clone().filter(|shard| !owned.contains(shard));
+        let given: Vec<_> = given.map(|shard| (shard, votes_of(shard))).collect();
+        for run in given.chunk_by(|(a, a_votes), (b, b_votes)| a + 1 == *b && a_votes == b_votes) {
+            let (first, votes) = run[0];
+            self.custody.keep(Kept {
+                shards: first..first + run.len() as u16,
+                owned_in: self.map_version,
+                votes,
+            });
         }
+    }
+
+    /// Takes in a life of this relay that is not below this node's.
+    fn yield_to(&mut self, own_number: u16, later: &Announced) {
+        let (by, life) = (later.incarnation.node, self.life());
+        let is_apart = |part: &Contested| common_shards(&part.shards, &later.shards).is_empty();
+        self.custody.contested.retain(|part| part.by == by || is_apart(part));
+        let parts = runs(|shard| later.shards.contains(&shard) && self.intact_end(shard).is_some());
+        if parts.is_empty() {
+            return;
+        }
+        if by == own_number {
+            // So this disk is an old one.
+            return self.disown_votes();
+        }
+        self.custody.inherited =
+            runs(|shard| !later.shards.contains(&shard) && self.intact_end(shard).is_some());
+        self.intact = 0..0;
+        self.custody.contested.extend(parts.into_iter().map(|shards| Contested { shards, by, life }));
     }
 
     fn reincarnate(&mut self, host: &mut impl Host) {

@@ -136,6 +136,28 @@ fn a_node_that_gains_shards_keeps_the_votes_of_those_that_it_had() {
     assert_whole(&mut world, bob, group);
 }
 
+/// They reboot under the old map, and their peers' answers show them that another node has announced itself.
+#[test]
+fn keepers_that_hear_of_their_heirs_before_the_map_still_hand_over_their_votes() {
+    for (seed, owners) in [(6, [0, 1]), (7, [1, 0])] {
+        let mut world = World::new(seed);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        choose_unseen(&mut world, [ann, bob], group);
+        (0..3).for_each(|seat| world.power_off(relay(seat)));
+        (0..3).for_each(|seat| world.move_shards(relay(seat), &owners));
+        for seat in 3..5 {
+            world.tell_map(node(seat, 0));
+            world.start(relay(seat));
+        }
+        world.run_for(seconds(2));
+        (0..3).for_each(|seat| world.start(relay(seat)));
+        world.run_for(seconds(5));
+        world.settle();
+        world.commit(bob, group, Change::Rotate);
+    }
+}
+
 /// The map does not say where the node's shards were in between, so it cannot rule out that others voted for them.
 #[test]
 #[should_panic(expected = "cannot vote")]
