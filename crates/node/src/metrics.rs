@@ -15,13 +15,12 @@ pub fn render(report: &Report) -> String {
 
 fn describe_node(page: &mut Page, report: &Report) {
     let core = &report.core;
+    let has_met_one = core.peers.is_empty() || core.peers.iter().any(|peer| peer.lag.is_some());
+    let is_repaired =
+        core.is_repaired && has_met_one && core.peers.iter().all(|peer| !peer.is_up || peer.lag.is_some());
     let states = [
         ("ready", "The node can vote and is not draining.", report.is_ready()),
-        (
-            "repaired",
-            "The node has all that each peer held when the two last came into touch.",
-            core.is_level,
-        ),
+        ("repaired", "The node has all that its peers in reach held when it started.", is_repaired),
         (
             "safe_to_restart",
             "The other owners of its shards are all healthy.",

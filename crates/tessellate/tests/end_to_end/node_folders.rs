@@ -22,8 +22,9 @@ fn a_setting_that_is_changed_and_changed_back_does_not_make_a_disk_old() {
         assert_eq!(status_once_safe(&relays, 0)["boot"], "unproven");
     }
     relays.kill([0]);
-    relays.cluster.nodes[0].config.listen.trunks = other;
+    // The harness clears only one of the two proofs.
     relays.forget_memory(0);
+    relays.cluster.nodes[0].config.listen.trunks = other;
 }
 
 #[test]

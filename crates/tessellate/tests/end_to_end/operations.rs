@@ -92,6 +92,7 @@ fn readiness_and_metrics_follow_the_node() {
     assert!(get(admin, "/ready").starts_with("HTTP/1.0 503"));
     relays.restart([1]);
     eventually(|| get(admin, "/ready").starts_with("HTTP/1.0 200"));
+    eventually(|| get(admin, "/metrics").contains("\ntessellate_repaired 1\n"));
 }
 
 #[test]
