@@ -43,6 +43,7 @@ use space::allowances::Allowances;
 use space::cut_queue::CutQueue;
 use space::erasing::Erasing;
 use space::reserve::Reserve;
+use space::reserve_share::ReserveShare;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
@@ -76,6 +77,7 @@ pub struct Owner<S> {
     pub vitals: Vitals,
     backpressure: Backpressure,
     reserve: Reserve,
+    reserve_share: ReserveShare,
     trims: Trims,
     erasing: Erasing,
     cuts: CutQueue,
@@ -118,6 +120,7 @@ impl<S: Store> Owner<S> {
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
+            reserve_share: ReserveShare::default(),
             lookups: RunningLookups::default(),
         };
         owner.follower.update_sources(&owner.shared, &mut owner.pulls);
@@ -217,6 +220,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
+        self.reserve_share.set_reached(is_nearly_full);
         // Peers would otherwise list what was turned away only once their eras end.
         if self.reserve.set_reached(is_nearly_full) {
             self.follower.ask_up_to_now();

@@ -188,6 +188,26 @@ fn spent_intents_take_nothing_from_the_reserve() {
     assert_eq!(arena.rig.saved(arena.client, 2), [Record::digest(&topic, new.record())].into());
 }
 
+#[test]
+fn directories_and_new_intents_take_only_a_share_of_the_reserve() {
+    let mut arena = Arena::new(1, Limits::default());
+    arena.rig.nodes.values_mut().for_each(|node| node.set_disk_nearly_full(true));
+    let (keys, intents) = (arena.keys(), Topic::Intents(arena.group));
+    let junk = arena.record(keys, Kind::Mail, 0, &[0xff; 60_000]);
+    for _ in 0..4 {
+        let titles: Vec<_> = (0..30).map(|_| title(&mut arena, 0).record().clone()).collect();
+        arena.submit(intents, titles);
+        arena.submit(keys, [&junk; 60]);
+        arena.rest();
+    }
+    let stored = arena.stored_bytes(1, keys) + arena.stored_bytes(1, intents);
+    assert!(stored < 9 << 20, "{stored} bytes came out of the reserve");
+    let leave = Intent::sign(&arena.mal.identity, arena.group, 0, Action::Leave, &mut arena.rig.rng);
+    arena.submit(intents, [leave.record()]);
+    arena.rest();
+    assert!(arena.rig.saved(arena.client, 2).contains(&Record::digest(&intents, leave.record())));
+}
+
 /// The bytes of proofs that a member of this role gets onto the board after its removal.
 fn proofs_taken_from(role: Role) -> usize {
     let mut eve = None;

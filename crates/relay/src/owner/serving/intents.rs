@@ -12,6 +12,8 @@ use crate::owner::Owner;
 
 /// Only a cut frees intents, and only an epoch brings one. So a member's repeats must not fill its group.
 const REPEATS_SHARE_OF_QUOTA: u64 = 64;
+/// A removal is no larger, and never waits for room on the disk.
+const REMOVAL_BYTES: usize = 1024;
 
 impl<S: Store> Owner<S> {
     /// One at a time, so that each finds the pool as those before it left it.
@@ -26,7 +28,10 @@ impl<S: Store> Owner<S> {
             let one = Records::one(record);
             self.check_records(caller, topic, &one)?;
             if self.shared.epochs.has_admitted_new(group) {
-                // It counts, though it is not refused.
+                if record.len() > REMOVAL_BYTES {
+                    self.reserve_share.take(record.len())?;
+                }
+                // It counts against quotas, though none refuses it.
                 _ = self.charge(caller, topic, &one, 1);
             } else if let Some(run) = self.find_stored(&topic, record, record.len()) {
                 self.vouch_again(topic, &run, caller.session);

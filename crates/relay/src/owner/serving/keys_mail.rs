@@ -71,7 +71,8 @@ impl<S: Store> Owner<S> {
         let topic = Topic::Keys(caller.user);
         let count = self.check_records(caller, topic, &records)?;
         let mail = || records.iter().map(Mail::in_record);
-        let past_quota = match self.charge(caller, topic, &records, count) {
+        let room = self.reserve_share.take(records.0.len());
+        let past_quota = match room.and_then(|()| self.charge(caller, topic, &records, count)) {
             Ok(()) if mail().any(|mail| matches!(mail, Some(Mail::Revocation(_)))) => None,
             Ok(()) => {
                 self.take_all(topic, records, Some(caller.session));

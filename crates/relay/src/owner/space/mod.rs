@@ -5,6 +5,7 @@ pub mod cut_queue;
 mod cuts;
 pub mod erasing;
 pub mod reserve;
+pub mod reserve_share;
 pub mod snapshot_list;
 pub mod snapshot_questions;
 mod snapshots;
