@@ -30,6 +30,11 @@ These were reasoned through and not built.
 - **Skipping to a checkpoint needs two relays' word.** With five movers each heir has only its keeper's, so its own relay's word is enough.
 - **The keeper's feed must not be pruned** under an heir's long listing, or that starts again for ever. Heirs count as followers.
 
+## Checks
+
+After that last trap was mended, the moving seeds 4000..7000 passed, as did the ordinary seeds 910000..911200.
+Release 0.4.0 was also stopped for real in three ways: three replacements, three added nodes, and a setting changed and changed back. After an upgrade each was still stopped, and the manual's way back had every node voting in under two seconds, with the board whole.
+
 ## Cost
 
 A replaced node runs until its heir has started, so a script that waits for it to exit first must change, and the two cannot share an address. The wire has four new messages. The store has one new row. The heir makes one more pass over the groups' fingerprints.
