@@ -57,6 +57,8 @@ pub enum Table {
     Pledges = b'p',
     /// Present until the node has caught up after losing data.
     Repairing = b'r',
+    /// A topic whose records a full disk has turned away, until the node has caught up with them.
+    TurnedAway = b'g',
     /// A group, to its snapshots.
     Snapshots = b's',
     /// A blob that was freed.

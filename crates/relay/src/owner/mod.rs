@@ -103,6 +103,7 @@ impl<S: Store> Owner<S> {
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
             pledges: Pledges::open(&shared.store),
+            reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
             shared,
             feed,
@@ -117,7 +118,6 @@ impl<S: Store> Owner<S> {
             witnesses: Unsigned::default(),
             vitals: Vitals::new(now, boot),
             backpressure: Backpressure::default(),
-            reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
             reserve_share: ReserveShare::default(),
@@ -346,7 +346,7 @@ impl<S: Store> Owner<S> {
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);
         self.backfill.tidy(&mut self.shared);
-        self.reserve.tick(&self.follower);
+        self.reserve.tick(&mut self.shared.store, &self.follower);
         self.review_health();
         let heirs = self.offer_kept_shards();
         self.feed
@@ -465,6 +465,7 @@ impl<S: Store> Owner<S> {
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));
+                self.reserve.turn_away_listed(&mut self.shared, &changes.holdings);
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),

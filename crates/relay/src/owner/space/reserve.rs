@@ -1,15 +1,18 @@
 //! Leaving the last of the disk to consensus. A node below its reserve copies no boards or blobs from its peers.
 
+use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::link::Pace;
+use tessellate_wire::repair::Holding;
 use tessellate_wire::{Refusal, Set, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
+use crate::owner::repair::pulls::is_lacking;
+use crate::owner::rows::Table;
 
 const MAX_LISTED: usize = 65_536;
 
-#[derive(Default)]
 pub struct Reserve {
     is_reached: bool,
     /// When records were last turned away, until the node has caught up with them.
@@ -21,6 +24,16 @@ pub struct Reserve {
 }
 
 impl Reserve {
+    pub fn open(store: &impl Store, now: Time) -> Reserve {
+        let short_of: Set<Topic> = Table::TurnedAway.values(store).into_iter().collect();
+        Reserve {
+            is_reached: false,
+            short_at: (!short_of.is_empty()).then_some(now),
+            short_of,
+            told: Set::default(),
+        }
+    }
+
     pub fn has_left_gaps(&self) -> bool {
         self.short_at.is_some()
     }
@@ -40,13 +53,13 @@ impl Reserve {
 
     /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
     /// needs them. Readers are told, since nothing else would show them that they are missing edits.
-    pub fn turns_away<S>(&mut self, shared: &mut Shared<S>, topic: Topic) -> bool {
+    pub fn turns_away<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic) -> bool {
         if !self.is_reached || !is_bulky(&topic) {
             return false;
         }
         self.short_at = Some(shared.cx.now());
-        if self.short_of.len() < MAX_LISTED {
-            self.short_of.insert(topic);
+        if self.short_of.len() < MAX_LISTED && self.short_of.insert(topic) {
+            Table::TurnedAway.put(&mut shared.store, &topic.key(), &topic);
         }
         if self.told.insert(topic) {
             let refused =
@@ -56,10 +69,22 @@ impl Reserve {
         true
     }
 
-    pub fn tick(&mut self, follower: &Follower) {
+    /// What a peer lists was missed in an outage, and is not pulled while the disk is full.
+    pub fn turn_away_listed<S: Store>(&mut self, shared: &mut Shared<S>, listed: &[Holding]) {
+        for holding in listed {
+            if self.is_reached && shared.cx.owns(holding.topic.shard()) && is_lacking(shared, holding) {
+                self.turns_away(shared, holding.topic);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, store: &mut impl Store, follower: &Follower) {
         self.told = Set::default();
         if self.short_at.is_some_and(|at| follower.has_caught_up_since(at)) {
-            (self.short_at, self.short_of) = Default::default();
+            self.short_at = None;
+            std::mem::take(&mut self.short_of)
+                .iter()
+                .for_each(|topic| Table::TurnedAway.delete(store, &topic.key()));
         }
     }
 }
