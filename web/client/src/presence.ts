@@ -1,5 +1,7 @@
 // Carries a Yjs awareness over the board's encrypted presence messages.
 
+import * as decoding from 'lib0/decoding';
+import * as encoding from 'lib0/encoding';
 import { applyAwarenessUpdate, encodeAwarenessUpdate, removeAwarenessStates } from 'y-protocols/awareness';
 import type { Awareness } from 'y-protocols/awareness';
 
@@ -13,6 +15,8 @@ const REPEAT_AFTER_MS = [500, 2000, 6000];
 export class Presence {
   /** Who signed each client's state. */
   readonly users = new Map<number, UserId>();
+  /** Who first spoke for each client. Like the awareness's clocks, it outlasts the state. */
+  private readonly owners = new Map<number, UserId>();
   private sender: UserId | undefined;
   private repeats: ReturnType<typeof setTimeout>[] = [];
 
@@ -49,7 +53,7 @@ export class Presence {
     this.sender = user;
     for (const update of updates) {
       try {
-        applyAwarenessUpdate(this.awareness, update, this.origin);
+        applyAwarenessUpdate(this.awareness, this.ownPart(user, update), this.origin);
       } catch (error) {
         console.warn('Skipped a presence message', error);
       }
@@ -60,6 +64,27 @@ export class Presence {
   destroy(): void {
     this.awareness.off('change', this.noteUsers);
     this.awareness.off('update', this.handleUpdate);
+  }
+
+  /** Leaves out what the user says of this client or another user's. Yjs would take any state with a higher clock. */
+  private ownPart(user: UserId, update: Uint8Array): Uint8Array {
+    const decoder = decoding.createDecoder(update);
+    const entries: [client: number, clock: number, state: string][] = [];
+    for (let left = decoding.readVarUint(decoder); left > 0; left--) {
+      const [client, clock] = [decoding.readVarUint(decoder), decoding.readVarUint(decoder)];
+      const state = decoding.readVarString(decoder);
+      if (client === this.awareness.clientID || (this.owners.get(client) ?? user) !== user) continue;
+      this.owners.set(client, user);
+      entries.push([client, clock, state]);
+    }
+    return encoding.encode((encoder) => {
+      encoding.writeVarUint(encoder, entries.length);
+      for (const [client, clock, state] of entries) {
+        encoding.writeVarUint(encoder, client);
+        encoding.writeVarUint(encoder, clock);
+        encoding.writeVarString(encoder, state);
+      }
+    });
   }
 
   private readonly noteUsers = ({ added, updated, removed }: Changes) => {
