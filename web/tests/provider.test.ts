@@ -80,6 +80,56 @@ test('awareness reaches those who come later, names its signer, and ends with it
   await becomes(bo.page, others, []);
 });
 
+test("a viewer cannot speak for another member's awareness client", async () => {
+  const [ada, bo, board] = await pair('viewer');
+  const cy = await newUser(world, root);
+  await invite(ada, cy, 'viewer');
+  const id = await ada.page.evaluate(() => {
+    provider.awareness.setLocalState({ says: 'yes' });
+    return provider.awareness.clientID;
+  });
+  const seen = (page: User['page']) =>
+    page.evaluate((id) => [provider.userOf(id), provider.awareness.getStates().get(id)], id);
+  await eventually(async () => assert.deepEqual(await seen(cy.page), [ada.id, { says: 'yes' }]));
+  await bo.page.evaluate(
+    async ({ board, id }) => {
+      const doc = new lib.Y.Doc();
+      doc.clientID = id;
+      const forger = new lib.TessellateProvider(client, board, doc);
+      await new Promise((resolve) => forger.once('synced', resolve));
+      forger.awareness.meta.set(id, { clock: 1000, lastUpdated: Date.now() });
+      forger.awareness.setLocalState({ says: 'no' });
+      // A device's views share one message, so this arrives no sooner.
+      provider.awareness.setLocalState({ isDone: true });
+    },
+    { board, id },
+  );
+  for (const { page } of [ada, cy]) {
+    await becomes(
+      page,
+      () => [...provider.awareness.getStates().values()].some(({ isDone }) => isDone),
+      true,
+    );
+    assert.deepEqual(await seen(page), [ada.id, { says: 'yes' }]);
+  }
+});
+
+test('a removed attachment is not handed out by a device that has no provider for the board', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await ada.page.evaluate((user) => provider.board.add([user], 'viewer'), bo.id);
+  await becomes(bo.page, () => client.boards.map(({ access }) => access), ['member']);
+  const id = await ada.page.evaluate(async () => {
+    const id = await provider.board.addAttachment(new Uint8Array(1000));
+    await provider.whenSaved();
+    await provider.board.removeAttachment(id);
+    await provider.whenSaved();
+    return id;
+  });
+  const read = bo.page.evaluate(({ board, id }) => client.board(board).attachment(id), { board, id });
+  await assert.rejects(read, /attachment/);
+});
+
 test('awareness holds a selection of 1,000 shapes, and a state past the limit is withdrawn', async () => {
   const [ada, bo] = await pair('viewer');
   const select = (count: number) =>

@@ -107,10 +107,7 @@ export function makeCalls(
     },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
       openBoard(board).store(driver.act((core) => core.removeAttachment(board, id))),
-    attachment: async (board: BoardId, id: AttachmentId) => {
-      const read = (core: Core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined;
-      return driver.act(read) ?? (await driver.until(read));
-    },
+    attachment: (board: BoardId, id: AttachmentId) => openBoard(board).attachment(id),
   };
 }
 

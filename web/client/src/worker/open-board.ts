@@ -5,8 +5,8 @@ import * as encoding from 'lib0/encoding';
 
 import { messageOf } from '../errors.js';
 import type { FromView, ToView, ViewState } from '../protocol.js';
-import type { BoardId, SaveState, UserId } from '../types.js';
-import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
+import type { AttachmentId, BoardId, SaveState, UserId } from '../types.js';
+import { type BoardEvent, type BoardStatus, type Core, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
@@ -52,7 +52,7 @@ export class OpenBoard {
   private isLoaded = false;
   /** How much of any tab's work has yet to reach the disk. */
   private storing = 0;
-  private exports = 0;
+  private reads = 0;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -69,7 +69,7 @@ export class OpenBoard {
   }
 
   get isBusy(): boolean {
-    return this.storing + this.exports > 0;
+    return this.storing + this.reads > 0;
   }
 
   addView(id: string, stateVector: Uint8Array | undefined, send: Send): void {
@@ -142,6 +142,22 @@ export class OpenBoard {
 
   /** Syncs first, since the device may never have read the board, or not lately. */
   async export(): Promise<Uint8Array> {
+    await this.read();
+    const update = this.driver.core.exportBoard(this.id);
+    if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
+      throw new Error('this device has no copy of the board, and cannot read it now');
+    return update;
+  }
+
+  /** Only the board knows which attachments have been removed. A provider has it read already, or is about to. */
+  async attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
+    if (!this.hasLiveViews) await this.read();
+    const read = (core: Core) => core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
+    return this.driver.act(read) ?? (await this.driver.until(read));
+  }
+
+  /** Resolves once the board is synced, or cannot be for now. */
+  private async read(): Promise<void> {
     this.load();
     const askedAtMs = performance.now();
     const isAsReadAsCanBe = () => {
@@ -150,15 +166,11 @@ export class OpenBoard {
       if (standing === 'joining') return performance.now() > askedAtMs + REACH_WITHIN_MS;
       return !this.driver.isInReach && performance.now() > this.driver.inReachAtMs + REACH_WITHIN_MS;
     };
-    this.exports++;
+    this.reads++;
     const ticks = setInterval(() => this.driver.requestTurn(), REACH_WITHIN_MS / 20);
     await this.driver.until(() => isAsReadAsCanBe() || undefined);
     clearInterval(ticks);
-    this.exports--;
-    const update = this.driver.core.exportBoard(this.id);
-    if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
-      throw new Error('this device has no copy of the board, and cannot read it now');
-    return update;
+    this.reads--;
   }
 
   close(): void {
