@@ -71,6 +71,8 @@ pub(crate) enum Table {
     Kept = b'k',
     /// By group: the kept records that begin with edits which count without them, and where the rest start.
     Overlaps = b'l',
+    /// By group: how many own edits have come back from the relays.
+    Echoes = b'm',
     /// How near each relay is.
     Distances = b'n',
     /// By topic and number.
@@ -92,11 +94,13 @@ pub(crate) enum Table {
     Tainted = b'x',
     /// See [`crate::census`].
     Census = b'z',
+    /// By group: the board is to keep history once it is synced, and these deletions with it.
+    HistoryWish = b'y',
 }
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 12] = [
+    const REPLACEABLE: [Table; 14] = [
         Table::Cached,
         Table::Journal,
         Table::Cursor,
@@ -104,6 +108,8 @@ impl Table {
         Table::Fetched,
         Table::Extent,
         Table::Gaps,
+        Table::Echoes,
+        Table::HistoryWish,
         Table::Kept,
         Table::Overlaps,
         Table::Distances,

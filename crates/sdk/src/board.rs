@@ -91,7 +91,7 @@ impl Board {
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
-    /// That cannot be undone. `None` if it does already.
+    /// That cannot be undone. `None` if it does already, or is not synced, in which case the edit follows once it is.
     pub fn keep_history(&self) -> Result<Option<EditId>> {
         self.shared().act(|state| {
             state.device.check_writable(self.id())?;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Topic};
 
+use super::echoes::Echoes;
 use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
@@ -28,6 +29,7 @@ pub(super) struct Content<D> {
     pub replica: Replica,
     pub kept: Kept,
     pub premises: Premises,
+    pub echoes: Echoes,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
     /// How far snapshots have taken it since it was opened.
@@ -86,6 +88,7 @@ impl<D: Document> Content<D> {
             replica,
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
+            echoes: Echoes::load(&core.context.rows, core.id, group),
             is_tainted,
             skipped: Cursor::default(),
             is_caught_up: false,
@@ -105,7 +108,13 @@ impl<D: Document> Content<D> {
         if core.context.rows.get_bytes(&Table::Gaps.of_group(group)).is_some() {
             content.forgo_gaps(core);
         }
+        content.load_history_wish(core);
         // Edits that were made while the board was closed are only in the outbox.
+        for (edit, blob) in outbox.spending_edits(group) {
+            if content.replica.next(&(edit.author, edit.stream)) <= edit.sequence {
+                content.replica.spend_on_echo(edit, blob);
+            }
+        }
         for (edits, update, _) in outbox.own_edits(group) {
             if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
                 content.note_own(core, &edits, update.clone(), false);
@@ -145,6 +154,8 @@ impl<D: Document> Content<D> {
     /// It is stored this turn, together with all that it may build on.
     pub fn note_own<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: Bytes, is_shown: bool) {
         self.replica.note_own(edits);
+        self.echoes.note_own(edits);
+        self.keep_own_deletions(core, &update);
         self.add_and_store(core, update, is_shown);
     }
 
@@ -174,7 +185,10 @@ impl<D: Document> Content<D> {
     }
 
     pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrivals: Vec<Arrival>) {
-        arrivals.iter().for_each(|arrival| self.kept.relocate(arrival));
+        for arrival in &arrivals {
+            self.kept.relocate(arrival);
+            self.echoes.handle_arrival(arrival);
+        }
         self.may_need_doubtful = true;
         for accepted in self.replica.offer(core, arrivals, |digest| self.kept.has_lately_merged(digest)) {
             let (sequence, arrival) = self.take(accepted);
@@ -184,6 +198,7 @@ impl<D: Document> Content<D> {
 
     pub fn handle_confirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) {
         self.kept.prune_confirmed(cursor);
+        self.echoes.handle_confirmed(cursor, &self.replica);
         self.replica.recallable = self.kept.first_sequences();
         self.is_checkpoint_due = true;
         if self.replica.admit_confirmed(cursor) {
@@ -285,6 +300,7 @@ impl<D: Document> Content<D> {
         }
         self.journal.write(&mut core.context.rows, cursor, &mut self.replica, state);
         self.kept.checkpoint(&mut core.context.rows);
+        self.echoes.checkpoint(&mut core.context.rows, self.group);
         self.is_checkpoint_due = false;
     }
 
@@ -417,6 +433,18 @@ impl<D: Document> Content<D> {
         lost.iter().rev().for_each(|lost| self.replica.take_back(lost));
         self.publish(core, outbox, update);
         core.context.agenda.touch(Topic::Board(self.group));
+    }
+
+    /// Relays have lost records that a majority held. The device has them only merged, so it publishes the whole
+    /// board. It then reads the logs afresh, since no other member's streams and heads will be the ones that it has.
+    pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        if core.standing(self.group) == Standing::Writer && !self.is_tainted {
+            tracing::warn!(group = ?self.group, "relays have lost edits, which this device publishes again");
+            self.apply(core);
+            outbox.end_stream(self.group);
+            self.publish(core, outbox, self.state.encode().into());
+            self.is_tainted = true;
+        }
     }
 
     /// One update with the effect of these merged records.

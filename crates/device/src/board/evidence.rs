@@ -140,6 +140,11 @@ impl Evidence {
         self.proved.contains(digest) || relays.len() >= SAVED_RELAYS
     }
 
+    /// The relays with a fence of this epoch or a later one.
+    pub fn fenced_since(&self, epoch: u64) -> impl Iterator<Item = RelayId> {
+        self.fences.iter().filter(move |(_, fence)| fence.epoch >= epoch).map(|(relay, _)| *relay)
+    }
+
     pub fn has_unconfirmed_heads(&self, cursor: &Cursor) -> bool {
         let mut heads = self.fences.iter().flat_map(|(_, fence)| &fence.heads);
         heads.any(|(_, head)| cursor.logs_with(*head).any(|log| !cursor.is_confirmed((log, head.position))))

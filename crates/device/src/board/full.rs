@@ -86,6 +86,7 @@ impl<D: Document> Full<D> {
 
     pub fn rename(&mut self, renaming: &Renaming) {
         self.content.kept.rename(renaming);
+        self.content.echoes.rename(renaming);
         self.content.replica.rename(renaming);
         self.content.skipped.rename(renaming);
         self.audit = None;
@@ -95,6 +96,7 @@ impl<D: Document> Full<D> {
     pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.content.replica.forget_unread(&feed.cursor);
+        self.content.echoes.handle_retreat(&feed.cursor);
         self.audit = None;
         if self.content.kept.has_orphans() && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
             outbox.rewind(feed.topic);
@@ -148,7 +150,7 @@ impl<D: Document> Full<D> {
     /// Whether no record that has been read is about to be merged or shed. Calls witnesses if one needs them.
     pub fn is_settled<S: Store>(&self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) -> bool {
         let (replica, soon) = (&self.content.replica, core.context.now() + SOON);
-        let awaits_evidence = replica.awaits_evidence(core, &feed.cursor, witnesses.epoch);
+        let awaits_evidence = replica.awaits_evidence(core, &feed.cursor, |epoch| witnesses.in_epoch(epoch));
         if awaits_evidence && !witnesses.is_asking() {
             witnesses.ask_by(soon);
         }

@@ -82,6 +82,7 @@ impl Journal {
             Table::Overlaps,
             Table::Tainted,
             Table::Gaps,
+            Table::Echoes,
         ] {
             rows.delete_all(&table.of_group(group));
         }

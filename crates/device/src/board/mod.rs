@@ -2,8 +2,10 @@
 
 mod audit;
 mod content;
+mod echoes;
 mod evidence;
 mod full;
+mod history;
 mod inquiry;
 mod journal;
 mod kept;
@@ -91,7 +93,7 @@ impl<D: Document> Board<D> {
 
     /// Whether an edit that the board has merged says that the blob is no longer used.
     pub fn has_released(&self, blob: BlobId) -> bool {
-        self.full.as_ref().is_some_and(|full| full.content.replica.pending.spent.contains(&blob))
+        self.full.as_ref().is_some_and(|full| full.content.replica.pending.has_spent(blob))
     }
 
     pub fn is_synced(&self) -> bool {
@@ -180,6 +182,9 @@ impl<D: Document> Board<D> {
     pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
+        if let Some(full) = self.full.as_mut().filter(|_| !self.feed.is_subscribed()) {
+            full.content.echoes.note_settled(outbox, &full.content.replica, self.group);
+        }
         let renaming = self.feed.handle_heads(heads, &trimmed);
         self.full.iter_mut().filter(|_| !renaming.is_empty()).for_each(|full| full.rename(&renaming));
         self.notice_retreat(outbox);
@@ -283,6 +288,12 @@ impl<D: Document> Board<D> {
 
         let was_synced = self.witnesses.is_synced;
         let is_witnessed = self.witnesses.advance(core, &mut self.feed, is_complete);
+        if let Some(full) = &mut self.full
+            && (std::mem::take(&mut self.witnesses.have_lost_records)
+                || (is_witnessed && full.content.echoes.take_loss()))
+        {
+            full.content.resupply(core, outbox);
+        }
         if is_witnessed {
             self.is_caught_up = true;
             self.full
@@ -304,7 +315,10 @@ impl<D: Document> Board<D> {
             && !is_loading
             && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
         {
-            self.full.iter_mut().for_each(|full| full.content.forgo_gaps(core));
+            if let Some(full) = &mut self.full {
+                full.content.forgo_gaps(core);
+                full.content.grant_history_wish(core, outbox);
+            }
             if !std::mem::replace(&mut self.is_synced, true) {
                 core.context.emit(Event::Synced { group: self.group });
             }

@@ -149,12 +149,6 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&group).expect("the board is open").spoil(update.into());
     }
 
-    /// Makes an open board keep, on every device, whatever is deleted from now on. `None` if it does already.
-    pub fn keep_history(&mut self, group: GroupId) -> Result<Option<EditId>, Error> {
-        let state = self.board_state(group).filter(|state| !state.keeps_history());
-        state.map(BoardState::start_of_history).map(|update| self.apply_edit(group, update)).transpose()
-    }
-
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
     pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {

@@ -25,6 +25,21 @@ pub fn check_import(update: &[u8]) -> Result<(), Error> {
 }
 
 impl<S: Store, D: Document> Device<S, D> {
+    /// Makes an open board keep, on every device, whatever is deleted from now on. `None` if it does already, or is
+    /// not synced. Then the edit follows once it is, and what other members have deleted until then is not kept.
+    pub fn keep_history(&mut self, group: GroupId) -> Result<Option<EditId>, Error> {
+        self.keep_history_of(group, &[])
+    }
+
+    fn keep_history_of(&mut self, group: GroupId, import: &[u8]) -> Result<Option<EditId>, Error> {
+        if !self.takes_edits(group) {
+            self.check_writable(group)?;
+        }
+        self.leave_backstage(group);
+        let edit = self.boards.get_mut(&group).and_then(|board| board.keep_history(&mut self.core, import));
+        edit.map(|edit| self.apply_edit(group, edit)).transpose()
+    }
+
     /// Makes an edit of whatever an open board lacks of `update`. `None` if it lacks nothing.
     /// A refused import changes nothing, so `keeps_history` takes effect only after the checks.
     pub fn import(
@@ -35,11 +50,14 @@ impl<S: Store, D: Document> Device<S, D> {
     ) -> Result<Option<EditId>, Error> {
         self.check_writable(group)?;
         check_import(update)?;
-        if !self.board_state(group).ok_or(Error::NotMember)?.supports(update)? {
+        let (state, update) =
+            (self.board_state(group).ok_or(Error::NotMember)?, outline::without_history_mark(update)?);
+        state.check(update)?;
+        if !state.supports(update)? {
             let reason = "it builds on edits that neither it nor the board has; export the whole document";
             return Err(BadUpdate::from(reason).into());
         }
-        let history = if keeps_history { self.keep_history(group)? } else { None };
+        let history = if keeps_history { self.keep_history_of(group, update)? } else { None };
         let news = self.board_state(group).ok_or(Error::NotMember)?.news_in(update)?;
         let edit = news.map(|news| self.apply_edit(group, news)).transpose()?;
         self.review_refused(group);

@@ -39,6 +39,13 @@ pub(crate) fn outline(update: &[u8], mut visit: impl FnMut(Part)) -> Result<(), 
     Ok(())
 }
 
+/// The update without the mark by which an export says that its board keeps history.
+pub(crate) fn without_history_mark(update: &[u8]) -> Result<&[u8], BadUpdate> {
+    let mut reader = Reader::new(update);
+    reader.content_of_update(drop)?;
+    Ok(&update[..update.len() - reader.rest.len()])
+}
+
 /// Also refuses bytes after the update. Yjs ignores those, but in a file they are data that would be lost.
 pub(crate) fn check_alone(update: &[u8]) -> Result<(), BadUpdate> {
     check(update)?;

@@ -52,8 +52,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn update(&mut self, mut visit: impl FnMut(Piece<'a>)) -> Checked {
-        self.each_client(|reader| reader.blocks(&mut visit))?;
-        self.id_set(|ids| visit(Piece::Deletion(ids)))?;
+        self.content_of_update(&mut visit)?;
         if let Some(rest) = self.rest.strip_prefix(HISTORY_MARK) {
             let mut forgotten = Vec::new();
             self.rest = rest;
@@ -61,6 +60,12 @@ impl<'a> Reader<'a> {
             visit(Piece::History(forgotten));
         }
         Ok(())
+    }
+
+    /// All that Yjs reads of it.
+    pub fn content_of_update(&mut self, mut visit: impl FnMut(Piece<'a>)) -> Checked {
+        self.each_client(|reader| reader.blocks(&mut visit))?;
+        self.id_set(|ids| visit(Piece::Deletion(ids)))
     }
 
     pub fn state_vector(&mut self) -> Checked<Vec<Ids>> {

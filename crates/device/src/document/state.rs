@@ -29,6 +29,8 @@ pub struct BoardState {
     /// Since the last call of [`BoardState::take_split`].
     has_split_pair: bool,
     keeps_history: bool,
+    /// The board is about to keep history, and the content of these deleted ids with it.
+    wish: Option<IdSet>,
 }
 
 /// Of another device's account of a board.
@@ -193,9 +195,33 @@ impl BoardState {
         self.keeps_history
     }
 
-    /// An update after which the board keeps whatever else is deleted.
-    pub(crate) fn start_of_history(&self) -> Vec<u8> {
-        Union { forgotten: Some(self.pruned_with(&[]).deleted), ..Union::default() }.encode()
+    /// From now on it keeps the deleted content that `import` has, and that of [`BoardState::keep_deletions`].
+    pub(crate) fn wish_for_history(&mut self, import: &[u8]) {
+        let wish = self.wish.get_or_insert_default();
+        if let Ok(import) = Union::of([import]) {
+            import.ids(Detail::Content).intersection(&import.deleted).runs().for_each(|ids| wish.insert(ids));
+        }
+    }
+
+    /// Returns whether there is a wish for history, and these deletions have been added to it.
+    pub(crate) fn keep_deletions(&mut self, update: &[u8]) -> bool {
+        let Some(wish) = &mut self.wish else { return false };
+        let deleted = Union::of([update]).map(|union| union.deleted).unwrap_or_default();
+        deleted.runs().for_each(|ids| wish.insert(ids));
+        !deleted.is_empty()
+    }
+
+    /// Its deletions, as an update.
+    pub(crate) fn history_wish(&self) -> Option<Vec<u8>> {
+        self.wish.clone().map(|deleted| Union { deleted, ..Union::default() }.encode())
+    }
+
+    /// An update after which every member keeps what was wished for and whatever else is deleted, unless they do already.
+    pub(crate) fn grant_history_wish(&mut self) -> Option<Vec<u8>> {
+        let wish = self.wish.take().filter(|wish| !self.keeps_history || !wish.is_empty())?;
+        let Union { deleted, forgotten: earlier, .. } = self.pruned_with(&[]);
+        let forgotten = Some(earlier.as_ref().unwrap_or(&deleted).difference(&wish));
+        (forgotten != earlier).then(|| Union { forgotten, ..Union::default() }.encode())
     }
 
     /// Replaces the updates by one, without deleted content, and returns that.
@@ -233,8 +259,16 @@ impl BoardState {
     }
 
     fn pruned_with<'a>(&'a self, readable: &[&'a [u8]]) -> Union<'a> {
-        let updates = self.updates.iter().map(|update| &update[..]).chain(readable.iter().copied());
-        Union::of(updates).expect("they have been read before").pruned()
+        let union_with = |others: &[&'a [u8]]| {
+            let updates = self.updates.iter().map(|update| &update[..]).chain(others.iter().copied());
+            Union::of(updates).expect("they have been read before")
+        };
+        let union = union_with(readable);
+        let Some(wish) = self.wish.as_ref().filter(|_| union.forgotten.is_none()) else {
+            return union.pruned();
+        };
+        let forgotten = Some(union_with(&[]).pruned().deleted.difference(wish));
+        Union { forgotten: None, ..Union { forgotten, ..union }.pruned() }
     }
 }
 

@@ -187,7 +187,8 @@ fn deleted_content_is_dropped_until_the_board_keeps_history() {
     let document = YrsDocument::new(1);
     let mut state = state_of(&[&set(&document, "k", "earliest"), &set(&document, "k", "earlier")]);
     assert!(!has(&state.encode(), b"earliest"));
-    let (start, last) = (state.start_of_history(), set(&document, "k", "last"));
+    state.wish_for_history(&[]);
+    let (start, last) = (state.grant_history_wish().unwrap(), set(&document, "k", "last"));
     let mut unaware = state_of(&[&state.encode(), &last]);
     unaware.fold();
     for update in [&start, &last] {

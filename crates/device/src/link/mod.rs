@@ -101,6 +101,12 @@ impl Link {
         self.reachable().iter().filter(|relay| !busy.contains(*relay)).count()
     }
 
+    /// How many relays are in reach, and not turning records away.
+    pub fn storing_relays(&self) -> usize {
+        let swamped = self.word().map(|word| word.swamped).unwrap_or_default();
+        self.reachable().iter().filter(|relay| !swamped.contains(*relay)).count()
+    }
+
     /// Whether this many relays are in reach, but too many of them are swamped for as many receipts.
     pub fn is_short_of_signers(&self, wanted: usize, now: Time) -> bool {
         let swamped = self.word().map(|word| word.swamped).unwrap_or_default();

@@ -3,6 +3,7 @@
 mod entry;
 mod gate;
 mod gesture;
+mod pointers;
 mod queue;
 mod recall;
 mod receipts;

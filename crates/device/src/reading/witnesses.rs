@@ -4,6 +4,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
@@ -18,14 +19,18 @@ use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
 use crate::refusals::PutOff;
 
+/// Of this many relays, one has signed for any edit that is saved.
+pub(crate) const WITH_ONE_SIGNER: usize = RELAYS - SAVED_RELAYS + 1;
 /// Rounds that may fail while too few relays are ready, before the own relay is doubted for saying so.
 const FAILURES_AMONG_BUSY: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
     pub is_synced: bool,
-    /// The newest that a majority of the witnesses in one round were in.
-    pub epoch: Option<u64>,
+    /// The newest that each relay was in when all that it held was read.
+    epochs: [Option<u64>; RELAYS],
+    /// No witness of a sync holds some record that a majority once did.
+    pub have_lost_records: bool,
     /// The last relay that alone claimed to hold more than the device could get.
     pub ahead: Option<RelayId>,
     round: Option<Box<Round>>,
@@ -46,6 +51,8 @@ struct Round {
     asked: RelaySet,
     /// The device's, when it asked.
     epoch: Option<u64>,
+    /// What was confirmed then, if the round is for a sync and has yet to be compared with that.
+    confirmed: Heads,
     answers: Vec<Witness>,
     began: Time,
     majority_at: Option<Time>,
@@ -73,6 +80,11 @@ impl Witnesses {
         if !std::mem::replace(&mut self.is_in_use, true) {
             self.plan(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
         }
+    }
+
+    /// The relays that have borne witness in this epoch or a later one.
+    pub fn in_epoch(&self, epoch: u64) -> RelaySet {
+        RelayId::ALL.into_iter().filter(|relay| self.epochs[relay.index()] >= Some(epoch)).collect()
     }
 
     pub fn is_asking(&self) -> bool {
@@ -141,15 +153,17 @@ impl Witnesses {
             .as_ref()
             .is_some_and(|round| is_stuck && core.context.is_due(feed.topic, round.began + ASK_EVERY))
         {
-            self.ask(core, feed.topic);
+            self.ask(core, feed);
         }
         if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
-            self.ask(core, feed.topic);
+            self.ask(core, feed);
         }
         has_succeeded
     }
 
-    fn ask<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
+    fn ask<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed) {
+        let (topic, confirmed) =
+            (feed.topic, if self.is_synced { Vec::new() } else { feed.cursor.confirmed() });
         let epoch = topic.group().and_then(|group| core.epoch(group));
         let context = &mut core.context;
         let Some(own) = context.relay() else { return };
@@ -171,7 +185,16 @@ impl Witnesses {
         context.send(Request::AskWitnesses { topic, nonce, relays: asked, is_routine });
         context.agenda.wake(topic, expiry);
         let (began, answers) = (context.now(), Vec::new());
-        self.round = Some(Box::new(Round { nonce, asked, epoch, answers, began, majority_at: None, expiry }));
+        self.round = Some(Box::new(Round {
+            nonce,
+            asked,
+            epoch,
+            confirmed,
+            answers,
+            began,
+            majority_at: None,
+            expiry,
+        }));
         (self.next_round, self.is_in_use) = (None, false);
     }
 
@@ -220,7 +243,15 @@ impl Witnesses {
         };
         let is_expired = context.is_due(topic, expiry);
         let reachable = context.link.reachable();
-        if covered.len() >= MAJORITY && is_complete {
+        // A relay that turns records away bears no witness to them, and one that is out of reach cannot.
+        let has_four =
+            !self.is_synced && topic.group().is_some() && context.link.storing_relays() >= WITH_ONE_SIGNER;
+        let needed = if has_four { WITH_ONE_SIGNER } else { MAJORITY };
+        if round.answers.len() >= needed {
+            let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));
+            self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);
+        }
+        if covered.len() >= MAJORITY && round.answers.len() - uncovered >= needed && is_complete {
             let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);
             let has_all = round.asked.iter().all(|relay| has_answered(relay) || !reachable.contains(relay));
             let has_waited =
@@ -234,9 +265,9 @@ impl Witnesses {
                 self.ahead = round.answers.iter().find(is_ahead).map(|witness| witness.relay).or(self.ahead);
                 let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
                 feed.cursor.confirm(&heads, MAJORITY);
-                let mut epochs: Vec<_> = covered.iter().map(|witness| witness.statement.epoch).collect();
-                epochs.sort_unstable();
-                self.epoch = self.epoch.max(epochs[epochs.len() - MAJORITY]);
+                for Witness { relay, statement, .. } in &covered {
+                    self.epochs[relay.index()] = self.epochs[relay.index()].max(statement.epoch);
+                }
                 let is_stale = |witness: &Witness| {
                     Some(witness.relay) == context.relay() && witness.statement.epoch < round.epoch
                 };
@@ -268,6 +299,14 @@ impl Witnesses {
         }
         false
     }
+}
+
+/// Once an origin has told two stories, relays may hold one under any of its names.
+fn may_hold(heads: &Heads, log: LogId, head: Head) -> bool {
+    let has_stories = log.is_branch() || heads.iter().any(|(other, _)| other.is_branch());
+    heads.iter().any(|(other, held)| {
+        (*other == log || has_stories && other.relay == log.relay) && held.position >= head.position
+    })
 }
 
 /// The witnesses that hold nothing unread, and how many do. One whose heads can be neither matched nor

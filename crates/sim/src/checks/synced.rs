@@ -48,8 +48,8 @@ impl Synced {
         }
     }
 
-    /// An edit that raced its author's removal is excused until the device has heard from two sound relays
-    /// that held it in time. It counts later, when a fence or a pledge has come.
+    /// A removed writer's edit is excused only if a faulty relay may have signed for it, and a sound one that held
+    /// it in time has not been heard since the removal. Nothing then tells it from an edit that was never saved.
     /// A stream is merged in order, so the edits behind such a one wait with it.
     pub fn see_synced(
         &mut self,
@@ -65,12 +65,12 @@ impl Synced {
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
-                let has_shown_fence = |relay: &RelayId| {
-                    !liars.contains(*relay)
-                        && !self.forgetful.contains(*relay)
-                        && witnessed.and_then(|epochs| epochs.get(relay)) >= Some(&removal)
-                };
-                holders.len() < RELAYS && holders.iter().filter(has_shown_fence).count() < SAVED_RELAYS
+                let is_sound = |relay: &RelayId| !liars.contains(*relay) && !self.forgetful.contains(*relay);
+                let is_heard =
+                    |relay: &RelayId| witnessed.and_then(|epochs| epochs.get(relay)) >= Some(&removal);
+                let sound: RelaySet = holders.iter().filter(is_sound).collect();
+                let heard = sound.iter().filter(is_heard).count();
+                sound != holders && holders.len() < RELAYS && heard < sound.len().clamp(1, SAVED_RELAYS)
             })
         };
         let is_missing = |made: &&Made| made.group == group && !text.contains(&made.mark);

@@ -9,6 +9,7 @@ mod full_disks;
 mod full_networks;
 mod gestures;
 mod guests;
+mod history;
 mod late_relays;
 mod leaving;
 mod liars;
@@ -35,6 +36,7 @@ mod stand_ins;
 mod starved_nodes;
 mod stories;
 mod swapped_blobs;
+mod synced;
 
 use std::cell::Cell;
 use std::rc::Rc;

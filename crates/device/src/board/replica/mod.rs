@@ -60,7 +60,7 @@ pub(super) struct Pending {
     /// Blobs that records which are read and merged have made redundant. A snapshot may release only these,
     /// since one that replaces it is sure to include the records under it, and nothing else.
     pub spent: Vec<BlobId>,
-    /// Those of own edits that have yet to come back from a relay.
+    /// Those of edits that were merged before their records were read: own ones, and those of a snapshot's author.
     unechoed: Vec<(EditId, BlobId)>,
 }
 
@@ -135,12 +135,18 @@ impl Replica {
         }
         self.pending.evidence.absorb(other.evidence);
         other.spent.into_iter().for_each(|blob| self.spend(blob));
+        // The streams include these edits, so their records will be passed over unopened.
+        other.unechoed.into_iter().for_each(|(edit, blob)| self.spend_on_echo(edit, blob));
+        let Pending { spent, unechoed, .. } = &mut self.pending;
+        unechoed.retain(|(_, blob)| !spent.contains(blob));
         self.has_pending_changed = true;
     }
 
     pub fn spend_on_echo(&mut self, edit: EditId, blob: BlobId) {
-        self.pending.unechoed.push((edit, blob));
-        self.has_pending_changed = true;
+        if !self.pending.unechoed.contains(&(edit, blob)) {
+            self.pending.unechoed.push((edit, blob));
+            self.has_pending_changed = true;
+        }
     }
 
     fn spend(&mut self, blob: BlobId) {

@@ -3,8 +3,9 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use tessellate_wire::Hash;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
+use tessellate_wire::{BlobId, Hash, RelaySet};
 
 use super::opening::Opened;
 use super::{
@@ -17,6 +18,7 @@ use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
+use crate::reading::witnesses::WITH_ONE_SIGNER;
 use crate::sealing::parse_authored;
 use crate::{Edits, Store};
 
@@ -25,6 +27,11 @@ impl Pending {
         let places = self.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
         places.for_each(|(log, _)| renaming.apply(log));
         self.evidence.rename(renaming);
+    }
+
+    /// Whether a merged edit has made the blob redundant.
+    pub fn has_spent(&self, blob: BlobId) -> bool {
+        self.spent.contains(&blob) || self.unechoed.iter().any(|(_, spent)| *spent == blob)
     }
 
     pub fn has_waiting(&self, digest: &Hash) -> bool {
@@ -90,13 +97,13 @@ impl Replica {
         accepted
     }
 
-    /// Whether a removed writer's record may be about to count: witnesses have spoken only for `witnessed`,
-    /// when they had no fences yet, or the evidence for it has yet to be confirmed.
+    /// Whether a removed writer's record may be about to count: too few relays have been heard since they learned of
+    /// the removal, or the evidence for it has yet to be confirmed. `witnessed` gives the witnesses from an epoch on.
     pub fn awaits_evidence<S: Store>(
         &self,
         core: &mut Core<S>,
         cursor: &Cursor,
-        witnessed: Option<u64>,
+        witnessed: impl Fn(u64) -> RelaySet,
     ) -> bool {
         let mut all_evidence = None;
         self.pending.waiting.iter().any(|((stream, sequence, digest), Waiting { record, places })| {
@@ -107,7 +114,12 @@ impl Replica {
                 && let Authority::LostIn(epoch) = core.authority(self.group, &record.header)
             {
                 let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
-                witnessed < Some(epoch)
+                // If it was saved, its origin has published a pledge with its fence, and so has one of any four relays.
+                let heard: RelaySet =
+                    witnessed(epoch).iter().chain(self.pending.evidence.fenced_since(epoch)).collect();
+                witnessed(epoch).len() < MAJORITY
+                    || (heard.len() < WITH_ONE_SIGNER
+                        && !places.iter().all(|(log, _)| heard.contains(log.relay)))
                     || (evidence.may_vouch_for(cursor, digest, places, epoch)
                         && self.pending.evidence.judge(cursor, digest, places, epoch) == Verdict::Waits)
             } else {

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::ids::RELAYS;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
@@ -65,8 +65,11 @@ impl<S: Store> Owner<S> {
             relays.iter().map(|relay| cx.federation.owner(relay, topic.shard())).collect();
         let enough = cx.peers.enough_of(owners.iter().copied());
         // A peer that is behind has no time, and little to say. But one of the others may never answer.
-        let asks_all =
-            enough.len() + 1 >= owners.len() || self.follower.is_repairing() || cx.random().is_multiple_of(4);
+        let is_short_for_sync = owners.len() == RELAYS && !is_routine && enough.len() < MAJORITY;
+        let asks_all = is_short_for_sync
+            || enough.len() + 1 >= owners.len()
+            || self.follower.is_repairing()
+            || cx.random().is_multiple_of(4);
         for &owner in &owners {
             let is_wanted = asks_all || enough.iter().any(|(peer, _)| *peer == owner);
             if is_wanted && cx.peers.round_trip(owner).is_some() {

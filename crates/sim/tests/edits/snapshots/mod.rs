@@ -2,6 +2,7 @@
 
 mod questions;
 mod reading;
+mod removals;
 mod seconding;
 mod taking;
 

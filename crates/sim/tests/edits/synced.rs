@@ -1,0 +1,173 @@
+//! A board is not called synced without an edit that was saved.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::{add_member, count_events, move_to, pin, team};
+
+fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
+    world.device(device).board_status(group).is_synced
+}
+
+/// Syncs afresh. `None` if that takes longer, and otherwise whether the board then has the key.
+fn has_when_synced(world: &mut World, device: Dev, group: GroupId, within_s: u64) -> Option<bool> {
+    world.act(device, |core| core.sync_board(group));
+    let is_synced = world.run_within(Duration::from_secs(within_s), |world| is_synced(world, device, group));
+    is_synced.then(|| world.board(device, group).contains_key("key"))
+}
+
+/// Relays 0 and 1 sign for Bob's edit and go down. The other three have never seen it.
+fn save_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let (devices @ [ann, bob, cat], group) = team(&mut world);
+    [ann, cat].into_iter().for_each(|device| move_to(&mut world, device, relay(2)));
+    [ann, cat].into_iter().for_each(|device| pin(&mut world, device, relay(2)));
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let edit = world.set(bob, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(bob);
+    (0..2).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(Duration::from_secs(3));
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(3));
+    assert!(!world.board(ann, group).contains_key("key"));
+    (world, devices, group)
+}
+
+#[test]
+fn a_sync_waits_for_a_slow_fourth_relay_that_alone_has_a_saved_edit() {
+    let (mut world, [ann, ..], group) = save_at_two(1);
+    // It answers heartbeats, and is late with all else.
+    let late_until = world.now() + Duration::from_secs(20);
+    let is_late = Rc::new(Cell::new(true));
+    let is_still_late = is_late.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Ping { .. } | PeerMessage::Pong(_)) => Fate::Deliver,
+        _ if packet.from.relay() == Some(relay(1)) && is_still_late.get() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(8));
+    assert_eq!(has_when_synced(&mut world, ann, group, 10), None);
+    world.run_for(late_until - world.now());
+    is_late.set(false);
+    assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
+}
+
+#[test]
+fn a_removed_writers_saved_edit_is_there_as_soon_as_one_signer_is_back() {
+    let (mut world, [ann, bob, cat], group) = save_at_two(2);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(has_when_synced(&mut world, cat, group, 10), Some(true));
+}
+
+/// The others copy the edit from a signer that goes down again before it has heard of the removal.
+#[test]
+fn a_sync_waits_for_a_signer_of_a_removed_writers_edit_that_three_other_relays_hold() {
+    let (mut world, [ann, bob, cat], group) = save_at_two(3);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(_)) if packet.to.relay() == Some(relay(1)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(8));
+    assert_eq!(has_when_synced(&mut world, cat, group, 10), None);
+    world.kill(relay(1));
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(has_when_synced(&mut world, cat, group, 10), None);
+    world.stop_tampering();
+    world.start(relay(1));
+    assert_eq!(has_when_synced(&mut world, cat, group, 30), Some(true));
+}
+
+fn fill_three(world: &mut World, group: GroupId) {
+    for seat in 2..5 {
+        let owner = world.federation().owner(relay(seat), group.shard());
+        world.feed_node(owner, |core| core.set_disk_nearly_full(true));
+    }
+}
+
+#[test]
+fn full_relays_do_not_call_a_board_complete_after_a_restart() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    fill_three(&mut world, group);
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(Duration::from_secs(2));
+    (0..2).for_each(|seat| world.kill(relay(seat)));
+    (2..5).for_each(|seat| world.restart(relay(seat)));
+    fill_three(&mut world, group);
+    world.start(bob);
+    assert_eq!(has_when_synced(&mut world, bob, group, 30), None);
+    assert!(!world.status(world.federation().owner(relay(2), group.shard())).unwrap().is_repaired);
+    world.settle();
+}
+
+#[test]
+fn full_relays_do_not_call_a_board_complete_that_a_peer_has_listed() {
+    let (mut world, [ann, ..], group) = save_at_two(5);
+    fill_three(&mut world, group);
+    world.close(ann, group);
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(15));
+    assert!(!world.status(world.federation().owner(relay(4), group.shard())).unwrap().is_repaired);
+}
+
+/// Ann edits, and Bob reads that only if he is `online`. Then all five relays go back to before the edit.
+fn restore_all(seed: u64, is_bob_online: bool, rest: Duration) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob], group) = team(&mut world);
+    let devices @ [.., viewer] = [ann, bob, add_member(&mut world, ann, group, 3, Role::Viewer)];
+    world.set(ann, group, "early", "1");
+    world.settle();
+    world.kill(viewer);
+    let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    if !is_bob_online {
+        world.kill(bob);
+    }
+    world.set(ann, group, "key", "1");
+    world.run_until("it has left the outbox", |world| world.device(ann).board_status(group).unsettled == 0);
+    world.run_for(rest);
+    devices.into_iter().for_each(|device| world.kill(device));
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    (world, devices, group)
+}
+
+fn assert_published_again(world: &mut World, [holder, viewer]: [Dev; 2], group: GroupId) {
+    world.start(holder);
+    assert_eq!(has_when_synced(world, holder, group, 60), Some(true));
+    world.run_for(Duration::from_secs(2));
+    world.start(viewer);
+    world.open(viewer, group);
+    assert_eq!(has_when_synced(world, viewer, group, 60), Some(true));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(count_events(world, holder, |event| matches!(event, Event::Republished { .. })), 1);
+}
+
+#[test]
+fn an_author_publishes_again_what_restored_relays_lack() {
+    for rest in [ms(0), Duration::from_secs(40)] {
+        let (mut world, [ann, _, viewer], group) = restore_all(6, false, rest);
+        assert_published_again(&mut world, [ann, viewer], group);
+    }
+}
+
+#[test]
+fn so_does_a_writer_that_has_only_read_it() {
+    let (mut world, [_, bob, viewer], group) = restore_all(7, true, Duration::from_secs(40));
+    assert_published_again(&mut world, [bob, viewer], group);
+}
