@@ -7,6 +7,7 @@ import type { Page } from 'playwright-core';
 
 import {
   arrive,
+  blockWrites,
   button,
   confirm,
   goHome,
@@ -32,21 +33,6 @@ const phone = (await newBrowser(world)).page;
 let code = '';
 
 const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
-
-/** Keeps a transaction open on the device's rows, behind which its writes wait. */
-async function blockWrites(page: Page, forMs: number): Promise<void> {
-  await page.evaluate(async (forMs) => {
-    const [database] = await indexedDB.databases();
-    const opening = indexedDB.open(database?.name ?? '');
-    await new Promise((resolve) => (opening.onsuccess = resolve));
-    const rows = opening.result.transaction('rows', 'readwrite').objectStore('rows');
-    await new Promise((resolve) => (rows.count().onsuccess = resolve));
-    void (async (until) => {
-      while (Date.now() < until) await new Promise((resolve) => (rows.count().onsuccess = resolve));
-      opening.result.close();
-    })(Date.now() + forMs);
-  }, forMs);
-}
 
 test('a viewer’s name shows though no editor was online with it', async () => {
   const link = await ada.inviteLink('Can view');

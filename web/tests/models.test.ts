@@ -82,6 +82,7 @@ test('a board that is moved a hundred times is no larger than after the first, a
   const first = size();
   for (let x = 102; x <= 200; x++) move(x);
   assert.ok(size() < first + 100);
-  store.write(ids.map((id) => ({ id, before: at(200) })));
+  store.delete(ids);
+  store.eraseDeletedBy(store.deleters());
   assert.ok(size() < first / 5);
 });

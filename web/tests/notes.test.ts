@@ -55,3 +55,17 @@ test('bold made and unmade by key, and pasted Windows lines, are the same for bo
   await bo.type('!');
   assert.equal((await agree(both)).notes, '**Word** a\n<b>b</b>!');
 });
+
+test(
+  'words that the other deleted stay away when a deletion of the notes is undone',
+  { todo: true },
+  async () => {
+    await bo.type('Budget 100');
+    const board = await apart(both, async () => {
+      await ada.notes.focus();
+      await press(ada, 'Control+a', 'Delete', 'Control+z');
+      await press(bo, 'Backspace', 'Backspace', 'Backspace', '2', '5', '0');
+    });
+    assert.equal(board.notes, 'Budget 250');
+  },
+);

@@ -3,6 +3,7 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 
 import * as prng from 'lib0/prng';
 
@@ -25,6 +26,8 @@ import { World, eventually } from './support/world.js';
 const FIRST_SEED = Number(process.env.FIRST_SEED ?? 0);
 const SEEDS = Number(process.env.SEEDS ?? 3);
 const STEPS = 30;
+/** Each is left unfinished for a while, during which the others act. */
+const GESTURES = ['writeSlowly', 'writeSlowly', 'drag', 'drag', 'resize', 'useMenu', 'leave'] as const;
 const COLOURS = ['#ffc9c9', '#b2f2bb', '#a5d8ff', '#ffec99'];
 /** Each is typed once, so that it can be found again whatever is typed around it. */
 const LETTERS = Array.from({ length: 300 }, (_, at) => String.fromCharCode(0x100 + at));
@@ -35,8 +38,6 @@ class Ledger {
   readonly makers = new Map<string, Person>();
   /** Shapes and letters that someone deleted, or that their maker undid. */
   readonly excused = new Set<string>();
-  /** Who has deleted each shape. */
-  readonly deleters = new Map<string, Set<Person>>();
   /** The text on the canvas that each letter went into. */
   readonly homes = new Map<string, string>();
   /** A shape's place is set by one person and its colour by another, so each has one right value. */
@@ -65,11 +66,6 @@ class Ledger {
     return letters;
   }
 
-  noteDeletion(thing: string, person: Person): void {
-    this.excused.add(thing);
-    this.deleters.set(thing, (this.deleters.get(thing) ?? new Set()).add(person));
-  }
-
   setterOf(id: string, property: Property): Person | undefined {
     const maker = this.people.indexOf(this.makers.get(id) as Person);
     return maker < 0 ? undefined : this.people[(maker + (property === 'x' ? 0 : 1)) % this.people.length];
@@ -87,12 +83,7 @@ class Ledger {
     const letters = thingsOn(board).filter((thing) => LETTERS.includes(thing) && !isExcused(thing));
     assert.equal(letters.length, new Set(letters).size, 'a letter is there twice');
     for (const shape of board.shapes) {
-      // One person's Undo brings back the shape as they knew it, and not the changes that another has deleted.
-      const mayBeEarlier = (this.deleters.get(shape.id)?.size ?? 0) > 1;
       for (const property of PROPERTIES) {
-        const wasSeen = ({ shapes }: { shapes: Shape[] }) =>
-          shapes.some((seen) => seen.id === shape.id && seen[property] === shape[property]);
-        if (mayBeEarlier && this.steps.some(wasSeen)) continue;
         const value = this.values[property].get(shape.id);
         if (value !== undefined) assert.equal(shape[property], value, this.storyOf(shape.id, property));
       }
@@ -115,7 +106,7 @@ class User {
     private readonly random: prng.PRNG,
   ) {}
 
-  async act(): Promise<void> {
+  async act(gestures: readonly (typeof GESTURES)[number][]): Promise<void> {
     const actions = [
       'draw',
       'draw',
@@ -142,7 +133,7 @@ class User {
       'switchLine',
     ] as const;
     for (let step = 0; step < STEPS; step++) {
-      const action = prng.oneOf(this.random, [...actions]);
+      const action = prng.oneOf(this.random, [...actions, ...gestures, ...gestures]);
       await this[action]();
       this.ledger.note(this.person, action, await this.person.scene());
     }
@@ -213,27 +204,103 @@ class User {
   }
 
   private async erase(): Promise<void> {
-    const shape = await this.select();
-    if (!shape) return;
-    const before = await this.person.scene();
-    await press(this.person, 'Delete');
-    const labels = before.shapes.filter(({ containerId }) => containerId === shape.id);
-    for (const { id } of [shape, ...labels]) this.ledger.noteDeletion(id, this.person);
+    if (await this.select()) await this.deleteSelection('key');
+  }
+
+  private async useMenu(): Promise<void> {
+    const [at, isDeleting] = [await this.onShape(undefined, true), prng.bool(this.random)];
+    await this.deselect();
+    await this.person.page.mouse.click(...at, { button: 'right' });
+    await this.linger();
+    if (isDeleting) await this.deleteSelection('menu');
+    else await this.pickInMenu('bringToFront');
+    await this.deselect();
+  }
+
+  private async deleteSelection(by: 'key' | 'menu'): Promise<void> {
+    const { shapes, selected } = await this.person.scene();
+    await (by === 'key' ? press(this.person, 'Delete') : this.pickInMenu('deleteSelectedElements'));
+    for (const { id, containerId } of shapes)
+      if (selected.includes(id) || selected.includes(containerId ?? '')) this.ledger.excused.add(id);
+  }
+
+  /** The entry is missing if the menu is the empty canvas's, or someone else has deleted the shape. */
+  private pickInMenu(entry: string): Promise<void> {
+    return this.person.page.evaluate(
+      (entry) => document.querySelector<HTMLElement>(`.context-menu [data-testid="${entry}"]`)?.click(),
+      entry,
+    );
+  }
+
+  private async drag(): Promise<void> {
+    const at = await this.onShape('x', true);
+    await this.deselect();
+    await this.pull(at, [this.oneOf(-30, 30), 20]);
+  }
+
+  private async resize(): Promise<void> {
+    const shape = await this.select('x');
+    if (shape?.type !== 'rectangle' && shape?.type !== 'ellipse') return;
+    const [x, y] = await middleOf(this.person, { ...shape, y: shape.y + shape.height, height: 0 });
+    if (y < 700) await this.pull([x, y + 4], [0, 30]);
+  }
+
+  /** Lets go at once if the press has selected a shape that is another person's to move. */
+  private async pull([x, y]: Point, [right, down]: Point): Promise<void> {
+    const { mouse } = this.person.page;
+    await mouse.move(x, y);
+    await mouse.down();
+    const { selected } = await this.person.scene();
+    if (selected.length === 1 && this.ledger.setterOf(selected[0] ?? '', 'x') === this.person) {
+      await mouse.move(x + right / 2, y + down / 2, { steps: 2 });
+      await this.linger();
+      await mouse.move(x + right, y + down, { steps: 2 });
+      await mouse.up();
+      await this.noteValues(selected, ['x']);
+    } else {
+      await mouse.up();
+    }
+  }
+
+  /** In the middle of a text, without closing it. */
+  private async leave(): Promise<void> {
+    const { page } = this.person;
+    const { hash } = new URL(page.url());
+    await this.startWriting();
+    await page.evaluate(() => void (location.hash = '#/'));
+    await page.getByRole('heading', { name: 'Your boards' }).waitFor();
+    await page.evaluate((hash) => void (location.hash = hash), hash);
+    await page.getByTestId('toolbar-rectangle').waitFor({ state: 'attached' });
+    await page.locator('.cm-content[contenteditable=true]').waitFor();
+  }
+
+  private linger(): Promise<void> {
+    return sleep(prng.int32(this.random, 100, 600));
   }
 
   private async write(): Promise<void> {
+    await this.startWriting();
+    await press(this.person, 'Escape');
+  }
+
+  private async writeSlowly(): Promise<void> {
+    await this.startWriting(() => this.linger());
+    await press(this.person, 'Escape');
+  }
+
+  private async startWriting(afterLetter?: () => Promise<void>): Promise<void> {
     const { person, ledger } = this;
     const [at, key] = [await this.onShape(), this.oneOf('Control+Home', 'Control+End')];
     await this.deselect();
     await person.page.mouse.dblclick(...at);
     const { editing } = await person.scene();
-    if (!editing) return press(person, 'Escape');
+    if (!editing) return;
     await press(person, key);
     for (const letter of ledger.newLetters(person)) {
       ledger.homes.set(letter, editing);
       await person.page.keyboard.type(letter);
+      await afterLetter?.();
     }
-    await press(person, 'Escape');
   }
 
   private async undo(): Promise<void> {
@@ -280,16 +347,15 @@ class User {
       await press(this.person, `Control+${key}`);
       const left = new Set(thingsOn(await boardOf(this.person)));
       for (const thing of before)
-        if (!left.has(thing) && this.ledger.makers.get(thing) === this.person)
-          this.ledger.noteDeletion(thing, this.person);
+        if (!left.has(thing) && this.ledger.makers.get(thing) === this.person) this.ledger.excused.add(thing);
     }
   }
 
-  private async noteValues(ids: string[]): Promise<void> {
+  private async noteValues(ids: string[], properties: readonly Property[] = PROPERTIES): Promise<void> {
     const { shapes } = await this.person.scene();
     for (const id of ids) {
       const shape = shapes.find((shape) => shape.id === id && !['arrow', 'text'].includes(shape.type));
-      for (const property of PROPERTIES) {
+      for (const property of properties) {
         if (this.ledger.setterOf(id, property) === this.person)
           this.ledger.values[property].set(id, shape?.[property]);
       }
@@ -357,14 +423,22 @@ after(() => world.stop());
 const NAMES = ['Ada', 'Bo', 'Cy'];
 const everyone = await Promise.all(NAMES.map((name) => arrive(world, name)));
 
-for (let seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-  test(`people who act at random end with one board and lose no work, seed ${seed}`, async (t) => {
+const seeds = Array.from({ length: SEEDS }, (_, at) => FIRST_SEED + at);
+const histories = [
+  ...seeds.map((seed) => ({ seed, gestures: [], who: 'act at random' })),
+  ...seeds
+    .filter((seed) => seed % 2)
+    .map((seed) => ({ seed, gestures: GESTURES, who: 'also pause in gestures' })),
+];
+
+for (const { seed, gestures, who } of histories) {
+  test(`people who ${who} end with one board and lose no work, seed ${seed}`, async (t) => {
     const people = everyone.slice(0, 3 - (seed % 2)) as [Person, ...Person[]];
     await newBoard(...people);
     const ledger = new Ledger(people);
     const users = people.map((person, at) => new User(person, ledger, prng.create(seed * 3 + at + 1)));
     // All finish before a failure is reported, so that none cuts a line during the next seed.
-    const acts = users.map((user) => user.act());
+    const acts = users.map((user) => user.act(gestures));
     await Promise.allSettled(acts);
     for (const { line } of people) line.mend();
     await Promise.all(acts);

@@ -1,5 +1,5 @@
 import { Suspense, lazy, useEffect, useState } from 'react';
-import type { Tessellate } from 'tessellate-sync';
+import type { BoardId, Tessellate } from 'tessellate-sync';
 
 import { Home } from './Home';
 import { useHash, useLive } from './hooks';
@@ -16,7 +16,10 @@ const BoardPage = lazy(() =>
 
 export function App({ federation, resumed }: { federation: string; resumed: Session | undefined }) {
   const [session, setSession] = useState(resumed);
-  const [, screen, argument = ''] = useHash().split('/');
+  // A board stays open, whatever the address says, until its work is on the disk or the user gives that up.
+  const [unstored, setUnstored] = useState<BoardId>();
+  const [hash, heldHash] = [useHash(), unstored && `#/board/${unstored}`];
+  const [, screen, argument = ''] = (heldHash ?? hash).split('/');
   const stopped = useStopped(session?.client);
   if (!session || stopped) {
     const wasCleared = !!stopped && stopped.code !== 'signed-out';
@@ -37,10 +40,19 @@ export function App({ federation, resumed }: { federation: string; resumed: Sess
         <Join key={argument} client={client} invite={argument} />
       ) : screen === 'board' ? (
         <Suspense fallback={<p className="blank">Loading the board…</p>}>
-          <BoardPage key={argument} session={session} id={argument} />
+          <BoardPage key={argument} session={session} id={argument} onUnstored={setUnstored} />
         </Suspense>
       ) : (
         <Home session={session} />
+      )}
+      {heldHash && !`${hash}/`.startsWith(`${heldHash}/`) && (
+        <div className="toast leaving row wrap" role="alertdialog" aria-label="Still saving">
+          <span className="grow">
+            Your last change is still being saved. The board closes once that is done.
+          </span>
+          <button onClick={() => (location.hash = heldHash)}>Stay</button>
+          <button onClick={() => setUnstored(undefined)}>Leave anyway</button>
+        </div>
       )}
       <Trouble client={client} />
     </>

@@ -51,7 +51,7 @@ export function Changes({ client, about, nameOf }: Props) {
   const isOnline = connection === 'online' || connection === 'connecting';
   const waiting = changes.filter(({ state }) => state === 'waiting');
   const isSlow = useLasting(waiting.length > 0, BLIP_MS) || (waiting.length > 0 && !isOnline);
-  const refused = changes.filter(({ state }) => state === 'refused');
+  const refused = changes.filter((change) => change.state === 'refused' && !isOutdated(change, changes));
   const line = ({ asked, board }: ChangeInfo) => {
     const info = nameOf ? undefined : client.boards.find(({ id }) => id === board);
     return (
@@ -81,6 +81,17 @@ export function Changes({ client, about, nameOf }: Props) {
       ))}
     </>
   );
+}
+
+/** A refusal says nothing true once the same change has gone through, or the user is done with the board. */
+function isOutdated({ id, board, asked }: ChangeInfo, changes: ChangeInfo[]): boolean {
+  return changes
+    .filter((later) => later.id > id && later.board === board && later.state === 'committed')
+    .some(
+      (later) =>
+        ['leave', 'delete'].includes(later.asked.type) ||
+        JSON.stringify(later.asked) === JSON.stringify(asked),
+    );
 }
 
 function describe(asked: Asked, nameOf: (user: UserId) => string): string {

@@ -3,15 +3,17 @@ import type { Device, Tessellate } from 'tessellate-sync';
 
 import { Changes, ofType, useAsking, useWaiting } from './Changes';
 import { useAction, useAnswer } from './hooks';
-import { Confirm, Copyable, Dialog, Problem } from './parts';
+import { Confirm, Copyable, Dialog, NameField, Problem } from './parts';
 import { ReplaceKey } from './RecoveryKey';
-import { count, dateOf } from './words';
+import { count, dateOf, titleOf } from './words';
 
 export function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
   const read = useCallback(() => readDevices(client), [client]);
   const devices = useAnswer(client, 'devices', read) ?? [];
   const readPersistent = useCallback(() => client.persistent, [client]);
   const mayBeCleared = useAnswer(client, 'devices', readPersistent) === false;
+  const readLinks = useCallback(() => describeLinks(client), [client]);
+  const links = useAnswer(client, 'boards', readLinks);
   const { run, isWaiting, error } = useAction();
   const asking = useAsking(client);
   const [code, setCode] = useState<{ secret: string; id: string | undefined }>();
@@ -32,16 +34,12 @@ export function Devices({ client, onClose }: { client: Tessellate; onClose: () =
             <li key={device.id}>
               <span className="grow">
                 {device.current ? (
-                  <input
-                    key={device.name}
+                  <NameField
                     aria-label="Name of this device"
                     title="Your other devices and the relays see this name."
                     maxLength={25}
-                    defaultValue={device.name}
-                    onKeyDown={(event) => event.key === 'Enter' && event.currentTarget.blur()}
-                    onBlur={({ target: { value } }) =>
-                      value !== device.name && run(() => client.renameDevice(value))
-                    }
+                    name={device.name}
+                    onRename={(name) => run(() => client.renameDevice(name))}
                   />
                 ) : (
                   <bdi>{nameOf(device)}</bdi>
@@ -53,6 +51,9 @@ export function Devices({ client, onClose }: { client: Tessellate; onClose: () =
                   <small className="detail">
                     Revoking it also revokes the {count(device.alsoRevokes.length, 'device')} that it added.
                   </small>
+                )}
+                {links && device.state === 'active' && !device.current && (
+                  <small className="detail">Revoking it ends {links}.</small>
                 )}
               </span>
               {isRevoking(device) ? (
@@ -110,8 +111,25 @@ function SignOut({ client }: { client: Tessellate }) {
         />
       </footer>
       <Problem>{error}</Problem>
+      {error && (
+        <Confirm
+          label="Sign out anyway"
+          question="Drop that and sign out?"
+          onConfirm={() => run(() => client.signOut({ discardUnsaved: true }))}
+        />
+      )}
     </>
   );
+}
+
+/** A revocation ends every link of every board, whoever made it, since the device may have seen them. */
+async function describeLinks(client: Tessellate): Promise<string> {
+  const boards = client.boards.filter(({ access }) => access === 'member');
+  const lines = boards.map(async (board) => {
+    const open = (await client.board(board.id).invites()).filter(({ expiresAt }) => expiresAt > Date.now());
+    return open.length > 0 ? [`${count(open.length, 'invite link')} to “${titleOf(board)}”`] : [];
+  });
+  return (await Promise.all(lines)).flat().join(', ');
 }
 
 async function readDevices(client: Tessellate) {

@@ -6,6 +6,7 @@ import { colourOf } from './colours';
 import { Devices } from './Devices';
 import { useAction, useBoards } from './hooks';
 import { Avatar, Confirm, Logo, Problem } from './parts';
+import { FinishRecovery } from './RecoveryKey';
 import { Relays } from './Relays';
 import type { Session } from './session';
 import { ShutOut, isShutOut, useStanding } from './Standing';
@@ -65,6 +66,7 @@ export function Home({ session }: { session: Session }) {
           </form>
         </div>
         <Problem>{error}</Problem>
+        <FinishRecovery session={session} />
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
         {boards.length === 0 && standing && (
           <p className="empty">

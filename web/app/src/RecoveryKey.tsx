@@ -1,8 +1,9 @@
-import { useState } from 'react';
+import { type SubmitEvent, useState } from 'react';
 import type { Tessellate } from 'tessellate-sync';
 
 import { useAction, useBoards } from './hooks';
 import { Copyable, Notice, Problem } from './parts';
+import type { Session } from './session';
 import { useStanding } from './Standing';
 
 /** Shown at every start until the user says that the key is kept. */
@@ -23,14 +24,46 @@ export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: ()
   );
 }
 
+/** The key is never stored, and a board with no other member online opens only with it. */
+export function FinishRecovery({ session: { client, lacksRecoveryKey } }: { session: Session }) {
+  const [key, setKey] = useState('');
+  const [isGiven, setGiven] = useState(false);
+  const { run, error } = useAction();
+  if (!useIsRecovering(client) || !lacksRecoveryKey || isGiven) return null;
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    run(() => client.resumeRecovery(key.trim()).then(() => setGiven(true)));
+  };
+  return (
+    <form className="banner row wrap" onSubmit={submit}>
+      <span className="grow lead">
+        Some of your boards have yet to open here. Enter your recovery key again.
+      </span>
+      <input
+        required
+        aria-label="Recovery key again"
+        autoComplete="off"
+        value={key}
+        onChange={(event) => setKey(event.target.value)}
+      />
+      <button className="primary">Open my boards</button>
+      <Problem>{error}</Problem>
+    </form>
+  );
+}
+
+function useIsRecovering(client: Tessellate): boolean {
+  const hasWaitingBoards = useBoards(client).some(({ access }) => access === 'joining');
+  return useStanding(client) === 'linking' || hasWaitingBoards;
+}
+
 /** The new key is shown before it takes effect, so that no reload can lose the only one that works. */
 export function ReplaceKey({ client }: { client: Tessellate }) {
   const [current, setCurrent] = useState('');
   const [next, setNext] = useState('');
   const [isDone, setDone] = useState(false);
   const { run, isWaiting, error } = useAction();
-  const hasWaitingBoards = useBoards(client).some(({ access }) => access === 'joining');
-  const isRecovering = useStanding(client) === 'linking' || hasWaitingBoards;
+  const isRecovering = useIsRecovering(client);
   const replace = async () => {
     await client.replaceRecoveryKey(current.trim(), next);
     setCurrent('');

@@ -42,7 +42,10 @@ export function ShutOut({ client, standing }: { client: Tessellate; standing: St
       <p>{advice}</p>
       {copies.length > 0 && (
         <>
-          <p>Starting again erases this browser’s last copies. Open one to download it first:</p>
+          <p>
+            Starting again erases whatever this browser has of your boards. Open one to see and download that
+            first:
+          </p>
           <ul>
             {copies.map((board) => (
               <li key={board.id}>

@@ -50,6 +50,7 @@ export function Welcome({ federation, isInvited, wasCleared, onStart }: Props) {
               autoFocus
               required
               autoComplete="off"
+              pattern=".*\S.*"
               value={secret}
               onChange={(event) => setSecret(event.target.value)}
             />

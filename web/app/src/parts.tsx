@@ -1,6 +1,14 @@
 // Small pieces that several screens use.
 
-import { type MouseEvent, type ReactNode, useEffect, useRef, useState } from 'react';
+import {
+  type InputHTMLAttributes,
+  type MouseEvent,
+  type ReactNode,
+  useEffect,
+  useLayoutEffect,
+  useRef,
+  useState,
+} from 'react';
 import type { Role } from 'tessellate-sync';
 
 import { colourOf } from './colours';
@@ -98,6 +106,36 @@ export function CopyButton({ text }: { text: string }) {
       () => prompt('The browser did not allow copying. Copy it from here:', text),
     );
   return <button onClick={copy}>{copied === text ? 'Copied' : 'Copy'}</button>;
+}
+
+/** Follows `name`, except while the user is typing another. Leaving the field or the screen submits that. */
+export function NameField({
+  name,
+  onRename,
+  ...attributes
+}: { name: string; onRename: (name: string) => void } & InputHTMLAttributes<HTMLInputElement>) {
+  // Once submitted, it shows until `name` changes.
+  const [typed, setTyped] = useState<{ value: string; replaces?: string }>();
+  if (typed?.replaces !== undefined && typed.replaces !== name) setTyped(undefined);
+  const finish = () => {
+    if (!typed || typed.replaces !== undefined) return;
+    setTyped(typed.value === name ? undefined : { ...typed, replaces: name });
+    if (typed.value !== name) onRename(typed.value);
+  };
+  const latestFinish = useRef(finish);
+  useLayoutEffect(() => void (latestFinish.current = finish));
+  useLayoutEffect(() => () => latestFinish.current(), []);
+  return (
+    <input
+      {...attributes}
+      value={typed?.value ?? name}
+      onChange={({ target: { value } }) => setTyped({ value })}
+      onKeyDown={(event) =>
+        event.key === 'Enter' && !event.nativeEvent.isComposing && event.currentTarget.blur()
+      }
+      onBlur={finish}
+    />
+  );
 }
 
 export function RolePicker({

@@ -38,7 +38,10 @@ const EXPLANATIONS: [RegExp, string][] = [
   [/QuotaExceeded|quota|store failed/i, 'This browser cannot store any more. Free some disk space.'],
   [/device restarted/, 'Another tab closed just then. Check whether it happened before you try again.'],
   [/a device here already/, 'This browser has a Tessellate user already. Choose “I am new here” to open it.'],
-  [/are not saved yet/, 'Some of your changes are only on this device. Wait until they are saved.'],
+  [
+    /on this device are not saved/,
+    'Some of your work, or a change such as a removal, is only on this device. Signing out would drop it.',
+  ],
   [/recovery key/, 'That is not your current recovery key.'],
   [/HTTPS/, 'This page works only at an address that starts with https://.'],
   [

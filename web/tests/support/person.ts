@@ -7,7 +7,7 @@ import type { Page } from 'playwright-core';
 
 import { WEB } from '../../scripts/cluster.js';
 import type { Line } from './line.js';
-import { type World, eventually, openTab } from './world.js';
+import { type Visitor, type World, eventually, openTab } from './world.js';
 
 export type Point = [x: number, y: number];
 
@@ -38,8 +38,11 @@ export class Person {
   /** Opens the app for the first time, by an invite link if there is one. */
   static async arrive(world: World, name: string, link = ''): Promise<Person> {
     const visitor = await world.visitor(join(WEB, 'app'));
-    const url = await visitor.line.reroute(visitor.url);
-    const page = await openTab({ ...visitor, url }, link && new URL(link).hash);
+    return Person.enter({ ...visitor, url: await visitor.line.reroute(visitor.url) }, name, link);
+  }
+
+  static async enter(visitor: Visitor, name: string, link: string): Promise<Person> {
+    const page = await openTab(visitor, link && new URL(link).hash);
     await page.getByLabel('Your name').fill(name);
     await page.getByRole('button', { name: 'Start' }).click();
     await page.getByRole('button', { name: 'Continue' }).click();

@@ -72,3 +72,19 @@ export async function recordTexts(page: Page, selector: string): Promise<() => P
   }, selector);
   return () => page.evaluate((selector) => (Reflect.get(window, selector) as string[]).slice(), selector);
 }
+
+/** Keeps a transaction open on the device's rows, behind which its writes wait. Returns a way to end it sooner. */
+export async function blockWrites(page: Page, forMs = Infinity): Promise<() => Promise<void>> {
+  await page.evaluate(async (forMs) => {
+    const [database] = await indexedDB.databases();
+    const opening = indexedDB.open(database?.name ?? '');
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const rows = opening.result.transaction('rows', 'readwrite').objectStore('rows');
+    await new Promise((resolve) => (rows.count().onsuccess = resolve));
+    let until = Date.now() + forMs;
+    addEventListener('unblock', () => (until = 0), { once: true });
+    const block = () => (Date.now() < until ? void (rows.count().onsuccess = block) : opening.result.close());
+    block();
+  }, forMs);
+  return () => page.evaluate(() => void dispatchEvent(new Event('unblock')));
+}

@@ -1,17 +1,20 @@
 // Says why a board is not as usual, and offers what can be done about it.
 
-import type { BoardInfo, Tessellate, TessellateProvider } from 'tessellate-sync';
+import type { BoardInfo, TessellateProvider } from 'tessellate-sync';
+import * as Y from 'yjs';
 
 import { useAction, useLive } from '../hooks';
 import { Confirm, Problem } from '../parts';
+import { FinishRecovery } from '../RecoveryKey';
+import type { Session } from '../session';
 import { isShutOut, useStanding } from '../Standing';
 import { titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
 
 const ENDINGS: Partial<Record<BoardInfo['access'], string>> = {
-  removed: 'You are no longer a member of this board. This is your last copy of it.',
-  deleted: 'This board was deleted. This is your last copy of it.',
+  removed: 'You are no longer a member of this board.',
+  deleted: 'This board was deleted.',
   forked: 'The relays gave two different histories of this board, so this device has stopped using it.',
 };
 
@@ -31,33 +34,59 @@ export function hasEnded({ access }: BoardInfo): boolean {
 }
 
 interface Props {
-  client: Tessellate;
+  session: Session;
   provider: TessellateProvider;
   info: BoardInfo;
   freshness: Freshness;
 }
 
-export function Banners({ client, provider, info, freshness }: Props) {
+export function Banners({ session, provider, info, freshness }: Props) {
+  const { board, doc } = provider;
   const hasRefused = useLive(provider, 'save-state', () => provider.saveState === 'refused');
+  const isSaving = useLive(provider, 'save-state', () => provider.saveState === 'saving');
+  const writable = useLive(provider, 'writable', () => provider.writable);
+  const hasCopy = !useIsEmpty(doc) || hasRefused;
   const { run, error } = useAction();
-  const isRevoked = isShutOut(useStanding(client));
-  const ending = isRevoked
-    ? 'This browser was revoked from another of your devices. This is its last copy of the board.'
-    : ENDINGS[info.access];
+  const isRevoked = isShutOut(useStanding(session.client));
+  const ending = isRevoked ? 'This browser was revoked from another of your devices.' : ENDINGS[info.access];
+  const isJoining = info.access === 'joining' && !isRevoked;
   const gap =
     GAPS[freshness] ??
-    (info.access === 'joining' && 'Another member has to come online to let this device in.');
-  const clear = () => run(() => provider.board.clear().then(() => location.replace('#/')));
+    (isJoining && 'This device has yet to be let in, by another member or your recovery key.');
+  const clear = () => run(() => board.clear().then(() => location.replace('#/')));
+  const restore = async () => {
+    const copy = await board.export();
+    // On connecting, the device looks whether the board now has all that was refused.
+    provider.disconnect();
+    try {
+      Y.applyUpdate(doc, copy);
+    } finally {
+      provider.connect();
+    }
+  };
   return (
     <>
       <Problem>{error}</Problem>
       {(ending ?? hasRefused) && (
         <div className="banner wrap" role="alert">
           <span className="grow lead">
-            {ending ?? 'You can now only view this board.'}
+            {ending ?? (!writable && 'You can now only view this board.')}
+            {ending && hasCopy && ' This is your last copy of the board.'}
+            {/* Until the device has answered, the document is empty and `saving`. */}
+            {ending && !hasCopy && !isSaving && ' This device has no copy of the board.'}
             {hasRefused && ' Some of your changes were not saved; the download has them.'}
           </span>
-          <button onClick={() => run(() => downloadCopy(provider, titleOf(info)))}>Download my copy</button>
+          {hasCopy && (
+            <button onClick={() => run(() => downloadCopy(provider, titleOf(info)))}>Download my copy</button>
+          )}
+          {!ending && writable && <button onClick={() => run(restore)}>Save them now</button>}
+          {!ending && (
+            <Confirm
+              label="Discard them"
+              question="Erase those changes?"
+              onConfirm={() => run(() => board.discardRefused())}
+            />
+          )}
           {isRevoked && <a href="#/">Start again</a>}
           {!isRevoked && (info.access === 'removed' || info.access === 'deleted') && (
             <Confirm label="Clear from this device" question="Erase this copy?" onConfirm={clear} />
@@ -65,12 +94,15 @@ export function Banners({ client, provider, info, freshness }: Props) {
         </div>
       )}
       {gap && <div className="banner">{gap}</div>}
+      {isJoining && <FinishRecovery session={session} />}
     </>
   );
 }
 
+const useIsEmpty = (doc: Y.Doc) => useLive(doc, 'afterTransaction', () => doc.store.clients.size === 0);
+
 /** Lies over a canvas that is blank only because nothing has arrived. */
 export function Blank({ provider: { doc }, freshness }: Pick<Props, 'provider' | 'freshness'>) {
-  const isEmpty = useLive(doc, 'afterTransaction', () => doc.store.clients.size === 0);
+  const isEmpty = useIsEmpty(doc);
   return isEmpty && BLANKS[freshness] ? <p className="blank">{BLANKS[freshness]}</p> : null;
 }

@@ -1,12 +1,13 @@
-import { type MouseEvent, useEffect, useState } from 'react';
+import { useEffect, useLayoutEffect, useState } from 'react';
 import { type BoardId, type BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { Changes, ofType, useAsking, useWaiting } from '../Changes';
 import { colourOf } from '../colours';
 import { useBoards, useLive } from '../hooks';
-import { Avatar, Logo, Notice, Problem } from '../parts';
+import { Avatar, Logo, NameField, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
+import { dropDoubledWords } from '../restored-words';
 import type { Session } from '../session';
 import { Whiteboard } from '../whiteboard/Whiteboard';
 import { titleOf } from '../words';
@@ -16,7 +17,14 @@ import { Notes } from './Notes';
 import { useOwnName, usePeople } from './people';
 import { Share } from './Share';
 
-export default function BoardPage({ session, id }: { session: Session; id: BoardId }) {
+interface PageProps {
+  session: Session;
+  id: BoardId;
+  /** Hears the board's id while closing it would lose work, and otherwise nothing. */
+  onUnstored: (id: BoardId | undefined) => void;
+}
+
+export default function BoardPage({ session, id, onUnstored }: PageProps) {
   const { client } = session;
   const info = useBoards(client).find((board) => board.id === id);
   const provider = useProvider(session, info?.id);
@@ -31,7 +39,17 @@ export default function BoardPage({ session, id }: { session: Session; id: Board
       </Notice>
     );
   }
-  return provider && <OpenBoard key={provider.doc.guid} session={session} info={info} provider={provider} />;
+  return (
+    provider && (
+      <OpenBoard
+        key={provider.doc.guid}
+        session={session}
+        info={info}
+        provider={provider}
+        onUnstored={onUnstored}
+      />
+    )
+  );
 }
 
 function useProvider({ client, name }: Session, id: BoardId | undefined) {
@@ -54,13 +72,13 @@ function useProvider({ client, name }: Session, id: BoardId | undefined) {
   return provider;
 }
 
-interface Props {
-  session: Session;
+interface Props extends Omit<PageProps, 'id'> {
   info: BoardInfo;
   provider: TessellateProvider;
 }
 
-function OpenBoard({ session: { client, name }, info, provider }: Props) {
+function OpenBoard({ session, info, provider, onUnstored }: Props) {
+  const { client, name } = session;
   const writable = useLive(provider, 'writable', () => provider.writable);
   const freshness = useFreshness(client, provider, info);
   const people = usePeople(client, provider);
@@ -68,32 +86,36 @@ function OpenBoard({ session: { client, name }, info, provider }: Props) {
   const [isSharing, setSharing] = useState(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
   const [isStoring, setStoring] = useState(false);
+  const [lacksImages, setLacksImages] = useState(false);
+  const isSaving = useLive(provider, 'save-state', () => provider.saveState === 'saving');
+  // A board that has not loaded is `saving` too, but holds nothing.
+  const isUnstored = isStoring || (isSaving && writable);
+  useLayoutEffect(() => {
+    if (!isUnstored) return;
+    onUnstored(info.id);
+    return () => onUnstored(undefined);
+  }, [onUnstored, isUnstored, info.id]);
+  useEffect(() => (writable ? dropDoubledWords(provider.doc) : undefined), [provider, writable]);
   const { ask, error } = useAsking(client);
   const isOver = hasEnded(info);
   const title = titleOf(info);
   useEffect(() => void (document.title = `${title} · Tessellate`), [title]);
   const askedTitle = ofType(useWaiting(client, info.id), 'rename')[0]?.title;
-  const shownTitle = askedTitle ?? info.title;
-  const confirmLeaving = (event: MouseEvent) => {
-    if (isStoring && !confirm('Your last change is still being saved. Leave anyway?')) event.preventDefault();
-  };
 
   return (
     <div className="board">
       <header className="bar">
-        <a href="#/" className="back" aria-label="Your boards" title="Your boards" onClick={confirmLeaving}>
+        <a href="#/" className="back" aria-label="Your boards" title="Your boards">
           ‹ <Logo />
         </a>
-        <input
-          key={shownTitle}
+        <NameField
           className={askedTitle === undefined ? 'title' : 'title waiting'}
           aria-label="Title"
           placeholder="Untitled board"
-          defaultValue={shownTitle}
+          name={askedTitle ?? info.title}
           maxLength={60}
           readOnly={!writable}
-          onKeyDown={(event) => event.key === 'Enter' && event.currentTarget.blur()}
-          onBlur={({ target: { value } }) => value !== shownTitle && ask(provider.board.rename(value))}
+          onRename={(title) => ask(provider.board.rename(title))}
         />
         <Indicator
           client={client}
@@ -101,6 +123,7 @@ function OpenBoard({ session: { client, name }, info, provider }: Props) {
           info={info}
           freshness={freshness}
           isStoring={isStoring}
+          lacksImages={lacksImages}
         />
         <span className="grow spacer" />
         <span className="avatars">
@@ -118,12 +141,19 @@ function OpenBoard({ session: { client, name }, info, provider }: Props) {
       </header>
       <Problem>{error}</Problem>
       <main>
-        <Whiteboard provider={provider} writable={writable} title={title} onStoring={setStoring} />
+        <Whiteboard
+          client={client}
+          provider={provider}
+          writable={writable}
+          title={title}
+          onStoring={setStoring}
+          onLoading={setLacksImages}
+        />
         <Blank provider={provider} freshness={freshness} />
         {showsNotes && <Notes provider={provider} writable={writable} />}
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
-      <Banners client={client} provider={provider} info={info} freshness={freshness} />
+      <Banners session={session} provider={provider} info={info} freshness={freshness} />
       {isSharing && !isOver ? (
         <Share
           client={client}

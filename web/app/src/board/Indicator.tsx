@@ -10,6 +10,7 @@ const SAVING_LINGERS_MS = 1000;
 
 const STATES = {
   loading: ['Loading…', 'The latest changes are on their way from the relays.'],
+  images: ['Loading images…', 'Your own changes are saved. An image has yet to arrive.'],
   saving: ['Saving…', 'Your last change is on its way to the relays.'],
   local: [
     'On this device only',
@@ -50,9 +51,10 @@ interface Props {
   freshness: Freshness;
   /** The canvas holds work that the provider has not been given yet. */
   isStoring: boolean;
+  lacksImages: boolean;
 }
 
-export function Indicator({ client, provider, info, freshness, isStoring }: Props) {
+export function Indicator({ client, provider, info, freshness, isStoring, lacksImages }: Props) {
   const saveState = useLive(provider, 'save-state', () => (isStoring ? 'saving' : provider.saveState));
   const connection = useConnection(client);
   const mayEdit = info.role === 'editor' || info.role === 'admin';
@@ -71,7 +73,8 @@ export function Indicator({ client, provider, info, freshness, isStoring }: Prop
     if (!mayEdit) return 'viewing';
     if (isSaving) return 'saving';
     if (saveState === 'local') return 'local';
-    return freshness === 'current' ? 'saved' : 'stale';
+    if (freshness !== 'current') return 'stale';
+    return lacksImages ? 'images' : 'saved';
   };
   const [label, meaning] = STATES[state()];
   return (

@@ -11,14 +11,14 @@ import { carets } from '../notes/carets';
 import { markdown } from '../notes/markdown';
 import { oldNotesIn } from '../notes/old-notes';
 import { openNotes } from '../notes/text';
+import { noteRestoredWords } from '../restored-words';
 
 export function Notes({ provider, writable }: { provider: TessellateProvider; writable: boolean }) {
   const panel = useRef<HTMLDivElement>(null);
   const needsCopy = useHasOldNotes(provider.doc) && !writable;
   useEffect(() => {
     const { text, close } = openNotes(provider.doc, writable);
-    // The binding adds its own edits to the origins, so Undo takes back nobody else's.
-    const undoManager = new Y.UndoManager(text, { trackedOrigins: new Set() });
+    const undoManager = historyOf(text);
     const view = new EditorView({
       parent: panel.current ?? undefined,
       doc: text.toJSON(),
@@ -35,11 +35,23 @@ export function Notes({ provider, writable }: { provider: TessellateProvider; wr
     });
     return () => {
       view.destroy();
-      undoManager.destroy();
       close();
     };
   }, [provider, writable, needsCopy]);
   return <div className="notes" ref={panel} />;
+}
+
+/** Each lasts as long as its document, so that hiding the notes does not end it. */
+const histories = new WeakMap<Y.Text, Y.UndoManager>();
+
+function historyOf(text: Y.Text): Y.UndoManager {
+  let history = histories.get(text);
+  if (!history) {
+    // The binding adds its own edits to the origins, so Undo takes back nobody else's.
+    histories.set(text, (history = new Y.UndoManager(text, { trackedOrigins: new Set() })));
+    noteRestoredWords(history);
+  }
+  return history;
 }
 
 function useHasOldNotes(doc: Y.Doc): boolean {

@@ -5,7 +5,7 @@ import * as Y from 'yjs';
 
 import { openNotes } from '../notes/text';
 import { toElements } from '../whiteboard/elements';
-import { loadImage } from '../whiteboard/images';
+import { imagesIn, loadImage } from '../whiteboard/images';
 import { finish, place } from '../whiteboard/picture';
 import { ShapeStore } from '../whiteboard/store';
 
@@ -19,9 +19,13 @@ export async function downloadCopy({ board }: TessellateProvider, title: string)
   const elements = place(toElements(new ShapeStore(doc).read())).map(finish);
 
   const files: BinaryFiles = {};
+  const images = imagesIn(doc);
   const loads = elements
     .flatMap((element) => (element.type === 'image' ? (element.fileId ?? []) : []))
-    .map(async (id) => (files[id] = await loadImage(board, doc, id)));
+    .map(
+      async (id) =>
+        (files[id] = await Promise.any((images.get(id) ?? []).map((image) => loadImage(board, id, image)))),
+    );
   await Promise.race([
     Promise.allSettled(loads),
     new Promise((resolve) => setTimeout(resolve, IMAGE_WAIT_MS)),

@@ -2,49 +2,80 @@ import '@excalidraw/excalidraw/index.css';
 
 import { Excalidraw, MainMenu } from '@excalidraw/excalidraw';
 import type { ExcalidrawImperativeAPI, ExcalidrawProps } from '@excalidraw/excalidraw/types';
-import { useCallback, useEffect, useMemo, useState } from 'react';
-import type { TessellateProvider } from 'tessellate-sync';
+import { type DragEvent, memo, useCallback, useLayoutEffect, useMemo, useRef, useState } from 'react';
+import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 
 import { bindCursors } from './cursors';
 import { handleDrop } from './drop';
+import { bindErasing, newHistoryName } from './erasing';
 import { admitImage, bindImages } from './images';
+import { bindPointer } from './pointer';
 import { ShapeBinding } from './shapes';
 import { bindUndo } from './undo';
 import { bindView } from './view';
 
 const UI_OPTIONS = { canvasActions: { loadScene: false, saveToActiveFile: false } };
 
-export function Whiteboard({
-  provider,
-  writable,
-  title,
-  onStoring,
-}: {
+interface Props {
+  client: Tessellate;
   provider: TessellateProvider;
   writable: boolean;
   title: string;
   /** Hears whether the canvas holds work that the provider's save state does not cover. */
-  onStoring?: (isStoring: boolean) => void;
-}) {
+  onStoring: (isStoring: boolean) => void;
+  /** Hears whether the canvas waits for an image. */
+  onLoading: (isLoading: boolean) => void;
+}
+
+/** The page around it is drawn again twice for each edit. */
+export const Whiteboard = memo(function Whiteboard({
+  client,
+  provider,
+  writable,
+  title,
+  onStoring,
+  onLoading,
+}: Props) {
   const [api, setApi] = useState<ExcalidrawImperativeAPI>();
   // Excalidraw clears its scene once after mounting, so nothing is put there until it has.
   const [isLoaded, setLoaded] = useState(false);
   const noteLoaded = useCallback(() => setLoaded(true), []);
   const [hasUnwritten, setHasUnwritten] = useState(false);
   const [isStoringImage, setStoringImage] = useState(false);
-  useEffect(() => onStoring?.(hasUnwritten || isStoringImage), [onStoring, hasUnwritten, isStoringImage]);
-  useEffect(() => {
+  const [drops, setDrops] = useState(0);
+  const isStoring = hasUnwritten || isStoringImage || drops > 0;
+  useLayoutEffect(() => onStoring(isStoring), [onStoring, isStoring]);
+  const binding = useRef<ShapeBinding>(undefined);
+  // A later effect would end after Excalidraw has emptied its scene, with whatever was not yet written.
+  useLayoutEffect(() => {
     if (!api || !isLoaded) return;
-    const shapes = new ShapeBinding(api, provider, setHasUnwritten);
+    const shapes = (binding.current = new ShapeBinding(
+      api,
+      provider,
+      newHistoryName(client),
+      setHasUnwritten,
+    ));
     const unbinds = [
       bindUndo(api, provider.doc, shapes),
-      bindImages(api, provider, setStoringImage),
+      bindImages(api, provider, { onStoring: setStoringImage, onLoading }),
+      bindPointer(api),
       bindCursors(api, provider),
       bindView(api, provider),
       () => shapes.destroy(),
+      bindErasing(client, provider, shapes.store),
     ];
     return () => unbinds.forEach((unbind) => unbind());
-  }, [api, isLoaded, provider]);
+  }, [api, isLoaded, client, provider, onLoading]);
+
+  const noteDuplicates = useCallback<NonNullable<ExcalidrawProps['onDuplicate']>>(
+    (after, before) => binding.current?.copies.note(after, before),
+    [],
+  );
+  const drop = (event: DragEvent) => {
+    if (!api) return;
+    setDrops((count) => count + 1);
+    void handleDrop(api, event).finally(() => setDrops((count) => count - 1));
+  };
 
   const showPointer = useCallback<NonNullable<ExcalidrawProps['onPointerUpdate']>>(
     ({ pointer, button }) => provider.awareness.setLocalStateField('pointer', { ...pointer, button }),
@@ -54,11 +85,12 @@ export function Whiteboard({
   const generateIdForFile = useMemo(() => api && ((file: File) => admitImage(api, file)), [api]);
 
   return (
-    <div className="whiteboard" onDropCapture={(event) => api && void handleDrop(api, event)}>
+    <div className="whiteboard" onDropCapture={drop}>
       <Excalidraw
         excalidrawAPI={setApi}
         onChange={noteLoaded}
         onPointerUpdate={showPointer}
+        onDuplicate={noteDuplicates}
         generateIdForFile={generateIdForFile}
         name={title}
         viewModeEnabled={!writable}
@@ -76,4 +108,4 @@ export function Whiteboard({
       </Excalidraw>
     </div>
   );
-}
+});

@@ -45,6 +45,7 @@ function toElement(id: string, shape: Properties): ExcalidrawElement | undefined
   const fits = ([field, check]: [string, Check]) => shape[field] == null || check(shape[field]);
   const isPlaced = [shape.x, shape.y, shape.width, shape.height].every(isNumber);
   if (shape.id !== id || shape.isDeleted || !isPlaced || !Object.entries(FIELDS).every(fits)) return;
+  if (isBlank(shape)) return;
   try {
     const text = shape.type === 'text' && { text: shape.originalText };
     const index = isIndex(shape.index) ? shape.index : null;
@@ -54,6 +55,10 @@ function toElement(id: string, shape: Properties): ExcalidrawElement | undefined
     return;
   }
 }
+
+/** A text without words does not show. It is not deleted, since someone else may be typing in it. */
+export const isBlank = ({ type, originalText }: Properties): boolean =>
+  type === 'text' && typeof originalText === 'string' && originalText.trim() === '';
 
 export function toShape(element: ExcalidrawElement, scene: Map<string, ExcalidrawElement>): Properties {
   // Excalidraw changes elements in place.

@@ -1,6 +1,8 @@
-// Images are attachments. The map `images` takes Excalidraw's file ids to attachment ids.
+// Images are attachments. The map `images` says which attachments hold each of Excalidraw's files. There may be
+// several, since an attachment that someone else has named may never be uploaded.
 
 import { getDataURL } from '@excalidraw/excalidraw';
+import type { ExcalidrawImageElement } from '@excalidraw/excalidraw/element/types';
 import type { BinaryFileData, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
 import { toHexString } from 'lib0/buffer';
 import type { Board, TessellateProvider } from 'tessellate-sync';
@@ -12,59 +14,100 @@ const MAX_PIXELS = 1440;
 const MAX_MEGABYTES = 20;
 
 interface StoredImage {
+  /** Up to version 0.4 this was the entry's key. */
+  file?: string;
   attachment: string;
   mimeType: BinaryFileData['mimeType'];
 }
 
-export const hasFile = (doc: Y.Doc, id: string | null): boolean =>
-  id !== null && doc.getMap('images').has(id);
+export interface Transfers {
+  /** Leaving now would lose an image, or leave the others with a placeholder. */
+  onStoring: (isStoring: boolean) => void;
+  onLoading: (isLoading: boolean) => void;
+}
 
-/**
- * Stores the files of the scene's images, and loads those that it lacks. `onStoring` hears whether leaving now
- * would lose one, or leave the others with a placeholder.
- */
+/** By file id. */
+export function imagesIn(doc: Y.Doc): Map<string, StoredImage[]> {
+  const files = new Map<string, StoredImage[]>();
+  for (const [key, image] of doc.getMap<StoredImage | null>('images')) {
+    if (typeof image?.attachment !== 'string') continue;
+    files.set(image.file ?? key, [...(files.get(image.file ?? key) ?? []), image]);
+  }
+  return files;
+}
+
+/** A new image's shape waits for its file, if it has one. */
+export function isBeingStored(
+  api: ExcalidrawImperativeAPI,
+  doc: Y.Doc,
+  { fileId }: ExcalidrawImageElement,
+): boolean {
+  return !fileId || (fileId in api.getFiles() && !imagesIn(doc).has(fileId));
+}
+
+/** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
 export function bindImages(
   api: ExcalidrawImperativeAPI,
   provider: TessellateProvider,
-  onStoring: (isStoring: boolean) => void,
+  { onStoring, onLoading }: Transfers,
 ): () => void {
   const { board, doc } = provider;
   const images = doc.getMap<StoredImage>('images');
-  const started = new Set<string>();
+  /** Files that this page has read from the board or given to it. */
+  const onBoard = new Set<string>();
+  /** By file id for storing, and by attachment for loading. */
+  const [started, failed] = [new Set<string>(), new Set<string>()];
   let isUploading = false;
   let isBound = true;
 
-  const start = (id: string, work: () => Promise<void>) => {
-    if (started.has(id)) return;
-    started.add(id);
-    work().catch(() => setTimeout(() => started.delete(id) && transfer(), RETRY_AFTER_MS));
+  const start = (key: string, work: () => Promise<void>) => {
+    if (started.has(key)) return;
+    started.add(key);
+    work().catch(() => {
+      failed.add(key);
+      transfer();
+      setTimeout(() => started.delete(key) && transfer(), RETRY_AFTER_MS);
+    });
   };
 
   const store = async ({ id, dataURL, mimeType }: BinaryFileData) => {
     const attachment = await board.addAttachment(new Uint8Array(await (await fetch(dataURL)).arrayBuffer()));
-    images.set(id, { attachment, mimeType });
+    if (!isBound) return board.removeAttachment(attachment);
+    images.set(attachment, { file: id, attachment, mimeType });
+    onBoard.add(id);
     isUploading = true;
     // The image's shape has waited for this, and is written at the scene's next change.
     api.refresh();
   };
 
+  const load = async (id: string, image: StoredImage) => {
+    const file = await loadImage(board, id, image);
+    onBoard.add(id);
+    api.addFiles([file]);
+  };
+
   const transfer = () => {
     if (!isBound) return;
-    const files = api.getFiles();
-    let isUnstored = false;
+    const [files, stored] = [api.getFiles(), imagesIn(doc)];
+    let [isUnstored, isMissing] = [false, false];
     for (const element of api.getSceneElements()) {
       if (element.type !== 'image') continue;
       const id = element.fileId ?? '';
       const file = files[id];
-      if (images.has(id)) {
-        if (!file) start(id, async () => api.addFiles([await loadImage(board, doc, id)]));
-      } else if (provider.writable && (file || !doc.getMap('shapes').has(element.id))) {
-        isUnstored ||= !id || !!file;
-        if (file) start(id, () => store(file));
+      if (!file) {
+        isUnstored ||= !id && provider.writable && !doc.getMap('shapes').has(element.id);
+        for (const image of stored.get(id) ?? []) {
+          start(image.attachment, () => load(id, image));
+          isMissing ||= !failed.has(image.attachment);
+        }
+      } else if (provider.writable && !onBoard.has(id)) {
+        isUnstored = true;
+        start(id, () => store(file));
       }
     }
     isUploading &&= provider.saveState === 'saving' || provider.saveState === 'local';
     onStoring(isUnstored || (isUploading && provider.status === 'connected' && !provider.cutOff));
+    onLoading(isMissing);
   };
 
   const events = ['save-state', 'status', 'cut-off'] as const;
@@ -78,12 +121,12 @@ export function bindImages(
     images.unobserve(transfer);
     unsubscribe();
     onStoring(false);
+    onLoading(false);
   };
 }
 
-export async function loadImage(board: Board, doc: Y.Doc, id: string): Promise<BinaryFileData> {
-  const { attachment, mimeType } = doc.getMap('images').get(id) as StoredImage;
-  return toFileData(id, new Blob([await board.attachment(attachment)], { type: mimeType }));
+export async function loadImage(board: Board, id: string, image: StoredImage): Promise<BinaryFileData> {
+  return toFileData(id, new Blob([await board.attachment(image.attachment)], { type: image.mimeType }));
 }
 
 /** Gives Excalidraw a file before it looks at it, since it refuses one over 4 MB unless it has it already. */

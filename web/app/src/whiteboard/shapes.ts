@@ -1,15 +1,21 @@
 // Keeps Excalidraw's scene equal to the picture that follows from the document.
 
-import { CaptureUpdateAction, bumpVersion, isInvisiblySmallElement } from '@excalidraw/excalidraw';
-import type { ExcalidrawElement } from '@excalidraw/excalidraw/element/types';
+import {
+  CaptureUpdateAction,
+  bumpVersion,
+  isInvisiblySmallElement,
+  mutateElement,
+} from '@excalidraw/excalidraw';
+import type { ExcalidrawElement, ExcalidrawTextElement } from '@excalidraw/excalidraw/element/types';
 import type { AppState, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
-import { simpleDiffString } from 'lib0/diff';
 import type { TessellateProvider } from 'tessellate-sync';
 
-import { toElements, toShape } from './elements';
-import { hasFile } from './images';
+import { DraggedCopies } from './copying';
+import { isBlank, toElements, toShape } from './elements';
+import { isBeingStored } from './images';
 import { type Placed, byDepth, finish, place } from './picture';
-import { type Properties, ShapeStore, isSame } from './store';
+import { type Edit, type Properties, ShapeStore, isSame } from './store';
+import { EDITOR, OpenText } from './typing';
 
 /** While the pointer is down. A stroke is written whole each time, so a long one waits 1 ms for each point. */
 const WRITE_EVERY_MS = 50;
@@ -27,6 +33,7 @@ interface Agreed {
 
 export class ShapeBinding {
   readonly store: ShapeStore;
+  readonly copies: DraggedCopies;
   private readonly agreed = new Map<string, Agreed>();
   private stored = new Map<string, ExcalidrawElement>();
   private readonly unsubscribe: () => void;
@@ -35,14 +42,17 @@ export class ShapeBinding {
   private isDrawDue = false;
   /** Elements that were not drawn because the user had them in hand. */
   private skipped: string[] = [];
+  private openText: OpenText | undefined;
 
   constructor(
     private readonly api: ExcalidrawImperativeAPI,
     private readonly provider: TessellateProvider,
+    historyName: string,
     /** Hears whether the scene has changes that the document lacks. */
     private readonly onUnwritten: (hasUnwritten: boolean) => void,
   ) {
-    this.store = new ShapeStore(provider.doc, this.drawSoon);
+    this.store = new ShapeStore(provider.doc, this.drawSoon, historyName);
+    this.copies = new DraggedCopies(api);
     this.unsubscribe = api.onChange(this.handleChange);
     document.fonts.addEventListener('loadingdone', this.measureAgain);
     this.draw();
@@ -52,13 +62,41 @@ export class ShapeBinding {
     this.write();
     this.isDrawDue = false;
     this.unsubscribe();
+    // Excalidraw throws if a text is still open when its scene ends.
+    this.openText?.close();
     document.fonts.removeEventListener('loadingdone', this.measureAgain);
+    this.copies.destroy();
     this.store.destroy();
   }
 
   write(): void {
     clearTimeout(this.writeTimer);
+    if (this.copies.areUntraded) return;
     this.onUnwritten(false);
+    this.followEditor();
+    const { openText } = this;
+    if (!openText) return this.writeShapes();
+    this.provider.doc.transact(() => {
+      openText.write();
+      this.writeShapes();
+    }, this.store);
+  }
+
+  private followEditor(): void {
+    const editor = document.querySelector<HTMLTextAreaElement>(EDITOR);
+    if (editor === this.openText?.editor) return;
+    this.openText?.write();
+    const text = this.api.getAppState().editingTextElement as ExcalidrawTextElement | null;
+    this.openText = editor && text ? new OpenText(text.id, editor, this.store, this.drawSoon) : undefined;
+    if (!this.openText) return;
+    const box = this.scene().get(text?.containerId ?? '');
+    const height = Number(this.agreed.get(box?.id ?? '')?.shape.height);
+    if (!box || !(box.height < height)) return;
+    this.openText.keepNextHeight();
+    mutateElement(box, { height });
+  }
+
+  private writeShapes(): void {
     const scene = this.scene();
     const changed = new Map(this.changedIn(scene).map((element) => [element.id, element]));
     if (changed.size === 0) return;
@@ -70,21 +108,27 @@ export class ShapeBinding {
     const isRestacked = this.isRestacked(scene);
     if (isRestacked) for (const [id, element] of scene) if (this.agreed.has(id)) changed.set(id, element);
 
-    const edits = [...changed].map(([id, element]) => {
+    const [edits, deleted]: [Edit[], string[]] = [[], []];
+    for (const [id, element] of changed) {
       const agreed = this.agreed.get(id)?.shape;
       const after = isGone(element) ? undefined : toShape(element, scene);
       if (after) this.agreed.set(id, { element, nonce: element.versionNonce, shape: after });
       else this.agreed.delete(id);
       // Excalidraw renumbers equal indexes by itself. That is only an edit once the order depends on it.
       const index = isRestacked ? this.stored.get(id)?.index : element.index;
-      return { id, before: agreed && { ...agreed, index }, after };
-    });
-    if (this.provider.writable) this.store.write(edits);
+      if (!element.isDeleted) edits.push({ id, before: agreed && { ...agreed, index }, after });
+      else if (!isBlank(element)) deleted.push(id);
+    }
+    if (this.provider.writable) {
+      this.store.write(edits);
+      this.store.delete(deleted);
+    }
     this.writtenAt = performance.now();
     this.drawSoon();
   }
 
   private readonly handleChange = () => {
+    if (this.copies.areUntraded) return this.copies.trade();
     const state = this.api.getAppState();
     if (this.skipped.some((id) => !isInHand(id, state))) this.drawSoon();
     const changed =
@@ -107,24 +151,30 @@ export class ShapeBinding {
   };
 
   private draw(): void {
+    const { openText } = this;
+    const isTyping = openText?.editor.isConnected;
+    if (isTyping) openText.draw();
     this.isDrawDue = false;
-    this.stored = toElements(this.store.read());
+    const shapes = this.store.read();
+    this.stored = toElements(shapes);
     const [scene, state] = [this.scene(), this.api.getAppState()];
     const unwritten = new Set(this.changedIn(scene).map(({ id }) => id));
-    const drawn = new Map<string, Placed>();
+    const drawn = new Map<string, Placed | undefined>();
+    const labelled = isTyping && (scene.get(openText.id) as ExcalidrawTextElement | undefined)?.containerId;
     this.skipped = [];
 
     for (const source of place(this.stored)) {
       const [{ id }] = source;
       const [shown, last] = [scene.get(id), this.agreed.get(id)?.source];
       if (unwritten.has(id) || (shown && last?.[0] === source[0] && isSame(last[1], source[1]))) continue;
+      const isHeld = shown && isInHand(id, state);
+      if (isHeld) this.skipped.push(id);
+      // Excalidraw looks an open text up by its id. It places that text by itself, so it is drawn again once closed.
+      if (isHeld && (id !== openText?.id || openText.isComposing)) continue;
       const next = finish(source);
-      if (shown && isInHand(id, state) && !retype(shown, next)) {
-        this.skipped.push(id);
-        continue;
-      }
-      if (!shown || !looksLike(shown, next)) scene.set(id, bumpVersion(next, shown?.version));
-      drawn.set(id, source);
+      if (id === labelled && shown?.height !== next.height) openText?.keepNextHeight();
+      if (!shown || !looksLike(shown, next)) scene.set(id, replace(shown, next));
+      drawn.set(id, isHeld ? undefined : source);
     }
     for (const [id, element] of scene) {
       const isLeftOver = element.isDeleted || this.agreed.has(id);
@@ -133,15 +183,20 @@ export class ShapeBinding {
       else if (scene.delete(id)) this.agreed.delete(id);
     }
 
+    for (const [id, source] of drawn) {
+      const element = scene.get(id) as ExcalidrawElement;
+      this.agreed.set(id, { element, nonce: element.versionNonce, shape: toShape(element, scene), source });
+    }
     const elements = this.inStoredOrder(scene);
     if (!isSameList(elements, this.api.getSceneElementsIncludingDeleted()))
       this.api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
-    for (const [id, element] of scene) {
-      const [source, agreed] = [drawn.get(id), this.agreed.get(id)];
-      if (source)
-        this.agreed.set(id, { element, nonce: element.versionNonce, shape: toShape(element, scene), source });
-      else if (agreed && !unwritten.has(id)) agreed.nonce = element.versionNonce;
+    // Excalidraw answers by renumbering, and by fitting a box to its open label. Only the second is an edit.
+    for (const [id, { versionNonce, height }] of scene) {
+      const agreed = this.agreed.get(id);
+      if (agreed && !unwritten.has(id) && agreed.shape.height === height) agreed.nonce = versionNonce;
     }
+    // Nobody would see what the user went on to type.
+    if (isTyping && this.agreed.has(openText.id) && !shapes.has(openText.id)) openText.close();
   }
 
   private readonly measureAgain = () => {
@@ -165,8 +220,8 @@ export class ShapeBinding {
 
   /** Whether a new element has anything to show to others. */
   private isReady(element: ExcalidrawElement): boolean {
-    if (element.type === 'image' && !hasFile(this.provider.doc, element.fileId)) return false;
-    return !isGone(element) && (element.type !== 'text' || element.originalText !== '');
+    if (element.type === 'image' && isBeingStored(this.api, this.provider.doc, element)) return false;
+    return !isGone(element) && !isBlank(element);
   }
 
   private isRestacked(scene: Map<string, ExcalidrawElement>): boolean {
@@ -203,12 +258,8 @@ function looksLike(shown: Properties, next: Properties): boolean {
   return Object.keys(next).every((name) => isBookkeeping(name) || isSame(shown[name], next[name]));
 }
 
-/** Brings someone else's words into the text that the user is typing in, if there are any. */
-function retype(shown: ExcalidrawElement, next: ExcalidrawElement): boolean {
-  const editor = document.querySelector<HTMLTextAreaElement>('textarea.excalidraw-wysiwyg');
-  if (!editor || shown.type !== 'text' || next.type !== 'text' || shown.originalText === next.originalText)
-    return false;
-  const { index, remove, insert } = simpleDiffString(editor.value, next.originalText);
-  editor.setRangeText(insert, index, index + remove, 'preserve');
-  return true;
+/** Excalidraw holds on to a new image until it has decoded it, and gives it its size then. */
+function replace(shown: ExcalidrawElement | undefined, next: ExcalidrawElement): ExcalidrawElement {
+  if (shown?.type !== 'image' || next.type !== 'image') return bumpVersion(next, shown?.version);
+  return mutateElement(shown, { ...next, version: shown.version } as Partial<typeof next>);
 }

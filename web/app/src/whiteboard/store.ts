@@ -1,12 +1,23 @@
 // How shapes are kept in the document. The map `shapes` has each as it was made, and the array `changes` has
 // `[id, properties]` for what has changed since. Of two changes to one property, the later in the array wins.
+// The array `deletions` hides shapes. Undo takes the user's own entry out of it, and so copies nothing back.
 
 import * as Y from 'yjs';
 
-import { copyOldText, readText, textOf, writeText } from './texts';
+import { noteRestoredWords } from '../restored-words';
+import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
 type Change = [id: string, properties: Properties];
+type Deletion = [deleter: string, ids: unknown[]];
+
+export interface Edit {
+  id: string;
+  /** Missing for a new shape. */
+  before?: Properties;
+  /** Missing for a shape that has shrunk to nothing. */
+  after?: Properties;
+}
 
 /** Properties that only make sense together, and so are always written together. */
 const TOGETHER = [
@@ -29,23 +40,28 @@ export class ShapeStore {
   readonly history: Y.UndoManager;
   private readonly shapes: Y.Map<unknown>;
   private readonly changes: Y.Array<unknown>;
+  private readonly deletions: Y.Array<unknown>;
   private readonly texts = new Set<Y.Text>();
   private cache = new Map<string, { parts: unknown[]; shape: Properties }>();
 
   constructor(
     private readonly doc: Y.Doc,
     private readonly onChange: () => void = () => {},
+    /** Goes with each deletion, to say whose history can undo it. */
+    readonly name = '',
   ) {
     this.shapes = doc.getMap('shapes');
     this.changes = doc.getArray('changes');
-    this.history = new Y.UndoManager([this.shapes, this.changes], {
+    this.deletions = doc.getArray('deletions');
+    this.history = new Y.UndoManager([this.shapes, this.changes, this.deletions], {
       trackedOrigins: new Set([this]),
       captureTimeout: Infinity,
       // Others may have typed in a text that this user made. Without words it does not show anyway.
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
-    for (const type of [this.shapes, this.changes]) type.observe(onChange);
+    noteRestoredWords(this.history);
+    for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
   }
 
   /** Every shape, unchecked. One that has not changed since the last call is the same object. */
@@ -54,10 +70,11 @@ export class ShapeStore {
     for (const [id, properties] of this.changes.toArray().filter(isChange)) {
       if (!changesOf.get(id)?.push(properties)) changesOf.set(id, [properties]);
     }
+    const deleted = new Set(this.deletionList().flatMap(([, ids]) => ids));
     const before = this.cache;
     this.cache = new Map();
     for (const [id, made] of this.shapes) {
-      if (!isObject(made)) continue;
+      if (!isObject(made) || deleted.has(id)) continue;
       const changes = changesOf.get(id) ?? [];
       const words = made.type === 'text' ? readText(this.doc, this.watchText(id), this.oldText(id)) : null;
       const [parts, cached] = [[made, words, ...changes], before.get(id)];
@@ -71,27 +88,20 @@ export class ShapeStore {
     return new Map([...this.cache].map(([id, { shape }]) => [id, shape]));
   }
 
-  /** Stores what differs between `before` and `after`. Without `after`, deletes the shape. */
-  write(edits: { id: string; before?: Properties; after?: Properties }[]): void {
+  /** Stores what differs between `before` and `after`. Words are taken only from a new shape. */
+  write(edits: Edit[]): void {
     const pushed: Change[] = [];
     const outdated = new Map<string, (properties: Properties) => boolean>();
-    const isRetyped = ({ before, after }: (typeof edits)[0]) => before?.originalText !== after?.originalText;
-    for (const { id } of edits.filter(isRetyped)) copyOldText(this.doc, id, this.oldText(id));
-
     this.doc.transact(() => {
-      for (const edit of edits) {
-        const { id, before, after } = edit;
+      for (const { id, before, after } of edits) {
         const { originalText: words, ...properties } = after ?? {};
-        const changed = before && after ? differences(before, properties) : [];
-        if (before && after && changed.length === 0 && !isRetyped(edit)) continue;
-        const isWhole = !before || !after || !this.shapes.has(id);
-        if ((after ?? before)?.type === 'text' && (isWhole || isRetyped(edit)))
-          writeText(this.doc, this.watchText(id), typeof words === 'string' ? words : '');
-        if (isWhole) {
+        if (!before || !after) {
+          if (typeof words === 'string') writeText(this.doc, this.watchText(id), words);
           if (!after) this.shapes.delete(id);
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
-        } else {
+        } else if (this.shapes.has(id)) {
+          const changed = differences(before, properties);
           pushed.push(...changed.map((properties): Change => [id, properties]));
           const written = new Set(changed.flatMap((properties) => Object.keys(properties)));
           outdated.set(id, (properties) => Object.keys(properties).every((name) => written.has(name)));
@@ -102,19 +112,56 @@ export class ShapeStore {
     }, this);
   }
 
+  delete(ids: string[]): void {
+    if (ids.length > 0)
+      this.doc.transact(() => this.deletions.push([[this.name, ids] satisfies Deletion]), this);
+  }
+
+  deleters(): string[] {
+    return [...new Set(this.deletionList().map(([deleter]) => deleter))];
+  }
+
+  /** For deletions that nobody can undo any more. */
+  eraseDeletedBy(deleters: string[]): void {
+    const isFinal = (value: unknown): value is Deletion => isDeletion(value) && deleters.includes(value[0]);
+    const ids = new Set(
+      this.deletionList()
+        .filter(isFinal)
+        .flatMap(([, ids]) => ids.map(String)),
+    );
+    this.doc.transact(() => {
+      for (const id of ids) {
+        const made = this.shapes.get(id);
+        if (isObject(made) && made.type === 'text') eraseText(this.doc, id);
+        this.shapes.delete(id);
+      }
+      this.deleteChanges(([id]) => ids.has(id));
+      deleteWhere(this.deletions, this.deletions.toArray().map(isFinal));
+    });
+  }
+
+  /** A text's words, ready to be typed in. */
+  openText(id: string): Y.Text {
+    copyOldText(this.doc, id, this.oldText(id));
+    return textOf(this.doc, this.watchText(id));
+  }
+
   destroy(): void {
-    for (const type of [this.shapes, this.changes, ...this.texts]) type.unobserve(this.onChange);
+    for (const type of [this.shapes, this.changes, this.deletions, ...this.texts])
+      type.unobserve(this.onChange);
     this.history.destroy();
+  }
+
+  private deletionList(): Deletion[] {
+    return this.deletions.toArray().filter(isDeletion);
   }
 
   /** Yjs keeps a run of deleted entries as one number, so the array does not grow with use as a map does. */
   private deleteChanges(isOutdated: (change: Change) => boolean): void {
-    const doomed = this.changes.toArray().map((change) => isChange(change) && isOutdated(change));
-    for (let last = doomed.lastIndexOf(true); last >= 0;) {
-      const first = doomed.lastIndexOf(false, last) + 1;
-      this.changes.delete(first, last - first + 1);
-      last = first > 0 ? doomed.lastIndexOf(true, first - 1) : -1;
-    }
+    deleteWhere(
+      this.changes,
+      this.changes.toArray().map((change) => isChange(change) && isOutdated(change)),
+    );
   }
 
   private watchText(id: string): string {
@@ -133,6 +180,14 @@ export class ShapeStore {
   }
 }
 
+export function deleteWhere(list: Y.Array<unknown> | Y.Text, doomed: boolean[]): void {
+  for (let last = doomed.lastIndexOf(true); last >= 0;) {
+    const first = doomed.lastIndexOf(false, last) + 1;
+    list.delete(first, last - first + 1);
+    last = first > 0 ? doomed.lastIndexOf(true, first - 1) : -1;
+  }
+}
+
 /** The properties of `after` that differ, one object for each that can be written alone. */
 function differences(before: Properties, after: Properties): Properties[] {
   const changed = Object.keys(after).filter((name) => !isSame(before[name], after[name]));
@@ -146,6 +201,9 @@ export const isSame = (a: unknown, b: unknown): boolean =>
   a === b || (typeof a === 'object' && JSON.stringify(a) === JSON.stringify(b));
 
 const isObject = (value: unknown): value is Properties => typeof value === 'object' && value !== null;
+
+const isDeletion = (value: unknown): value is Deletion =>
+  Array.isArray(value) && typeof value[0] === 'string' && Array.isArray(value[1]);
 
 const isChange = (value: unknown): value is Change =>
   Array.isArray(value) && typeof value[0] === 'string' && isObject(value[1]);

@@ -29,6 +29,11 @@ export function writeText(doc: Y.Doc, id: string, words: string): void {
   text.insert(index, insert);
 }
 
+export function eraseText(doc: Y.Doc, id: string): void {
+  writeText(doc, id, '');
+  copiesIn(doc).delete(id);
+}
+
 /** Comes before a write, and outside Undo. Two people who copy the same words make the same edit. */
 export function copyOldText(doc: Y.Doc, id: string, old: string): void {
   const copies = copiesIn(doc);

@@ -6,8 +6,9 @@ import type { ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
 import { useSyncExternalStore } from 'react';
 import type * as Y from 'yjs';
 
-import { hasFile } from './images';
+import { isBeingStored } from './images';
 import { type ShapeBinding, inHand } from './shapes';
+import { EDITOR } from './typing';
 
 /** Whatever follows one of these is a new step, unless the user is in the middle of a text or a line. */
 const STEP_STARTS = ['pointerdown', 'keydown', 'paste', 'drop'];
@@ -16,10 +17,37 @@ const STACK_EVENTS = ['stack-item-added', 'stack-item-popped', 'stack-cleared'] 
 export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: ShapeBinding): () => void {
   const { history } = shapes.store;
   const isBusy = () => inHand(api.getAppState()).length > 0 || api.getAppState().cursorButton === 'down';
+  /** How far Undo and Redo may go in an open text, and the kind of input that it last had. */
+  let typing = { firstStep: 0, undone: 0, inputType: '' };
   const startStep = () => {
     if (isBusy()) return;
     shapes.write();
     history.stopCapturing();
+    typing = { firstStep: history.undoStack.length, undone: 0, inputType: '' };
+  };
+
+  /** A text area forgets its own history whenever someone else's words are put into it. */
+  const stepInText = (event: Event, name: 'undo' | 'redo') => {
+    event.preventDefault();
+    shapes.write();
+    if (name === 'redo' && typing.undone === 0) return;
+    // Yjs goes on past a step that has nothing left to take back.
+    const older = history.undoStack.splice(0, typing.firstStep);
+    if (history[name]()) typing.undone += name === 'undo' ? 1 : -1;
+    history.undoStack = [...older, ...history.undoStack];
+  };
+  const isInText = ({ target }: Event) => target instanceof Element && target.matches(EDITOR);
+  const handleKey = (event: KeyboardEvent) => {
+    const name = isInText(event) && !event.isComposing && actionFor(event);
+    if (name) stepInText(event, name);
+  };
+  const handleInput = (event: InputEvent) => {
+    if (!isInText(event)) return;
+    const { inputType } = event;
+    if (inputType.startsWith('history'))
+      return stepInText(event, inputType === 'historyUndo' ? 'undo' : 'redo');
+    if (typing.inputType && typing.inputType !== inputType) history.stopCapturing();
+    typing.inputType = inputType;
   };
 
   /** An image that was pasted a moment ago is not in the document yet. */
@@ -27,7 +55,7 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
     const all = api.getSceneElementsIncludingDeleted();
     const elements = all.filter(
       (element) =>
-        element.type !== 'image' || hasFile(doc, element.fileId) || doc.getMap('shapes').has(element.id),
+        element.type !== 'image' || !isBeingStored(api, doc, element) || doc.getMap('shapes').has(element.id),
     );
     if (elements.length < all.length) api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
     return elements.length < all.length;
@@ -80,8 +108,12 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
     });
   }
 
-  for (const event of STEP_STARTS) addEventListener(event, startStep, true);
-  return () => STEP_STARTS.forEach((event) => removeEventListener(event, startStep, true));
+  const listening = new AbortController();
+  const options = { capture: true, signal: listening.signal };
+  for (const event of STEP_STARTS) addEventListener(event, startStep, options);
+  addEventListener('keydown', handleKey, options);
+  addEventListener('beforeinput', handleInput, options);
+  return () => listening.abort();
 }
 
 function actionFor({ ctrlKey, metaKey, shiftKey, key, code }: KeyboardEvent | React.KeyboardEvent) {

@@ -1,0 +1,159 @@
+// Work that is not safe yet: on its way to the disk, in an image that has not gone up, or refused.
+
+import assert from 'node:assert/strict';
+import { join } from 'node:path';
+import { after, beforeEach, test } from 'node:test';
+
+import { WEB } from '../scripts/cluster.js';
+import { agree, arrive, dropFile, newBoard, pasteNoise, press } from './support/canvas.js';
+import { Person, type Point } from './support/person.js';
+import { blockWrites, button, confirm, row } from './support/screens.js';
+import { World, eventually } from './support/world.js';
+
+const AT: Point = [600, 400];
+
+const world = await World.start();
+after(() => world.stop());
+const [ada, bo] = [await arrive(world, 'Ada'), await arrive(world, 'Bo')];
+const both = [ada, bo];
+let link: string;
+beforeEach(async () => {
+  for (const { line } of both) line.mend();
+  ada.line.kbitPerS = Infinity;
+  link = await newBoard(ada, bo);
+});
+
+const question = ({ page }: Person) => page.getByRole('alertdialog', { name: 'Still saving' });
+const isHome = ({ page }: Person) => page.getByRole('heading', { name: 'Your boards' }).waitFor();
+const hasPictures = (person: Person) =>
+  eventually(async () => {
+    const { shapes, files } = await person.scene();
+    assert.ok(
+      shapes.length > 0 && shapes.every(({ fileId = '' }) => fileId in files),
+      'a picture is missing',
+    );
+  });
+
+/** The same bytes each time, of about 400 KB. */
+const PICTURE = Buffer.from(
+  await ada.page.evaluate(async () => {
+    const [canvas, noise] = [new OffscreenCanvas(400, 300), new ImageData(400, 300)];
+    noise.data.set(noise.data.map((_, at) => (at % 4 === 3 ? 255 : Math.random() * 256)));
+    canvas.getContext('2d')?.putImageData(noise, 0, 0);
+    return Array.from(new Uint8Array(await (await canvas.convertToBlob()).arrayBuffer()));
+  }),
+);
+
+test('a board that is left by Back or by its link stays open until its work is on the disk', async () => {
+  const unblock = await blockWrites(ada.page);
+  await pasteNoise(ada, AT, 200);
+  await ada.page.goBack();
+  await button(question(ada), 'Stay').click();
+  await question(ada).waitFor({ state: 'detached' });
+  await ada.type('Kept');
+  await ada.page.getByRole('link', { name: 'Your boards' }).click();
+  await question(ada).waitFor();
+  await unblock();
+  await isHome(ada);
+  await bo.seesNotes('Kept');
+  await hasPictures(bo);
+});
+
+test('with storage full the user is told, is asked before leaving, and loses nothing once there is room', async () => {
+  // Chromium remembers how much room a database has, so the quota is set before there is one.
+  const visitor = await world.visitor(join(WEB, 'app'));
+  const url = await visitor.line.reroute(visitor.url);
+  const { origin } = new URL(url);
+  const session = await visitor.context.newCDPSession(await visitor.context.newPage());
+  await visitor.context.route('**/service-worker.js', (route) => route.abort());
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 << 20 });
+  const cy = await Person.enter({ ...visitor, url }, 'Cy', link);
+  await cy.sees('Saved');
+  await pasteNoise(cy, AT, 700);
+  await cy.sees(/This browser cannot store any more/);
+  await cy.type('Kept');
+  await cy.page.getByRole('link', { name: 'Your boards' }).click();
+  await question(cy).waitFor();
+  await session.send('Storage.overrideQuotaForOrigin', { origin });
+  await isHome(cy);
+  await bo.seesNotes('Kept');
+  await hasPictures(bo);
+  await visitor.context.close();
+});
+
+test('a picture whose upload was cut is not called saved, and goes up when someone else pastes it', async () => {
+  ada.line.kbitPerS = 100;
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await bo.seesShapes(['image']);
+  ada.line.cut();
+  await bo.sees('Loading images…');
+  await bo.page.mouse.click(...AT);
+  await press(bo, 'Delete');
+  await bo.seesShapes([]);
+  await bo.pasteImage(AT, PICTURE, 'image/png');
+  await hasPictures(bo);
+  await bo.sees('Saved');
+  const cy = await arrive(world, 'Cy', link);
+  await hasPictures(cy);
+  await cy.page.context().close();
+});
+
+test('a picture that is pasted again after a reload has its own size', async () => {
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await hasPictures(bo);
+  await press(ada, 'Delete');
+  await agree(both);
+  await ada.page.reload();
+  await ada.sees('Saved');
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await hasPictures(bo);
+  const [image] = (await agree(both)).shapes;
+  assert.deepEqual([image?.width, image?.height], [400, 300]);
+});
+
+test('a dropped drawing’s image that has no file is a placeholder for both', async () => {
+  const elements = [{ id: 'image', type: 'image', fileId: 'lost', x: 0, y: 0, width: 90, height: 90 }];
+  await dropFile(ada, AT, 'lost.excalidraw', JSON.stringify({ type: 'excalidraw', version: 2, elements }));
+  await bo.seesShapes(['image']);
+  await agree(both);
+});
+
+test('refused edits stay on offer when their author may edit again, to be saved or discarded', async () => {
+  const makeBo = async (label: string) => {
+    await ada.click('Share');
+    await ada.page.getByLabel('Role of Bo').selectOption({ label });
+    await row(witness.page, 'Bo').getByText(label).waitFor();
+    await ada.click('Close');
+  };
+  const isRefused = async (words: string) => {
+    bo.line.cut();
+    await bo.type(words);
+    await bo.sees('On this device only');
+    await makeBo('Can view');
+    bo.line.mend();
+    await bo.sees(/You can now only view this board/);
+    await bo.page.reload();
+    await bo.sees('Not saved');
+    await makeBo('Can edit');
+    await button(bo.page, 'Save them now').waitFor();
+    await bo.sees('Not saved');
+    await button(bo.page, 'Download my copy').waitFor();
+  };
+  const witness = await arrive(world, 'Cy', link);
+  await witness.click('Share');
+  await isRefused('Kept');
+  await bo.click('Save them now');
+  assert.equal((await agree(both)).notes, 'Kept');
+  await isRefused(' and dropped');
+  await confirm(bo.page, 'Discard them');
+  assert.equal((await agree(both)).notes, 'Kept');
+  await witness.page.context().close();
+});
+
+test('hiding the notes keeps their Undo', async () => {
+  await ada.type('Words');
+  for (let click = 0; click < 2; click++) await ada.click('Notes');
+  await ada.notes.focus();
+  await press(ada, ...Array<string>(5).fill('Control+z'));
+  assert.equal((await agree(both)).notes, '');
+});
