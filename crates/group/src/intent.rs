@@ -67,8 +67,13 @@ pub enum Action {
     /// The committer. Says that these [premises](crate::Roster::premises) of later intents in the epoch are false,
     /// each by its intent and its place there. An add then leaves out that package, and any other intent is refused.
     TurnAway(Vec<(IntentId, usize)>),
+    /// What release 0.4.0 made in place of `SetName`. It gives way to no later change.
+    SetNameRegardless { epoch: u64, sealed: Bytes },
     /// Any member, for its own user. Made by [`crate::Member::set_name`].
     SetName { epoch: u64, sealed: Bytes },
+    /// Like `AddDevice` for the author, which the roster may hold revoked. The recovery key's revocation of a thief
+    /// has pardoned it. Made by [`crate::Directory::request_seat`].
+    Readmit { package: KeyPackage, pardon: Box<Revocation> },
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

@@ -286,6 +286,29 @@ impl Directory {
         self.revocations().into_iter().take_while(fits).collect()
     }
 
+    /// The devices that were revoked by those whom this revocation disowns.
+    pub fn victims_of(&self, revocation: &Revocation) -> Vec<DeviceId> {
+        let known = self.trust.all().map(|held| &held.revocation);
+        let by_thieves = known.filter(|known| !known.is_handover() && revocation.disowns(&known.signer));
+        by_thieves.collect::<Revoked>().devices()
+    }
+
+    /// The confirmed revocation that pardons most of the devices which lead to this trusted one, itself included.
+    pub fn pardon_of(&self, credential: &Credential) -> Option<&Revocation> {
+        let count = |known: &Revocation| credential.links.iter().filter(|(id, _)| known.pardons(*id)).count();
+        let confirmed = self.trust.standing().filter(|held| held.is_confirmed).map(|held| &held.revocation);
+        let best = confirmed.filter(|known| count(known) > 0).max_by_key(|known| count(known));
+        best.filter(|_| self.trusts(credential))
+    }
+
+    /// What a device of a member asks for, to be seated with this package of its own.
+    pub fn request_seat(&self, package: KeyPackage) -> Action {
+        match self.pardon_of(&package.credential) {
+            Some(pardon) => Action::Readmit { package, pardon: Box::new(pardon.clone()) },
+            None => Action::AddDevice(package),
+        }
+    }
+
     pub fn recovery_package(&self) -> Option<KeyPackage> {
         self.packages_of_kind(PackageKind::Recovery).next()
     }

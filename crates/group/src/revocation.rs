@@ -37,6 +37,25 @@ impl Revocation {
         Revocation { device, spared, signer: signer.credential.clone(), signature }
     }
 
+    /// A recovery key's revocation, which also lets these devices back into groups where a thief has revoked them.
+    /// Pardons stand among the spared, under names that no key has, for as long as there is room.
+    pub fn sign_with_pardons(
+        key: &Identity,
+        device: DeviceId,
+        mut spared: Vec<DeviceId>,
+        pardoned: impl IntoIterator<Item = DeviceId>,
+    ) -> Revocation {
+        let room = MAX_SPARED.saturating_sub(spared.len());
+        spared.extend(pardoned.into_iter().map(pardon_name).take(room));
+        Revocation::sign(key, device, spared)
+    }
+
+    pub(crate) fn pardons(&self, device: DeviceId) -> bool {
+        self.is_by_user()
+            && !device.0.starts_with(RECOVERY_MARK)
+            && self.spared.contains(&pardon_name(device))
+    }
+
     /// Uses up the link code that `device` was made from, if it was made from one.
     pub fn of_code(device: &Identity) -> Option<Revocation> {
         Some(Revocation::sign(device, device.credential.code()?, vec![device.device()]))
@@ -110,6 +129,10 @@ impl Revoked {
         self.0.entry(device).or_insert_with(|| spared.to_vec()).retain(|kept| spared.contains(kept));
     }
 
+    pub fn remove(&mut self, device: DeviceId) {
+        self.0.remove(&device);
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -158,6 +181,10 @@ pub(crate) fn chain(credential: &Credential) -> Vec<DeviceId> {
         LinkKind::Device | LinkKind::Code => *key,
     });
     std::iter::once(recovery_name(credential.user.key())).chain(names).collect()
+}
+
+fn pardon_name(device: DeviceId) -> DeviceId {
+    DeviceId(Hash::of("tessellate pardon", &device).0)
 }
 
 pub(crate) fn recovery_name(key: PublicKey) -> DeviceId {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Directory, Identity, Keyring, Mail, Revocation};
+use tessellate_group::{Directory, Identity, KeyPackage, Keyring, Mail, Revocation};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
@@ -24,8 +24,8 @@ pub(super) struct Account {
     /// While the device is getting back into its user's groups, with the time at which it began.
     /// It is never stored, since no browser, and no disk, can be made to forget it.
     pub recovery_key: Option<(Identity, Time)>,
-    /// The same for a key that is being replaced or has been. It signs nothing, and only its seats are used.
-    pub outgoing_key: Option<(Identity, Time)>,
+    /// The same for a key that was given for some other call. It signs nothing more, and only its seats are used.
+    pub lent_key: Option<(Identity, Time)>,
     refill_at: Option<Time>,
 }
 
@@ -58,7 +58,7 @@ impl Account {
             confirming: Confirming::default(),
             codes: Codes::default(),
             recovery_key: None,
-            outgoing_key: None,
+            lent_key: None,
             refill_at: None,
             stored: Stored { identity, user_key: None, linked: Vec::new() },
         };
@@ -98,7 +98,7 @@ impl Account {
             confirming,
             codes,
             recovery_key,
-            outgoing_key: None,
+            lent_key: None,
             refill_at: None,
         })
     }
@@ -119,9 +119,15 @@ impl Account {
         self.directory.is_disowned(&self.identity().credential)
     }
 
+    pub fn pardon(&self) -> Option<&Revocation> {
+        self.directory.pardon_of(&self.identity().credential)
+    }
+
     /// Whether the user has other devices, any of which may have revoked another without this one's knowing.
-    pub fn has_siblings(&self) -> bool {
-        self.directory.devices().iter().any(|device| *device != self.identity().device())
+    /// A link code counts, since it may have been used.
+    pub fn may_have_siblings(&self) -> bool {
+        let is_other = |held: &KeyPackage| held.device() != Some(self.identity().device());
+        self.directory.holders().any(|held| is_other(held) && self.directory.trusts(&held.credential))
     }
 
     /// The link codes that this device made before release 0.4.0.
@@ -144,7 +150,7 @@ impl Account {
     }
 
     fn held_keys(&self) -> impl Iterator<Item = &Identity> {
-        self.recovery_key.iter().chain(&self.outgoing_key).map(|(key, _)| key)
+        self.recovery_key.iter().chain(&self.lent_key).map(|(key, _)| key)
     }
 
     pub fn take_unsent_label(&mut self, host: &mut dyn Host, unix_s: u64) -> Option<Bytes> {

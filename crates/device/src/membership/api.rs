@@ -139,6 +139,9 @@ pub struct GroupInfo {
     /// This device has asked for its user to leave, and no epoch has decided that yet.
     #[serde(skip)]
     pub is_leaving: bool,
+    /// The group has a newer title than `title`, and this device waits for a member to share its key.
+    #[serde(skip)]
+    pub is_title_stale: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

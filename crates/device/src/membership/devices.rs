@@ -39,9 +39,7 @@ impl Membership {
         let is_active = key.user() == self.identity().user() && self.standing() == DeviceStanding::Active;
         match self.check_key(key) {
             Ok(_) => self.shared.account.recovery_key = held,
-            Err(_) if is_active && self.groups.any(Group::is_wanting) => {
-                self.shared.account.outgoing_key = held
-            }
+            Err(_) if is_active && self.groups.any(Group::is_wanting) => self.shared.account.lent_key = held,
             Err(error) => return Err(error),
         }
         self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
@@ -108,7 +106,10 @@ impl Membership {
                 || self.shared.unread.is_empty() && !self.groups.any(Group::may_use_secrets)
         };
         self.shared.account.recovery_key.take_if(is_over);
-        self.shared.account.outgoing_key.take_if(|held| self.replacements.is_empty() && is_over(held));
+        let is_lent = !self.replacements.is_empty()
+            || !self.unsent.is_empty()
+            || !self.shared.account.confirming.is_idle();
+        self.shared.account.lent_key.take_if(|held| !is_lent && is_over(held));
         if self.shared.account.codes.used.as_ref().is_some_and(|code| self.has_expired(code.device())) {
             self.shared.account.change_codes(host, |codes| codes.used = None);
         }

@@ -1,13 +1,13 @@
 //! What the device passes on from its relay.
 
-use tessellate_group::{Directory, Mail};
+use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::group::Group;
-use super::{Event, Host, Membership, Shared};
+use super::{Event, Host, Membership, Shared, Status};
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
@@ -65,7 +65,11 @@ impl Membership {
 
     /// The device has all that a majority of relays held of a followed topic.
     pub fn handle_mail_read(&mut self, topic: Topic) {
-        self.shared.stale.retain(|stale| *stale != topic);
+        if self.shared.stale.extract_if(.., |stale| *stale == topic).count() > 0
+            && self.shared.stale.is_empty()
+        {
+            self.groups.touch_where(Group::is_seating_devices).for_each(drop);
+        }
         let was_unread = self.shared.unread.contains(&topic);
         self.shared.unread.retain(|unread| *unread != topic);
         if was_unread && self.shared.unread.is_empty() {
@@ -133,8 +137,16 @@ impl Membership {
     pub(super) fn watch_directory(&mut self, change: impl FnOnce(&mut Shared) -> bool) {
         let directory = &self.shared.account.directory;
         let (holders, revocations) = (directory.holders().count(), directory.revocations());
+        let pardon = self.shared.account.pardon().map(Revocation::hash);
         if !change(&mut self.shared) {
             return;
+        }
+        if self.shared.account.pardon().is_some_and(|now| Some(now.hash()) != pardon) {
+            // The groups that have removed this device may have done so at a thief's word.
+            let removed = self
+                .groups
+                .touch_where(|group| group.info().status == Status::Removed && !group.is_cleared());
+            removed.for_each(|group| group.handle_invitation(u64::MAX));
         }
         let directory = &self.shared.account.directory;
         let has_revoked = directory.revocations() != revocations;

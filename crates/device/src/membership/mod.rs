@@ -190,11 +190,13 @@ impl Shared {
     }
 
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
+        let is_mail_fresh = self.is_mail_fresh(host);
         let Shared {
             settings, account, changes, lookups, pacing, unread, events, next_move_for_welcome, ..
         } = self;
         Context {
             is_mail_read: unread.is_empty(),
+            is_mail_fresh,
             host,
             settings,
             account,

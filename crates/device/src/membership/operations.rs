@@ -43,14 +43,14 @@ impl Membership {
         let id = group.id();
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
-        // The add of the user's other devices invites them.
-        match context.account.has_siblings() {
-            true => group.wish(
-                context,
-                Goal::Add { user: context.account.identity().user(), role: Role::Admin },
-                Some(change),
-            ),
-            false => context.invite_own_user(id, Some(change)),
+        let user = context.account.identity().user();
+        if context.account.may_have_siblings() {
+            // The add of the user's other devices invites them.
+            group.wish(context, Goal::Add { user, role: Role::Admin }, Some(change));
+        } else {
+            // The recovery key may have started a device that this one has yet to hear of.
+            group.wish(context, Goal::SeatDevices { user, after: None }, Some(change));
+            context.invite_own_user(id, Some(change));
         }
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
@@ -91,6 +91,11 @@ impl Membership {
             }
             Change::RemoveKeepingLinks { user } => Goal::Act(Action::RemoveUserKeepingLinks(user)),
             Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
+            Change::SetRole { user, role: role @ Role::Admin } => {
+                // The user's own devices may be lost already.
+                let goals = [Goal::Act(Action::SetRole { user, role }), Goal::SeatRecoveryKey(user)];
+                return self.pursue(host, group, asked, goals);
+            }
             Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
             Change::SetTitle { title } => check_title(&title).map(|()| Goal::SetTitle(title))?,
             Change::SetName { name } if name.len() > MAX_NAME_BYTES => {

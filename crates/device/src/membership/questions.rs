@@ -104,14 +104,14 @@ impl Membership {
         self.is_in_step(group) && self.shared.changes.count_in(group) == 0
     }
 
-    /// Like [`Self::is_settled`], but a request to leave counts as done once relays hold it.
+    /// Like [`Self::is_settled`], but a request to leave counts as done once relays hold it, as do those behind it.
     pub fn is_in_step(&self, group: GroupId) -> bool {
         let (held, changes) = (self.groups.get(group), self.shared.changes.count_in(group));
-        held.is_none_or(Group::is_in_step) && changes <= held.map_or(0, Group::lodged_wishes)
+        held.is_none_or(Group::is_in_step) && changes <= held.map_or(0, Group::lodged_changes)
     }
 
     /// Whether the device has read its user's mail from a majority of relays, and its key packages, name, link codes
-    /// and revocations are saved. That never comes about for a device that [is turned down](Self::standing).
+    /// and revocations are saved, and it has looked for its seat in each group that it was invited back to. That never comes about for a device that [is turned down](Self::standing).
     pub fn is_account_settled(&self) -> bool {
         let Shared { account, changes, unread, .. } = &self.shared;
         let is_named = !account.labels.is_waiting(account.identity().device()) || self.is_revoked();
@@ -122,6 +122,7 @@ impl Membership {
             && account.codes.unpublished.is_empty()
             && account.confirming.is_idle()
             && !changes.is_posting_to(account.keys_topic())
+            && !self.groups.any(Group::is_returning)
     }
 
     fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {

@@ -93,7 +93,7 @@ impl Membership {
             return Some(Err(error));
         }
         let old = asked.keys.as_ref().map(|(old, _)| old);
-        self.shared.account.outgoing_key = old.map(|old| (old.clone(), host.clock().now));
+        self.shared.account.lent_key = old.map(|old| (old.clone(), host.clock().now));
         if asked.groups.is_none() && self.shared.is_mail_fresh(host) {
             let groups = self.groups.touch_where(Group::may_be_users).map(|group| {
                 group.try_secrets_again();
@@ -125,7 +125,7 @@ impl Membership {
                 self.replacements.insert(change, replacement);
                 continue;
             };
-            self.shared.account.outgoing_key = None;
+            self.shared.account.lent_key = None;
             let context = &mut self.shared.with(host);
             let part = match finished {
                 Ok(handover) => {

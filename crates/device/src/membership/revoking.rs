@@ -59,6 +59,10 @@ impl Membership {
         self.shared.changes.add_part(host, change);
         host.rows_mut().put(Table::Unsent.of(&change), &unsent);
         self.unsent.insert(change, unsent);
+        if let Some(key) = &how.recovery_key {
+            // The thief may have taken this device's seats.
+            self.shared.account.lent_key = Some((key.0.clone(), host.clock().now));
+        }
         self.advance_revoking(host);
         Ok(change)
     }
@@ -160,6 +164,13 @@ impl Membership {
             own_chain.skip(1).filter(|(_, kind)| *kind == LinkKind::Device).map(|((id, _), _)| *id);
         let spared: Vec<_> = own_chain.chain(how.keep.iter().copied()).collect();
         check_spared(&spared)?;
-        Ok(Revocation::sign(signer, device, spared))
+        let plain = Revocation::sign(signer, device, spared.clone());
+        if !plain.is_by_user() {
+            return Ok(plain);
+        }
+        // This device may not have heard of its own revocation, unless the key has only just started it.
+        let own = how.recovery_key.as_ref().map(|_| own.device());
+        let pardoned = own.into_iter().chain(account.directory.victims_of(&plain));
+        Ok(Revocation::sign_with_pardons(signer, device, spared, pardoned))
     }
 }

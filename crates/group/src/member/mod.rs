@@ -83,6 +83,14 @@ impl Member {
         String::from_utf8(self.key(*epoch)?.open(TITLE_CONTEXT, sealed)?).ok()
     }
 
+    /// Whether the title was sealed in a past epoch whose key this member lacks.
+    pub fn lacks_key_of_title(&self) -> bool {
+        self.roster
+            .title
+            .as_ref()
+            .is_some_and(|(epoch, _)| *epoch < self.epoch() && self.key(*epoch).is_none())
+    }
+
     /// After a reset: shares the keys that this device holds and that newcomers could not reach.
     pub fn missing_links(&self) -> Option<Action> {
         let links = self.keys.missing_links();

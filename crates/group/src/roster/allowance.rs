@@ -8,7 +8,8 @@ use tessellate_wire::UserId;
 
 use super::{Draft, Roster};
 use crate::error::require;
-use crate::{Action, Error, Intent, Role};
+use crate::revocation::chain;
+use crate::{Action, Error, Intent, KeyPackage, Role};
 
 const MOST_DEBT_S: u64 = 600;
 /// What a user may owe on top for getting keys back, so that the rotations of one copy of a store cannot keep another
@@ -52,6 +53,10 @@ impl Roster {
                 None => None,
             },
             (_, Action::AddDevice(package)) => Some(package.credential.user),
+            // Its author may have been revoked again since the pardon.
+            (_, Action::Readmit { package: KeyPackage { credential, .. }, .. }) => {
+                self.trusts(credential.user, &chain(credential)).then_some(credential.user)
+            }
             _ => None,
         };
         self.payer_of(user.unwrap_or(OUTSIDERS))

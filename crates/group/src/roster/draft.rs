@@ -158,7 +158,8 @@ impl<'a> Draft<'a> {
             "too many intents",
         )?;
         // A path would replace keys that every holder of the link must be able to derive.
-        let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
+        let only_seats =
+            matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_) | Action::Readmit { .. });
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
         // Its premises are read off the epoch before. Unlisted, a false one could never be turned away.
         let may_add = |roster: &Roster| roster.authorise(intent.author(), Role::Admin).is_ok();
@@ -270,6 +271,7 @@ impl<'a> Draft<'a> {
                 self.check_room_for_device(package)?;
                 self.add_device(author, package)?
             }
+            Action::Readmit { package, pardon } => self.readmit(author, package, pardon)?,
             Action::Join { pass, package } => self.join(author, pass, package)?,
             Action::CreateInvite { package, role, expires_unix_s } => {
                 self.create_invite(author, package, *role, *expires_unix_s)?
@@ -306,11 +308,14 @@ impl<'a> Draft<'a> {
                 self.roster.title = Some((*epoch, sealed.clone()));
                 self.note_change(Subject::Title);
             }
-            Action::SetName { epoch, sealed } => {
+            Action::SetName { epoch, sealed } | Action::SetNameRegardless { epoch, sealed } => {
                 let user = self.roster.authorise(author, Role::Viewer)?;
                 crate::names::check_size(sealed)?;
                 let extension = self.roster.standing.extension.as_mut().ok_or(Reason::NotAllowed)?;
                 extension.names.insert(user, (*epoch, sealed.clone()));
+                if matches!(action, Action::SetName { .. }) {
+                    self.note_change(Subject::Name(user));
+                }
             }
             Action::TurnAway(intents) => self.turn_away(author, intents)?,
             Action::Delete => {

@@ -5,6 +5,7 @@ mod allowance;
 mod checkpoint;
 mod draft;
 mod extension;
+mod pardon;
 mod past;
 mod precedence;
 mod rekeying;
@@ -280,6 +281,7 @@ impl Roster {
                     && self.trusts(credential.user, &chain(credential))
                     && credential.verify() == Some(author)
             }
+            Action::Readmit { package, pardon } => self.pardoned(author, package, pardon).is_some(),
             Action::Join { pass, .. } => {
                 self.invites.contains_key(&pass.leaf) && pass.is_valid(self.group, author)
             }

@@ -23,6 +23,7 @@ pub enum Subject {
     AnyAdmission,
     /// Any removal that ends the open links.
     EndOfLinks,
+    Name(UserId),
 }
 
 impl Action {
@@ -40,6 +41,7 @@ impl Action {
                 subjects.extend([Subject::Admission(*user), Subject::Role(*user)])
             }
             Action::SetTitle { .. } => subjects.push(Subject::Title),
+            Action::SetName { .. } => subjects.push(Subject::Name(asker)),
             // Its secret exists from the asking on, so whoever has gone since may have seen it.
             Action::CreateInvite { package, .. } => {
                 subjects.extend(package.device().map(Subject::Link).into_iter().chain([Subject::EndOfLinks]))
@@ -60,7 +62,7 @@ impl Action {
             | Action::CreateInvite { .. }
             | Action::Delete => Some(Role::Admin),
             Action::SetTitle { .. } => Some(Role::Editor),
-            Action::Leave => Some(Role::Viewer),
+            Action::Leave | Action::SetName { .. } => Some(Role::Viewer),
             _ => None,
         }
     }

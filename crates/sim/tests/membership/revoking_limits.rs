@@ -17,7 +17,7 @@ use crate::revoking::{is_seated, linked};
 use crate::support::seconds;
 
 /// Writes to its user's directory at each relay in turn, until that one refuses it for quota.
-fn use_up_quota(world: &mut World, thief: Dev) {
+pub fn use_up_quota(world: &mut World, thief: Dev) {
     let refusers = Rc::new(RefCell::new(BTreeSet::new()));
     let noted = refusers.clone();
     world.tamper(move |packet| {

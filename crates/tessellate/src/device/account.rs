@@ -171,8 +171,8 @@ impl RecoveryKeyCommand {
         let RecoveryKeyCommand::Replace { key, key_output } = self;
         let current: RecoveryKey = read_secret(key, "recovery key")?;
         let replace = async |session: &Session| {
-            // The new key gets a seat only in the groups that this device knows of.
-            session.prepare_everything().await?;
+            // So that a key which another device has replaced is refused at once.
+            session.prepare_account().await?;
             let new = next_recovery_key(&current)?;
             // Before it is asked for, since the key cannot be had afterwards.
             key_output.show(&new)?;
@@ -288,6 +288,10 @@ async fn revoke(session: &Session, device: DeviceId, how: &Revoking) -> anyhow::
     let revoked = || session.client.devices().map(|all| all.into_iter().filter(|info| info.is_revoked));
     let earlier: Vec<_> = revoked()?.map(|info| info.device).filter(|earlier| *earlier != device).collect();
     let ended = session.confirm(session.client.revoke_device_with(device, how)?).await;
+    if ended.is_ok() && how.recovery_key.is_some() {
+        // This device asks for the seats that a thief has taken from it, while it still has the key.
+        session.prepare_everything().await?;
+    }
     print_unless_failed(ended.map(drop), || {
         let now = revoked()?.filter(|info| !earlier.contains(&info.device));
         Format { json: false }.table(&["device", "name"], now.map(|info| describe(&info)))

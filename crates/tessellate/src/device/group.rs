@@ -79,6 +79,9 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Command::Create { title } => {
+                // A first epoch that seats a replaced recovery key could never be certified. The group is made
+                // even if relays turn the device away for now, and its own wait reports that.
+                _ = session.prepare_account().await;
                 let (group, created) = session.client.create_group(&title)?;
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))
             }
@@ -93,11 +96,20 @@ impl Command {
             Command::Leave { group } => leave(session, group).await,
             Command::Delete { group } => session.commit(group, Group::delete).await,
             Command::Status { group, format } => {
-                session.report(group, |board| print_status(board.group(), format)).await
+                let board = session.client.group(group).open_board()?;
+                let synced = async {
+                    session.sync_board(&board).await?;
+                    read_titles(session, |id| id == group).await
+                };
+                print_unless_failed(synced.await, || print_status(board.group(), format))
             }
             Command::List { former, format } => {
                 let print = if former { print_former } else { print_list };
-                print_unless_failed(session.sync_everything().await, || print(session, format))
+                let synced = async {
+                    session.sync_everything().await?;
+                    read_titles(session, |_| !former).await
+                };
+                print_unless_failed(synced.await, || print(session, format))
             }
             Command::Clear { group } => clear(session, group).await,
         }
@@ -112,6 +124,18 @@ impl From<RoleName> for Role {
             RoleName::Admin => Role::Admin,
         }
     }
+}
+
+/// A backup may have to wait for the key of a title that was set after it was made.
+async fn read_titles(session: &Session, is_shown: impl Fn(GroupId) -> bool) -> anyhow::Result<()> {
+    let mut events = session.client.events();
+    let read = async {
+        while session.client.groups()?.iter().any(|info| info.is_title_stale && is_shown(info.group)) {
+            _ = events.recv().await;
+        }
+        Ok(())
+    };
+    session.confirm(read).await
 }
 
 async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) -> anyhow::Result<()> {

@@ -53,6 +53,8 @@ impl Group {
         summary.info.fingerprint = roster.fingerprint();
         summary.info.role = roster.role(identity.user()).filter(|_| seat.is_some() && !roster.is_deleted());
         summary.info.title = member.title().unwrap_or(std::mem::take(&mut summary.info.title));
+        summary.is_title_stale = status == Status::Member && member.lacks_key_of_title();
+        summary.info.is_title_stale = summary.is_title_stale;
         summary.key = member.key(roster.epoch());
         summary.keyed_unix_s = match seat {
             // A lone device's rotation would shut nobody out, and no checkpoint would ever drop it.

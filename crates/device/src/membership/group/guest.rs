@@ -203,7 +203,7 @@ impl Guest {
         let package = KeyPackage::unpublished(identity, context.host.rng());
         let action = match is_invite {
             true => Action::Join { pass: self.proof.clone(), package },
-            false => Action::AddDevice(package),
+            false => context.account.directory.request_seat(package),
         };
         let intent = Intent::sign(identity, self.group, epoch, action, context.host.rng());
         context.host.post(Topic::Intents(self.group), intent.record().clone());

@@ -48,8 +48,11 @@ impl Guests {
 
     /// Whether this secret is known to be no way in.
     pub fn is_in_vain(&self, secret: DeviceId) -> bool {
-        let is_in_vain = |guest: &Guest| !guest.can_commit() && guest.denials >= ATTEMPTS_BELIEVED;
-        self.spent.contains(&secret) || self.get(Way::Own(secret)).is_some_and(is_in_vain)
+        self.spent.contains(&secret) || self.get(Way::Own(secret)).is_some_and(|guest| !is_hopeful(guest))
+    }
+
+    pub fn is_any_hopeful(&self) -> bool {
+        self.all.iter().any(is_hopeful)
     }
 
     pub fn end(&mut self, host: &mut dyn Host, is_over: impl Fn(&Guest) -> bool) {
@@ -125,4 +128,8 @@ impl Guests {
         }
         Ok(deadline)
     }
+}
+
+fn is_hopeful(guest: &Guest) -> bool {
+    guest.can_commit() || guest.denials < ATTEMPTS_BELIEVED
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use tessellate_consensus::is_certified;
-use tessellate_group::{Action, EpochValue, Error, Intent, InviteLink, KeyPackage, Member, Reason};
+use tessellate_group::{EpochValue, Error, Intent, InviteLink, KeyPackage, Member, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
@@ -106,8 +106,8 @@ impl Seeking {
             return;
         }
         self.withdraw_knock(context.host, group);
-        let action =
-            Action::AddDevice(KeyPackage::unpublished(context.account.identity(), context.host.rng()));
+        let package = KeyPackage::unpublished(context.account.identity(), context.host.rng());
+        let action = context.account.directory.request_seat(package);
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         let topic = Topic::Intents(group);
         self.knock = Some(Knock {
@@ -163,6 +163,18 @@ impl Group {
     pub fn may_be_users(&self) -> bool {
         let is_invited = self.summary.invited_unix_s.is_some() || self.info().status == Status::Joining;
         self.info().status == Status::Member || is_invited && !self.is_invited_in_vain()
+    }
+
+    /// Whether the device has been invited back, and has yet to join or to do what it can by itself for that.
+    pub fn is_returning(&self) -> bool {
+        let is_busy = |seeking: &Seeking| {
+            seeking.denied_at_attempt == 0
+                || seeking.knock.as_ref().is_some_and(|knock| knock.is_admitted.is_none())
+                || self.guests.is_any_hopeful()
+        };
+        self.info().status == Status::Removed
+            && self.summary.invited_unix_s.is_some()
+            && self.seeking.as_deref().is_none_or(is_busy)
     }
 
     pub fn forget_invitation(&mut self) {
@@ -263,10 +275,11 @@ impl Group {
         let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
         self.guests.all.iter_mut().for_each(|guest| guest.denials += u32::from(is_first_answer));
         // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
-        let is_only_device = context.account.directory.devices().len() <= 1;
+        let is_only_device =
+            context.account.directory.devices().len() <= 1 && context.account.pardon().is_none();
         let is_time =
             seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
-        if seeking.is_urgent || has_link || self.guests.is_any_seated() {
+        if seeking.is_urgent || has_link || self.guests.is_any_hopeful() {
             seeking.retry.answered(context.host);
         }
         let is_trusted = context.account.is_trusted();
@@ -299,6 +312,7 @@ impl Group {
         if !is_keen && !is_invited && !is_within(self.summary.removed_unix_s, REMOVAL_KEPT_S) {
             self.stop_seeking(context.host);
             self.guests.end(context.host, |_| true);
+            self.is_summary_stored &= self.summary.invited_unix_s.take().is_none();
             return None;
         }
         if seeking.retry.fire(context.host, WELCOME_WITHIN, LONGEST_WELCOME_WAIT) {

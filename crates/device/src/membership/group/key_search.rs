@@ -41,7 +41,7 @@ impl Group {
         match self.info().status {
             Status::Member => self.upkeep.needs_review || !self.guests.all.is_empty(),
             Status::Joining => !self.is_invited_in_vain(),
-            _ => false,
+            _ => self.is_returning() || self.seeking.as_ref().is_some_and(|seeking| seeking.is_admitted()),
         }
     }
 

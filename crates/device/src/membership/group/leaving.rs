@@ -1,6 +1,9 @@
 //! Leaving a group, which only another member can commit.
 //!
-//! That may take days. So once relays hold the request, the device stops pressing for it, and it holds up no sync.
+//! That may take days. So once relays hold the request, the device stops pressing for it, and neither it
+//! nor the changes behind it hold up a sync.
+
+use std::collections::BTreeSet;
 
 use tessellate_group::Action;
 
@@ -19,13 +22,24 @@ impl Group {
         });
     }
 
-    /// How many wishes wait for nothing but another member.
-    pub fn lodged_wishes(&self) -> usize {
-        self.wishes.values().filter(|wish| self.is_leave_lodged && wish.is_leave()).count()
+    /// How many changes wait for nothing but another member.
+    pub fn lodged_changes(&self) -> usize {
+        let lodged = self.wishes.iter().filter(|(id, _)| self.is_lodged(**id));
+        lodged.filter_map(|(_, wish)| wish.change).collect::<BTreeSet<_>>().len()
     }
 
     pub(super) fn has_urgent_wishes(&self) -> bool {
-        self.wishes.len() > self.lodged_wishes()
+        self.wishes.keys().any(|id| !self.is_lodged(*id))
+    }
+
+    pub(super) fn follows_a_leave(&self, id: u64) -> bool {
+        self.info().is_leaving && self.wishes.range(..id).any(|(_, wish)| wish.is_leave())
+    }
+
+    /// Whether it is the request to leave, or must wait for the outcome of that.
+    fn is_lodged(&self, id: u64) -> bool {
+        let wish = &self.wishes[&id];
+        self.is_leave_lodged && (wish.is_leave() || wish.goal.keeps_order() && self.follows_a_leave(id))
     }
 }
 

@@ -17,6 +17,7 @@ mod own_devices;
 mod precedence;
 mod replica;
 mod resuming;
+mod seating;
 mod signing;
 mod upkeep;
 mod vetting;
@@ -87,6 +88,9 @@ pub(super) struct Summary {
     /// Of a group that was cleared, in case the user is added again.
     #[serde(deserialize_with = "crate::rows::or_default")]
     cleared_roots: Option<Box<Roots>>,
+    /// The stored copy of the one in `info`, which has no room at its end.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    is_title_stale: bool,
 }
 
 /// The rest of the device, as a group sees it.
@@ -100,10 +104,12 @@ pub(super) struct Context<'a> {
     pub events: &'a mut VecDeque<Event>,
     pub next_move_for_welcome: &'a mut Time,
     pub is_mail_read: bool,
+    pub is_mail_fresh: bool,
 }
 
 impl Group {
-    pub fn new(summary: Summary) -> Group {
+    pub fn new(mut summary: Summary) -> Group {
+        summary.info.is_title_stale = summary.is_title_stale;
         Group {
             summary,
             is_summary_stored: true,
@@ -136,6 +142,7 @@ impl Group {
             title,
             role: None,
             is_leaving: false,
+            is_title_stale: false,
         };
         let summary = Summary {
             info,
@@ -144,6 +151,7 @@ impl Group {
             invited_unix_s: None,
             removed_unix_s: None,
             cleared_roots: None,
+            is_title_stale: false,
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
@@ -205,7 +213,7 @@ impl Group {
         let GroupInfo { group, status, epoch, .. } = *self.info();
         let roots = (status == Status::Removed).then(|| Box::new(self.roots(host, account)));
         let summary = self.summary_mut();
-        summary.cleared_roots = roots;
+        (summary.cleared_roots, summary.is_title_stale) = (roots, false);
         (summary.info, summary.key) =
             (GroupInfo { status, epoch, ..Group::unknown(group).summary.info }, None);
         (self.replica, self.guests) = (None, Guests::default());

@@ -1,19 +1,16 @@
 //! Keeping a group's seats in line with the directory of this device's user.
 
-use tessellate_group::{Action, KeyPackage, Revocation, Role, Roster};
+use tessellate_group::{Action, KeyPackage, PackageKind, Revocation, Role, Roster};
 
 use crate::membership::account::Account;
 
 /// Brings every revocation that the roster lacks, whether or not it takes a seat away, so that none is
-/// given later. Seats the devices whose codes' seats go with that, and an admin's recovery key.
-pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
+/// given later. Seats the devices whose codes' seats go with that, and the user's secrets.
+pub(super) fn user_chores(account: &Account, roster: &Roster, unix_s: u64) -> Vec<Action> {
     let (identity, directory) = (account.identity(), &account.directory);
     let is_unseated = |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
-    let mut chores = Vec::new();
     // Before a handover takes the old key's seat, so that the group is never without one.
-    if roster.role(identity.user()) == Some(Role::Admin) {
-        chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
-    }
+    let mut chores: Vec<_> = unseated_secrets(account, roster, unix_s).map(Action::AddDevice).collect();
     // This device could not commit its own removal, and would only get in the way of the one that revoked it.
     let is_owed = |known: &Revocation| !roster.upholds(known) && !known.disowns(&identity.credential);
     for revocation in directory.revocations().into_iter().filter(is_owed) {
@@ -28,4 +25,22 @@ pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
         chores.push(Action::Revoke(if needs_restating { restate(revocation) } else { revocation }));
     }
     chores
+}
+
+/// An admin's recovery key, and the open link codes that this device has made.
+pub(super) fn unseated_secrets(
+    account: &Account,
+    roster: &Roster,
+    unix_s: u64,
+) -> impl Iterator<Item = KeyPackage> {
+    let (identity, directory) = (account.identity(), &account.directory);
+    let is_open_code = move |held: &&KeyPackage| {
+        held.kind == PackageKind::Code
+            && unix_s < held.expires_unix_s
+            && held.credential.certifier() == identity.credential
+            && directory.trusts(&held.credential)
+    };
+    let recovery = directory.recovery_package().filter(|_| roster.role(identity.user()) == Some(Role::Admin));
+    let secrets = recovery.into_iter().chain(directory.holders().filter(is_open_code).cloned());
+    secrets.filter(|package| package.device().is_some_and(|seat| roster.seat(seat).is_none()))
 }

@@ -4,7 +4,7 @@
 //! undo. So an intent may name the epoch of its signing, and the roster takes over from there.
 
 use bytes::Bytes;
-use tessellate_group::{Action, Outcome, Reason, Roster, Subject, Transition};
+use tessellate_group::{Action, Outcome, Reason, Role, Roster, Subject, Transition};
 use tessellate_wire::{Map, UserId};
 
 use super::{Context, Goal, Group};
@@ -33,7 +33,11 @@ impl Group {
             let Some(id) = own.filter(|_| *outcome != Outcome::Refused(Reason::BadKeyUpdate)) else {
                 continue;
             };
-            outcomes.entry(id).or_insert_with(|| outcome.clone());
+            // Another admin has added the user first, and this add has only seated a device or a key.
+            let is_in_vain = matches!((&self.wishes[&id].goal, outcome), (Goal::Add { user, role }, Outcome::Committed { .. })
+                if !effect.changed.contains(&Subject::Admission(*user)) && self.is_member_as_other(*user, *role));
+            let outcome = if is_in_vain { Outcome::Refused(Reason::AlreadyMember) } else { outcome.clone() };
+            outcomes.entry(id).or_insert(outcome);
             if let Some(change) = self.wishes[&id].change.filter(|_| effect.changed.iter().any(ends_links)) {
                 context.changes.note_ended_invites(change, &epoch.ended_links);
             }
@@ -45,6 +49,11 @@ impl Group {
             }
         }
         outcomes
+    }
+
+    pub(super) fn is_member_as_other(&self, user: UserId, role: Role) -> bool {
+        let held = self.replica.as_ref().and_then(|replica| replica.member.roster().role(user));
+        held.is_some_and(|held| held != role)
     }
 
     /// The device has skipped from the epoch `left` to a checkpoint with this roster.
@@ -74,6 +83,7 @@ impl Goal {
                 Action::Add { user, role, packages: Vec::new(), revocations: Vec::new() }.gives_way_to(asker)
             }
             Goal::SetTitle(_) => Action::SetTitle { epoch: 0, sealed: Bytes::new() }.gives_way_to(asker),
+            Goal::SetName(_) => Action::SetName { epoch: 0, sealed: Bytes::new() }.gives_way_to(asker),
             _ => Vec::new(),
         }
     }

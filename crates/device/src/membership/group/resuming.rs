@@ -106,14 +106,15 @@ impl Group {
     }
 
     /// An intent that has expired unseen may have been committed, so it must not be signed again.
-    /// Only a second key rotation would do no harm.
+    /// Only a second key rotation or revocation would do no harm.
     fn end_forgotten_wishes(&mut self, context: &mut Context, roster: Option<&Roster>) {
         let forgotten = self.wish_ids(|wish| {
-            wish.intent.as_ref().is_some_and(|intent| {
+            let is_forgotten = |intent| {
                 roster.is_none_or(|roster| {
                     roster.progress(intent) == Progress::Expired && !matches!(wish.goal, Goal::Rotate)
                 })
-            })
+            };
+            !wish.goal.is_in_every_group() && wish.intent.as_ref().is_some_and(is_forgotten)
         });
         for id in forgotten {
             self.end_wish(context, id, Part::Refused(Refused(OUTCOME_UNKNOWN.into())));

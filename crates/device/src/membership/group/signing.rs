@@ -50,30 +50,36 @@ impl Group {
                 ready.push(*id);
             }
         }
+        let (wishes, mut incomplete) = (self.wishes.len(), Set::default());
+        ready.retain(|id| match self.is_seating_needed(context, *id) {
+            Some(false) => {
+                self.end_wish(context, *id, Part::Done);
+                false
+            }
+            is_needed => is_needed.is_some(),
+        });
         // One change's adds wait for each other's lookups, so that they share a commit.
-        let mut incomplete = Set::default();
-        for id in &ready {
-            if let Wish { goal: Goal::Add { user, .. }, change, .. } = &self.wishes[id]
-                && !self.directories.contains_key(user)
-            {
-                context.lookups.want(*user, self.id());
-                incomplete.extend((!context.lookups.is_in_doubt(*user)).then_some(*change));
+        for wish in ready.iter().map(|id| &self.wishes[id]) {
+            if let Some(user) = wish.goal.looks_up().filter(|user| !self.directories.contains_key(user)) {
+                context.lookups.want(user, self.id());
+                incomplete.extend((!context.lookups.is_in_doubt(user)).then_some(wish.change));
             }
         }
         ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
-        let wishes = self.wishes.len();
+        let mut has_ended = self.wishes.len() < wishes;
         for id in ready {
             if self.is_already_met(id) {
                 self.end_wish(context, id, Part::Done);
-                continue;
+            } else {
+                match self.action_for(context, id) {
+                    Ok(Some(action)) => self.sign(context, id, action),
+                    Ok(None) => {}
+                    Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
+                }
             }
-            match self.action_for(context, id) {
-                Ok(Some(action)) => self.sign(context, id, action),
-                Ok(None) => {}
-                Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
-            }
+            has_ended |= !self.wishes.contains_key(&id);
         }
-        self.wishes.len() < wishes
+        has_ended
     }
 
     /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.
@@ -115,15 +121,28 @@ impl Group {
                 }
                 return Ok(Some(action));
             }
-            Wish { goal: Goal::Add { user, role }, change, .. } => {
+            &Wish { goal: Goal::Add { user, role }, change, .. } => {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
-                let Some((directory, _)) = self.directories.get(user) else { return Ok(None) };
+                self.load(context.host, context.account);
+                let Some((directory, _)) = self.directories.get(&user) else { return Ok(None) };
                 if directory.records().is_empty() {
-                    self.directories.remove(user);
+                    self.directories.remove(&user);
                     return Err(Refused(format!("no user {user} has published keys")));
                 }
-                context.invite(*user, directory.revoked_devices(), group, *change);
-                return Ok(Some(directory.add(*role, unix_s, context.host.rng())));
+                if self.is_member_as_other(user, role) {
+                    return Err(Reason::AlreadyMember.into());
+                }
+                context.invite(user, directory.revoked_devices(), group, change);
+                let add = directory.add(role, unix_s, context.host.rng());
+                return Ok(Some(self.fit_to_record(context, add, change)));
+            }
+            Wish { goal: Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user), .. } => {
+                let date = context.host.date().filter(|_| self.directories.contains_key(user));
+                let Some(unix_s) = date else { return Ok(None) };
+                return self
+                    .seating_action(context, id, unix_s)
+                    .map(Some)
+                    .ok_or(Reason::AlreadyMember.into());
             }
             _ if self.summary.key.is_none() => return Ok(None),
             Wish { goal: Goal::SetName(name), .. } => {
@@ -150,10 +169,7 @@ impl Group {
         let (group, epoch) = (self.id(), self.info().epoch);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
         let clock = context.host.clock();
-        let looked_up = match &wish.goal {
-            Goal::Add { user, .. } => self.directories.remove(user),
-            _ => None,
-        };
+        let looked_up = wish.goal.looks_up().and_then(|user| self.directories.remove(&user));
         let looked_up_unix_s =
             looked_up.map(|(_, at)| clock.unix_s.saturating_sub((clock.now - at).as_secs()));
         let identity = context.account.identity();
@@ -184,6 +200,11 @@ impl Goal {
         }
     }
 
+    /// Whether it waits for an earlier change to the user's own rights.
+    pub(super) fn keeps_order(&self) -> bool {
+        matches!(self, Goal::Join(_)) || self.lane(UserId([0; 32])).is_some()
+    }
+
     fn is_removal(&self) -> bool {
         matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
     }
@@ -202,6 +223,7 @@ impl Goal {
                     Lane::User(*user)
                 }
             }
+            Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
             Goal::Act(Action::Leave | Action::Delete) => Lane::Everything,
             Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
                 Lane::Invites

@@ -77,12 +77,11 @@ impl Group {
     }
 
     fn find_chores(&mut self, context: &mut Context) {
-        let own = context.account.identity().user();
-        let is_adding_own =
-            self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { user, .. } if user == own));
+        let (is_adding_own, unix_s) =
+            (self.is_adding(context.account.identity().user()), context.host.clock().unix_s);
         let Some(member) = self.member(context.host, context.account) else { return };
         let mut chores =
-            if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster()) };
+            if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster(), unix_s) };
         chores.extend(member.missing_links());
 
         for action in chores {

@@ -11,8 +11,9 @@ use tessellate_group::{
 };
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode};
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode};
 
+use super::own_devices::unseated_secrets;
 use super::{Context, Group};
 use crate::membership::changes::Part;
 use crate::membership::{ChangeId, Error, Host, Refused, Status};
@@ -40,6 +41,13 @@ pub(in crate::membership) enum Goal {
         valid_for_s: u64,
     },
     SetName(String),
+    /// Those of a member's devices that have no seat, and whose ids are past `after`.
+    SeatDevices {
+        user: UserId,
+        after: Option<DeviceId>,
+    },
+    /// If the user is an admin by then.
+    SeatRecoveryKey(UserId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +76,11 @@ impl Goal {
     pub(super) fn refused(&self, why: Refused) -> Part {
         match self {
             Goal::Add { user, .. } => Part::NotAdded { user: *user, why },
+            // The change that these belong to has taken effect elsewhere.
+            Goal::SeatDevices { .. } | Goal::SeatRecoveryKey(_) | Goal::Act(Action::AddDevice(_)) => {
+                Part::Done
+            }
+            Goal::Act(Action::Revoke(revocation)) if revocation.is_handover() => Part::Done,
             _ => Part::Refused(why),
         }
     }
@@ -123,20 +136,43 @@ impl Group {
     /// Ends the wishes that asked only for a seat.
     pub(super) fn handle_seated(&mut self, context: &mut Context) {
         let (group, epoch) = (self.id(), self.info().epoch);
-        for id in self.wish_ids(|wish| matches!(wish.goal, Goal::Create | Goal::Join(_))) {
-            match self.wishes[&id] {
-                Wish { goal: Goal::Create, change, .. } => self.invite_founders(context, change),
-                Wish { change, .. } => context.invite_own_user(group, change),
+        for id in self.seat_wishes() {
+            let change = self.wishes[&id].change;
+            match self.wishes[&id].goal {
+                Goal::Create => self.invite_founders(context, change),
+                _ => context.invite_own_user(group, change),
             }
+            self.seat_secrets(context, change);
             self.end_wish(context, id, Part::Committed { epoch });
         }
     }
 
+    /// A join that follows a leave would be undone by it, and so waits.
+    fn seat_wishes(&self) -> Vec<u64> {
+        let ids = self.wish_ids(|wish| matches!(wish.goal, Goal::Create | Goal::Join(_)));
+        ids.into_iter().filter(|id| !self.follows_a_leave(*id)).collect()
+    }
+
+    /// Upkeep would do it too, but an app may close as soon as its change has ended.
+    fn seat_secrets(&mut self, context: &mut Context, change: Option<ChangeId>) {
+        let (is_adding_own, unix_s) =
+            (self.is_adding(context.account.identity().user()), context.host.clock().unix_s);
+        let Some(member) = self.member(context.host, context.account) else { return };
+        let secrets = unseated_secrets(context.account, member.roster(), unix_s);
+        let secrets: Vec<_> =
+            secrets.filter(|secret| !is_adding_own || secret.kind == PackageKind::Code).collect();
+        secrets
+            .into_iter()
+            .for_each(|secret| self.wish(context, Goal::Act(Action::AddDevice(secret)), change));
+    }
+
+    pub(super) fn is_adding(&self, added: UserId) -> bool {
+        self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { user, .. } if user == added))
+    }
+
     /// A device that accepts an invite link while it thinks itself a member may have been removed since.
     fn confirm_seat(&mut self, context: &mut Context) {
-        let Some(wish) = self.wishes.values_mut().rfind(|wish| matches!(wish.goal, Goal::Join(_))) else {
-            return;
-        };
+        let Some(wish) = self.seat_wishes().pop().and_then(|id| self.wishes.get_mut(&id)) else { return };
         if !std::mem::replace(&mut wish.is_posted, true) {
             self.sync();
         } else if self.is_caught_up() {
@@ -174,10 +210,9 @@ impl Group {
                 {
                     Part::Done
                 }
-                (
-                    Some(Progress::Decided(Outcome::Refused(Reason::AlreadyMember))),
-                    Goal::Act(Action::AddDevice(_)),
-                ) => Part::Done,
+                (Some(Progress::Decided(_)), Goal::SeatRecoveryKey(_) | Goal::Act(Action::AddDevice(_))) => {
+                    Part::Done
+                }
                 (Some(Progress::Decided(Outcome::Refused(reason))), goal) => goal.refused(reason.into()),
                 (Some(Progress::Decided(Outcome::Committed { left_out })), goal) => {
                     match (
@@ -187,7 +222,7 @@ impl Group {
                             .or(wish.lacks_packages().then_some(Reason::BadKeyPackage)),
                         goal,
                     ) {
-                        (Some(reason), Goal::Add { user, .. }) => {
+                        (Some(reason), Goal::Add { user, .. } | Goal::SeatDevices { user, .. }) => {
                             // No Welcome will wake these devices, and they can now seat themselves.
                             context.invite(*user, roster.revoked_devices(*user), group, None);
                             Part::PartlyAdded { epoch, user: *user, why: reason.into() }
@@ -216,8 +251,9 @@ impl Group {
             let is_user_gone =
                 self.replica.as_ref().is_some_and(|held| held.member.roster().role(own_user).is_none());
             let part = match (&self.wishes[&id].goal, status) {
+                // The directory decides it, and relays bring it to the groups that this device is not in.
+                (Goal::Act(Action::Revoke(_)), _) => Part::Done,
                 (goal, Status::Forked) => goal.refused(Refused(Error::Forked.to_string())),
-                (Goal::Act(Action::Revoke(_)), _) if is_user_gone || status == Status::Deleted => Part::Done,
                 (Goal::Act(Action::Leave), _) if is_user_gone => Part::Committed { epoch: self.info().epoch },
                 (goal, Status::Deleted) => goal.refused(Reason::Deleted.into()),
                 (goal, _) => goal.refused(Reason::NotMember.into()),

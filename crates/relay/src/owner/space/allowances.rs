@@ -67,8 +67,11 @@ impl Allowances {
         bytes: usize,
     ) -> Result<(), Refusal> {
         let user = Payer::of(shared, caller);
+        // A user can always change who is a member, and must be able to tell those whom it adds.
+        let is_invitation = matches!(topic, Topic::Inbox(recipient)
+            if bytes as u64 <= count * MAX_INVITATION_BYTES as u64 && shared.record_count(Topic::Keys(recipient)) > 0);
         // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
-        if self.writing(shared, user).is_spent && is_spent(shared, user, Account::Bytes) {
+        if !is_invitation && self.writing(shared, user).is_spent && is_spent(shared, user, Account::Bytes) {
             return Err(refusal(shared, "what one user may store in a month"));
         }
         if let Topic::Keys(_) = topic {

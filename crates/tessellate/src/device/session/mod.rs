@@ -140,6 +140,11 @@ impl Session {
         self.wait_until(self.halfway(), sync_and_flush_all(&self.client)).await.map(drop)
     }
 
+    /// [`Session::prepare`] for the user's devices and invitations.
+    pub async fn prepare_account(&self) -> anyhow::Result<()> {
+        self.wait_until(self.halfway(), self.client.sync()).await.map(drop)
+    }
+
     pub async fn sync_everything(&self) -> anyhow::Result<()> {
         for group in self.postponed.groups()? {
             self.confirm_postponed(group).await?;
@@ -225,6 +230,9 @@ impl Session {
             }
             (None, Connectivity::Online { .. }) if groups.iter().any(|info| info.is_leaving) => {
                 "leaving a group waits for another of its members to come online".into()
+            }
+            (None, Connectivity::Online { .. }) if groups.iter().any(|info| info.is_title_stale) => {
+                "a group's title waits for a member that has its key to come online".into()
             }
             (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
         })

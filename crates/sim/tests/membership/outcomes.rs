@@ -1,0 +1,149 @@
+//! An outcome says what is so.
+
+use tessellate_device::membership::{Change, Role, Status};
+use tessellate_group::Reason;
+use tessellate_sim::{Dev, World};
+use tessellate_wire::GroupId;
+
+use crate::devices::revoke;
+use crate::invites::{accept, invite};
+use crate::revoking::linked;
+use crate::support::{Membership, refused, seconds};
+use crate::trimming::{age, world_with_checkpoints};
+
+fn role_of(world: &mut World, witness: Dev, group: GroupId, device: Dev) -> Option<Role> {
+    let user = world.user(device);
+    world.roster(witness, group).iter().find(|member| member.user == user).map(|member| member.role)
+}
+
+fn sync(world: &mut World, device: Dev, group: GroupId) {
+    world.act(device, |core| core.with_membership(|membership, host| membership.sync(host, group)));
+    world.run_until("the sync ends", |world| world.device(device).membership().is_in_step(group));
+}
+
+#[test]
+fn adding_a_member_in_another_role_is_refused() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let epoch = world.epoch(ann, group);
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Admin });
+    assert_eq!(world.await_outcome(ann, change), refused(Reason::AlreadyMember));
+    assert_eq!(world.epoch(ann, group), epoch);
+}
+
+#[test]
+fn of_two_adds_at_once_only_the_one_whose_role_holds_is_committed() {
+    for seed in 1..=6 {
+        let mut world = World::new(seed);
+        let [ann, bob, cat] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.promote(ann, group, bob);
+        let asked = [(ann, Role::Viewer), (bob, Role::Admin)].map(|(admin, role)| {
+            (admin, role, world.change(admin, group, Change::Add { users: vec![world.user(cat)], role }))
+        });
+        for (admin, role, change) in asked {
+            let is_committed = world.await_outcome(admin, change).is_ok();
+            assert_eq!(is_committed, role_of(&mut world, admin, group, cat) == Some(role), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn changes_behind_a_waiting_leave_wait_for_it_and_hold_up_no_sync() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let link = invite(&mut world, ann, group, Role::Editor);
+    world.kill(ann);
+    let leave = world.change(bob, group, Change::Leave);
+    let naming = world.change(bob, group, Change::SetName { name: "Bob".into() });
+    sync(&mut world, bob, group);
+    let joining = accept(&mut world, bob, &link);
+    sync(&mut world, bob, group);
+    world.run_for(seconds(5));
+    assert_eq!(world.outcome(bob, joining), None);
+
+    world.start(ann);
+    world.await_outcome(bob, leave).unwrap();
+    assert_eq!(world.await_outcome(bob, naming), refused(Reason::NotMember));
+    assert_eq!(world.await_outcome(bob, joining), refused(Reason::BadInvite));
+}
+
+#[test]
+fn a_name_that_waited_offline_gives_way_to_a_later_one() {
+    let mut world = World::new(1);
+    let [laptop] = world.add_users();
+    let group = world.group_of(laptop, &[]);
+    let phone = linked(&mut world, laptop);
+    let naming = |name: &str| Change::SetName { name: name.into() };
+    world.isolate(laptop);
+    let stale = ["stale", "staler"].map(|name| world.change(laptop, group, naming(name)));
+    world.commit(phone, group, naming("later"));
+    world.heal();
+    for change in stale {
+        assert_eq!(world.await_outcome(laptop, change), refused(Reason::Superseded));
+    }
+    assert_eq!(world.roster(laptop, group)[0].name, "later");
+
+    let own = ["first", "second"].map(|name| world.change(laptop, group, naming(name)));
+    own.into_iter().for_each(|change| _ = world.await_outcome(laptop, change).unwrap());
+    assert_eq!(world.roster(laptop, group)[0].name, "second");
+}
+
+#[test]
+fn a_backup_that_cannot_read_the_newest_title_says_so_until_it_can() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = world.copy_device(ann);
+    world.kill(backup);
+    world.commit(ann, group, Change::Rotate);
+    world.commit(ann, group, Change::SetTitle { title: "new".into() });
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    world.start(backup);
+    sync(&mut world, backup, group);
+    world.restart(backup);
+    assert!(world.group(backup, group).unwrap().is_title_stale);
+    world.start(bob);
+    world.run_until("it has the title", |world| !world.group(backup, group).unwrap().is_title_stale);
+    assert_eq!(world.group(backup, group).unwrap().title, "new");
+}
+
+#[test]
+fn a_revocation_is_committed_although_its_device_was_removed_from_a_group_long_ago() {
+    for is_added_again in [false, true] {
+        let mut world = world_with_checkpoints(1);
+        let [ann, bob, cat] = world.add_users();
+        let group = world.group_of(ann, &[bob, cat]);
+        let phone = linked(&mut world, bob);
+        [bob, phone].into_iter().for_each(|device| world.kill(device));
+        world.commit(ann, group, world.removing(bob));
+        if is_added_again {
+            world.commit(ann, group, world.adding(&[bob]));
+        }
+        age(&mut world, ann, group);
+        world.start(bob);
+        let change = revoke(&mut world, bob, phone);
+        world.await_outcome(bob, change).unwrap();
+    }
+}
+
+#[test]
+fn a_sync_that_skips_to_a_checkpoint_goes_on_past_a_second_removal() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    world.kill(bob);
+    let remove_and_add = |world: &mut World| {
+        world.commit(ann, group, world.removing(bob));
+        world.commit(ann, group, world.adding(&[bob]));
+    };
+    remove_and_add(&mut world);
+    age(&mut world, ann, group);
+    remove_and_add(&mut world);
+    world.start(bob);
+    sync(&mut world, bob, group);
+    assert_eq!(world.group(bob, group).unwrap().status, Status::Member);
+    assert_eq!(world.epoch(bob, group), world.epoch(ann, group));
+}

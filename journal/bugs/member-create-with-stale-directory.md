@@ -1,0 +1,20 @@
+# A new group was made from an old copy of its founder's directory
+
+Found by a model tester of 6dba9c2, in the part on members and devices.
+
+**How it showed.** A laptop that had not been online since it printed a link code created a group. The phone got no seat there. If the phone had replaced the recovery key, the creation was refused for a revocation that nobody had made.
+
+**Cause.** The founder asked its stored directory whether it had siblings, before it had read the relays' copy.
+
+**Fix.** An unused link code now counts as a sibling, so the recovery key stays out of epoch 0 and a lookup follows. A founder that knows of neither still seats the key in epoch 0. Its change then waits until
+it has read its directory from a majority in this session, and seats whatever that shows. The command line reads the directory before it creates.
+
+Always leaving the key out of epoch 0 would be simpler. It would cost every group an epoch, and leave a moment at which saved edits have no seat but the founder's.
+
+The same mistake was in link codes: a code got seats only in the groups that its maker had at the time. Its maker now seats its open codes in each group that it enters.
+
+**Tests.** `a_new_group_seats_a_device_that_its_founder_had_not_heard_of`, `a_new_group_is_not_refused_for_a_key_that_a_linked_device_has_replaced` and `a_link_code_gets_a_seat_in_the_groups_that_its_maker_enters_later`.
+
+**Cost.** Nothing for a device that is online already. One that has just started waits for its directory, beside the creation.
+
+**What is left.** An app that creates a group before `client.sync()`, after a *recovered* device that it never heard of has replaced the key, is still refused. Its edits can be exported.
