@@ -10,6 +10,6 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 **Test.** `web/tests/node-store.test.ts`: "damage at the end of the log is reported". `crates/sdk/src/storage/sqlite.rs`: `damage_to_the_log_of_a_killed_process_is_noticed`.
 
-**Cost.** One small write for each sync, and in SQLite one more page in the log. A copy that is taken while the device runs may be behind its own count, and then needs that file deleted.
+**Cost.** One small write for each sync, and in SQLite one more page in the log. SQLite's file is emptied at a clean close, so that a backup can take the database's place. A copy that is taken while the device runs may be behind its own count, and then needs that file deleted.
 
 A browser keeps IndexedDB's log itself, and we did not try to damage it. The census notices a missing row there, but not a whole transaction that is lost from the end.

@@ -6,7 +6,7 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 **Cause.** The command gave up reading the board halfway to its deadline, and ignored that. There was nothing to delete in the old copy, and an empty outbox counted as saved.
 
-**Fix.** An edit exits with 0 only once the board has been read. If reading is slow it is first made on the old copy, so that it can be saved meanwhile, and made again if the board that is then read does not show it. If the board is never read and there was nothing to delete, the request is postponed.
+**Fix.** An edit exits with 0 only once the board has been read. If reading is slow it is first made on the old copy, so that it can be saved meanwhile, and made again if the board that is then read does not show it. If there was nothing to delete and no majority confirms that, the request is postponed.
 
 **Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect`.
 

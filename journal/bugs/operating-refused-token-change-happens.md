@@ -6,7 +6,7 @@ A model tester of 6dba9c2 found it while testing the operators' tools.
 
 **Cause.** Being turned away was always a failure, whatever the command had stored by then. `recover` resumed with the home's old file.
 
-**Fix.** If a command has added to what waits on the device, being turned away gives exit code 3, with the id. `recover` takes the token that it is given. `device rename` is not counted, so it still exits with 1 and takes effect later.
+**Fix.** If a command has added to what waits on the device, being turned away gives exit code 3, with the id. `recover` takes the token that it is given.
 
 **Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `work_that_waits_for_a_new_token_exits_with_three`.
 

@@ -11,3 +11,5 @@ A model tester of 6dba9c2 found it while testing what the clients report.
 **Test.** `web/tests/saving.test.ts`, in Chromium and Node.js: "destroying a provider loses no edit".
 
 **Cost.** One encoding of the document, only if an edit is unconfirmed at that moment.
+
+At first any unconfirmed message caused the handover, even the empty catch-up of a new document. An app that obeyed a `reset` just after opening then handed over the very edits that it had been told to shed, with the whole board. Only messages that may carry the app's own work count now.

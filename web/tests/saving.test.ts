@@ -272,6 +272,81 @@ test('an export has the edits of a board that the device has never opened', asyn
   assert.deepEqual(keys, ['saved']);
 });
 
+test('an app that obeys a reset at once does not send the edits that it was told to shed', async () => {
+  const [ada, bo, board] = await pair();
+  bo.line.cut();
+  await bo.page.evaluate(() => void map.set('refused', 'yes'));
+  await becomes(bo.page, () => provider.saveState, 'local');
+  await bo.page.reload();
+  await ada.page.evaluate((user) => provider.board.remove(user), bo.id);
+  bo.line.mend();
+  await bo.page.evaluate(() => lib.start());
+  await becomes(bo.page, () => client.boards[0]?.access, 'removed');
+  await ada.page.evaluate((user) => provider.board.add([user], 'editor'), bo.id);
+  await becomes(bo.page, () => client.boards[0]?.access, 'member');
+  await bo.page.evaluate(async (board) => {
+    lib.open(board);
+    await new Promise<void>((resolve) =>
+      provider.once('reset', () => {
+        provider.destroy();
+        lib.open(board);
+        resolve();
+      }),
+    );
+    map.set('later', 'yes');
+  }, board);
+  await shows(ada.page, { later: 'yes' });
+  await becomes(bo.page, () => provider.saveState, 'refused');
+});
+
+test('signOut() knows of the edits that another tab holds back', async () => {
+  const [ada, , board] = await pair();
+  const second = await resume(await openTab(ada), board);
+  await second.evaluate(async () => {
+    await provider.whenSaved();
+    provider.disconnect();
+    map.set('apart', 'yes');
+    await client.devices();
+  });
+  assert.equal(await ada.page.evaluate(signOut), 'unsaved');
+  await second.evaluate(() => {
+    provider.connect();
+    return provider.whenSaved();
+  });
+  assert.equal(await ada.page.evaluate(signOut), undefined);
+});
+
+test('edits to a board that the user was never added to are refused, and can be discarded', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  await bo.page.evaluate((board) => lib.open(board), await createBoard(ada));
+  await assert.rejects(save(bo.page, 'uninvited', 'yes'), /refused/);
+  assert.deepEqual(await bo.page.evaluate(exported), { uninvited: 'yes' });
+  assert.equal(await bo.page.evaluate(signOut), 'unsaved');
+  await bo.page.evaluate(() => provider.board.discardRefused());
+  assert.equal(await bo.page.evaluate(signOut), undefined);
+});
+
+if (!IN_NODE)
+  test('a device whose unsent edit has gone from IndexedDB does not open', async () => {
+    const [ada] = await pair();
+    ada.line.cut();
+    await ada.page.evaluate(async () => {
+      map.set('unsent', 'yes');
+      await client.close();
+      const request = indexedDB.open('tessellate');
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      const transaction = request.result.transaction('rows', 'readwrite');
+      const [outbox, next] = ['o', 'p'].map((table) => new TextEncoder().encode(table));
+      transaction.objectStore('rows').delete(IDBKeyRange.bound(outbox, next));
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+      request.result.close();
+    });
+    await assert.rejects(
+      ada.page.evaluate(() => lib.start()),
+      /damaged/,
+    );
+  });
+
 test('a null secret is no secret', async () => {
   const ada = await newUser(world, root);
   const second = await openTab(ada);

@@ -68,13 +68,29 @@ impl<S: Store> Core<S> {
         }
     }
 
+    pub fn keys_of_cached_attachments(&self) -> Vec<Vec<u8>> {
+        let listed = self
+            .context
+            .rows
+            .keys(&Table::Cached.key())
+            .into_iter()
+            .filter_map(|key| Topic::from_key(&key[1..]));
+        let tables = |topic| [Table::Chunk, Table::Cursor, Table::Cached].map(|table| table.of_topic(topic));
+        let prefixes = listed.filter(|topic| self.may_fetch_again(*topic)).flat_map(tables);
+        prefixes.flat_map(|prefix| self.context.rows.keys(&prefix)).collect()
+    }
+
+    fn may_fetch_again(&self, topic: Topic) -> bool {
+        topic.group().is_some_and(|group| self.epoch(group).is_some())
+    }
+
     /// It makes a tenth of the room free, so that the list is not gone through for each new attachment.
     fn drop_oldest_attachments(&mut self, newest: Topic) {
         let rows = &self.context.rows;
         let listed = rows.keys(&Table::Cached.key()).into_iter();
         let mut listed: Vec<(Topic, Listing)> =
             listed.filter_map(|key| Some((Topic::from_key(&key[1..])?, rows.get(&key)?))).collect();
-        listed.retain(|(topic, _)| topic.group().is_some_and(|group| self.epoch(group).is_some()));
+        listed.retain(|(topic, _)| self.may_fetch_again(*topic));
         listed.sort_by_key(|(_, listing)| listing.used_at);
         let context = &mut self.context;
         let (mut total, limit) =

@@ -35,6 +35,8 @@ export class Courier {
   private readonly edits: OwnEdits;
   private hostStateVector: Uint8Array | undefined;
   private sequence = 0;
+  /** The last message that may have carried work of the app's, and not only what the board had given. */
+  private lastOwn = 0;
   /** The document may hold something that the host was never sent. */
   private hasUnsent: boolean;
   /** Yjs cannot encode the document. */
@@ -53,14 +55,23 @@ export class Courier {
     this.hasUnsent = doc.store.clients.size > 0;
     this.edits = new OwnEdits(doc, origin, {
       handleUpdate: (update) => this.send(update),
-      handleMissed: () => this.catchUp(),
+      handleMissed: () => {
+        this.noteUnsent();
+        this.catchUp();
+      },
       handleRest: () => recipient.handleChange(),
     });
   }
 
   get saveState(): SaveState {
     if (this.hasUnencoded || this.isDropped || this.recipient.hasStrandedEdits()) return 'refused';
-    if (!this.state || this.isAheadOfHost || this.edits.areParked || this.tab.isStoring(this.board))
+    if (
+      !this.state ||
+      this.through < this.sequence ||
+      this.hasUnconfirmed ||
+      this.edits.areParked ||
+      this.tab.isStoring(this.board)
+    )
       return 'saving';
     return this.state.saveState;
   }
@@ -92,7 +103,7 @@ export class Courier {
     if (this.isConnected) this.handOver().catch(() => undefined);
     this.tab.detach(this.view);
     this.view = this.state = this.hostStateVector = undefined;
-    [this.isConnected, this.sequence] = [false, 0];
+    [this.isConnected, this.sequence, this.lastOwn] = [false, 0, 0];
   }
 
   /** Call it once the view is disconnected. Later edits are not followed. */
@@ -103,14 +114,18 @@ export class Courier {
     this.doc.once('beforeTransaction', () => (this.hasMissedEdits = true));
   }
 
-  private get isAheadOfHost(): boolean {
-    return this.hasUnsent || this.edits.areUnreported || (this.state?.through ?? 0) < this.sequence;
+  private get through(): number {
+    return this.state?.through ?? 0;
+  }
+
+  private get hasUnconfirmed(): boolean {
+    return this.hasUnsent || this.edits.areUnreported || this.through < this.lastOwn;
   }
 
   /** Whether the disk has all that the document holds, or the app has let go of that. */
   private get isStored(): boolean {
     if (this.isDropped || this.hasLeftDocument) return true;
-    return !this.isAheadOfHost && !this.hasUnsendable;
+    return !this.hasUnconfirmed && !this.hasUnsendable;
   }
 
   private get hasUnsendable(): boolean {
@@ -128,7 +143,7 @@ export class Courier {
 
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
   private async handOver(): Promise<void> {
-    const update = this.isAheadOfHost && !this.isDropped && this.encode(undefined);
+    const update = this.hasUnconfirmed && !this.isDropped && this.encode(undefined);
     if (!update) return;
     this.hasUnsent = false;
     this.edits.noteAllSent();
@@ -136,11 +151,12 @@ export class Courier {
   }
 
   private open(view: string): void {
-    this.hasUnsent ||= (this.state?.through ?? 0) < this.sequence;
-    this.sequence = 0;
+    this.hasUnsent ||= this.through < this.lastOwn;
+    this.sequence = this.lastOwn = 0;
     this.state = this.hostStateVector = undefined;
     const stateVector = this.isConnected ? Y.encodeStateVector(this.doc) : undefined;
     this.tab.send({ type: 'open', view, board: this.board, stateVector });
+    if (this.hasUnsent && !this.hasLeftDocument) this.tab.send({ type: 'unsent', view });
     queueMicrotask(() => this.recipient.handleChange());
   }
 
@@ -164,18 +180,24 @@ export class Courier {
   private send(update: Uint8Array): void {
     const { view } = this;
     if (view && this.hostStateVector)
-      this.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
-    else this.hasUnsent = true;
+      this.tab.send({ type: 'edit', view, update, sequence: (this.lastOwn = ++this.sequence) });
+    else this.noteUnsent();
     this.recipient.handleChange();
   }
 
   private catchUp(): void {
     const { view, hostStateVector } = this;
-    this.hasUnsent = true;
     const update = view && hostStateVector && this.encode(hostStateVector);
     if (!update) return;
-    this.hasUnsent = false;
     this.tab.send({ type: 'catch-up', view, update, keepsHistory: !this.doc.gc, sequence: ++this.sequence });
+    if (this.hasUnsent) this.lastOwn = this.sequence;
+    this.hasUnsent = false;
+  }
+
+  /** The host is told, so that no other tab signs out in ignorance of it. */
+  private noteUnsent(): void {
+    if (this.view && !this.hasUnsent) this.tab.send({ type: 'unsent', view: this.view });
+    this.hasUnsent = true;
   }
 
   private encode(stateVector: Uint8Array | undefined): Uint8Array | undefined {

@@ -49,6 +49,8 @@ export type FromView = { view: string } &
     | { type: 'edit'; update: Uint8Array; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
     | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
+    /** The document holds edits that will come only with the next catch-up. */
+    | { type: 'unsent' }
     | { type: 'presence'; update: Uint8Array }
     | { type: 'close' }
   );

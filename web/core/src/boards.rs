@@ -1,6 +1,7 @@
 //! Documents, presence and attachments.
 
 use js_sys::Function;
+use serde_bytes::ByteBuf;
 use tessellate_device::BoardState;
 use tessellate_device::membership::Status;
 use wasm_bindgen::prelude::*;
@@ -40,11 +41,7 @@ impl Core {
         let standing = match membership.group(group).map(|info| info.status) {
             _ if writable => "writer",
             Some(Status::Member) => "viewer",
-            Some(Status::Joining) | None
-                if !(membership.is_in_step(group) && membership.is_account_settled()) =>
-            {
-                "joining"
-            }
+            Some(Status::Joining) | None if !self.device.is_uninvited(group) => "joining",
             _ => "outsider",
         };
         to_js(&views::BoardStatus {
@@ -124,6 +121,12 @@ impl Core {
     #[wasm_bindgen(js_name = addAttachment)]
     pub fn add_attachment(&mut self, group: &str, content: &[u8]) -> Result<String> {
         Ok(self.device.add_attachment(group.parse()?, content)?.to_string())
+    }
+
+    /// The keys of the rows of attachments that relays can supply again.
+    #[wasm_bindgen(js_name = cachedAttachments, unchecked_return_type = "Uint8Array<ArrayBuffer>[]")]
+    pub fn cached_attachments(&self) -> Result<JsValue> {
+        to_js(&self.device.keys_of_cached_attachments().into_iter().map(ByteBuf::from).collect::<Vec<_>>())
     }
 
     /// Starts a download if the device lacks it.

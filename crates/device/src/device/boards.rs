@@ -92,6 +92,9 @@ impl<S: Store, D: Document> Device<S, D> {
             status.unsettled += edits.count as usize;
             status.unsaved += if is_saved { 0 } else { edits.count as usize };
         }
+        if status.unsaved > 0 && self.is_uninvited(group) {
+            status.refused += std::mem::take(&mut status.unsaved);
+        }
         status
     }
 

@@ -1,4 +1,4 @@
-//! Erasing all that the device holds of a former group.
+//! Erasing what the device no longer needs, such as all that it holds of a former group.
 
 use tessellate_wire::GroupId;
 
@@ -7,11 +7,17 @@ use crate::rows::Table;
 use crate::{Document, Error, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
+    /// For a driver whose disk is full. It may delete all of these rows at once, and then open the store again.
+    pub fn keys_of_cached_attachments(&self) -> Vec<Vec<u8>> {
+        self.core.keys_of_cached_attachments()
+    }
+
     /// Erases the board, its attachments, refused edits and keys, and takes the group off the list.
     /// The user must have left it or been removed, or it must have been deleted.
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
         self.core.membership.clear_group(&mut self.core.context, group)?;
         self.close_board(group);
+        self.refuse_if_uninvited(group);
         self.outbox.forget_refused(group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.

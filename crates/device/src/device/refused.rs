@@ -4,10 +4,11 @@
 //! After that only the part that the board lacks is kept, and only while refused edits may build on it.
 
 use bytes::Bytes;
-use tessellate_wire::{GroupId, StreamId};
+use tessellate_wire::{GroupId, StreamId, Topic};
 
 use super::Device;
 use crate::context::Standing;
+use crate::membership::Status;
 use crate::outbox::RefusedEdit;
 use crate::rows::Table;
 use crate::{Connectivity, Document, EditId, Edits, Error, Store};
@@ -38,6 +39,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Erases the board's refused edits and attachments, which are then no longer reported.
     pub fn discard_refused(&mut self, group: GroupId) {
+        self.refuse_if_uninvited(group);
         let rows = &mut self.core.context.rows;
         self.outbox.drop_refused_edits(rows, group);
         self.outbox.drop_refused_attachments(rows, group);
@@ -85,8 +87,23 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn has_unsaved_work(&self) -> bool {
         let mut boards = self.outbox.groups().map(|group| self.board_status(group));
         self.groups_with_refused_work().next().is_some()
-            || boards.any(|status| status.unsaved + status.unsaved_attachments > 0)
+            || boards.any(|status| status.unsaved + status.unsaved_attachments + status.refused > 0)
             || self.core.membership.changes().any(|change| change.outcome.is_none())
+    }
+
+    /// Whether the device has looked for an invitation to a group that it has yet to join, and found none.
+    /// Its edits then count as refused, though they still go out if it is added after all.
+    pub fn is_uninvited(&self, group: GroupId) -> bool {
+        let membership = &self.core.membership;
+        membership.group(group).is_none_or(|info| info.status == Status::Joining)
+            && membership.is_in_step(group)
+            && membership.is_account_settled()
+    }
+
+    pub(super) fn refuse_if_uninvited(&mut self, group: GroupId) {
+        if self.is_uninvited(group) {
+            self.outbox.give_up_writing(&mut self.core, Topic::Board(group), group);
+        }
     }
 
     /// Call it before the board is rebuilt.

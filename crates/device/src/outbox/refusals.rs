@@ -88,7 +88,7 @@ impl Outbox {
     }
 
     /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
-    pub(super) fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
+    pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         let is_deleted = core.membership.group(group).is_some_and(|info| info.status == Status::Deleted);
         if !is_deleted && queue.entries.iter().all(|entry| entry.is_proof()) {

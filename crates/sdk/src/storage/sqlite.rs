@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 use tessellate_device::{Batch, Store, StoreError};
 
@@ -30,9 +31,18 @@ pub struct SqliteStorage {
     database: Connection,
     log: Arc<File>,
     syncs: Cell<i32>,
-    sync_count: Arc<File>,
+    sync_count: SyncCount,
     /// Last, so that it is released after the database has closed.
     _lock: Lock,
+}
+
+struct SyncCount(Arc<File>);
+
+impl Drop for SyncCount {
+    /// A database that has closed has no log, and may be replaced by a backup.
+    fn drop(&mut self) {
+        _ = self.0.set_len(0);
+    }
 }
 
 struct Lock(File);
@@ -91,6 +101,8 @@ impl SqliteStorage {
         if sync_count.read_exact_at(&mut count, 0).is_ok()
             && i32::from_le_bytes(count).wrapping_sub(syncs) > 0
         {
+            // What follows the damage in the log is the only copy.
+            database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
             Err(format!(
                 "the store is damaged: its latest writes are missing; to go on without them, delete {}",
                 path.display()
@@ -101,7 +113,7 @@ impl SqliteStorage {
             database,
             log: Arc::new(log),
             syncs: Cell::new(syncs),
-            sync_count: Arc::new(sync_count),
+            sync_count: SyncCount(Arc::new(sync_count)),
             _lock: lock,
         })
     }
@@ -162,7 +174,7 @@ impl Store for SqliteStorage {
 impl Storage for SqliteStorage {
     fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
         self.syncs.update(|syncs| syncs.wrapping_add(1));
-        let (log, sync_count, syncs) = (self.log.clone(), self.sync_count.clone(), self.syncs.get());
+        let (log, sync_count, syncs) = (self.log.clone(), self.sync_count.0.clone(), self.syncs.get());
         // The one number in the database's header that is free for an application.
         if let Err(error) = self.database.pragma_update(None, "application_id", syncs) {
             return std::future::ready(Err(failed(error))).boxed();

@@ -15,7 +15,8 @@ use time::format_description::well_known::Rfc3339;
 
 use super::output::{self, Format};
 use super::session::{
-    NotConfirmed, Session, SessionArguments, holds_device, print_unless_failed, replace_token, write_private,
+    NotConfirmed, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
+    replace_token, write_private,
 };
 
 const MAX_SECRET_BYTES: u64 = 64 << 10;
@@ -152,7 +153,7 @@ impl DeviceCommand {
             DeviceCommand::Rename { name } => {
                 let rename = async |session: &Session| {
                     session.client.rename_device(&name)?;
-                    session.confirm(session.client.sync()).await
+                    session.confirm(session.client.sync()).await.map_err(as_unconfirmed)
                 };
                 Session::resume(home, arguments, rename).await
             }

@@ -10,7 +10,7 @@ use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, EditId, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
-use super::session::{NotConfirmed, Session, ShutOut, drain};
+use super::session::{NotConfirmed, Session, as_unconfirmed, drain};
 use super::transfer;
 
 const MAP: &str = "board";
@@ -81,7 +81,12 @@ impl Edit {
         };
     }
 
-    fn is_shown(&self, board: &Board) -> anyhow::Result<bool> {
+    pub fn key(&self) -> &str {
+        let (Edit::Set { key, .. } | Edit::Unset { key }) = self;
+        key
+    }
+
+    pub fn is_shown(&self, board: &Board) -> anyhow::Result<bool> {
         let shown = board.read(|document| entries(document, MAP))??;
         let mut edited = shown.clone();
         self.apply_to(&mut edited);
@@ -132,26 +137,29 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
 
 async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
     let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone()).and(Err(cause));
-    let (board, is_read) = match session.read_board(group).await {
+    let (board, is_read) = match session.read_board(group).await.map_err(as_unconfirmed) {
         Ok(Some(read)) => read,
         Ok(None) => return postpone(session.not_confirmed()?.into()),
-        Err(error) if error.downcast_ref().is_some_and(ShutOut::may_pass) => {
-            return postpone(NotConfirmed(error.to_string()).into());
-        }
+        Err(error) if error.is::<NotConfirmed>() => return postpone(error),
         Err(error) => return Err(error),
     };
-    if is_read {
-        return save(session, &board, |transaction| edit.apply(transaction)).await;
-    }
-    // On an old copy there may be nothing to delete yet, and a new value need not replace one that is unread.
-    let made = board.edit(|transaction| edit.apply(transaction))?;
-    match session.confirm(session.read(&board)).await {
+    let mut made = board.edit(|transaction| edit.apply(transaction))?;
+    session.postponed.forget(group, std::slice::from_ref(&edit))?;
+    // On an old copy a new value need not replace one that is unread. Only a majority shows that there is none to delete.
+    let read = match made {
+        Some(_) if is_read => Ok(()),
+        Some(_) => session.confirm(session.read(&board)).await,
+        None if board.status()?.is_synced => Ok(()),
+        None => session.confirm(board.sync()).await,
+    };
+    match read.map_err(as_unconfirmed) {
         Err(error) if made.is_none() && error.is::<NotConfirmed>() => return postpone(error),
         read => read?,
     }
-    let again =
-        if edit.is_shown(&board)? { None } else { board.edit(|transaction| edit.apply(transaction))? };
-    confirm_saved(session, &board, again.or(made)).await
+    if (!is_read || made.is_none()) && !edit.is_shown(&board)? {
+        made = board.edit(|transaction| edit.apply(transaction))?;
+    }
+    confirm_saved(session, &board, made).await
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {

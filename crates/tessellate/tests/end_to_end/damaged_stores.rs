@@ -79,3 +79,17 @@ fn a_changed_key_of_a_row_that_cannot_be_had_again_stops_the_device() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a row is damaged")]
+fn a_device_that_has_stopped_for_damage_can_export_its_other_unsent_edits() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let groups = [alice.group_with(&[]), alice.group_with(&[])];
+    relays.kill(0..5);
+    groups.iter().for_each(|group| _ = alice.unconfirmed(&["board", "set", group, "unsent", "1"]));
+    let (key, value) = SqliteStorage::open(&alice.path).unwrap().scan(b"o").unwrap().remove(0);
+    let other = groups.iter().find(|group| !group.starts_with(&hex::encode(&key[1..33]))).unwrap();
+    change_rows(&alice, Batch::from([(key, Some(flipped(&value, 0)))]));
+    assert_eq!(alice.ok(&["board", "export", other]), r#"{"unsent":"1"}"#);
+}

@@ -93,6 +93,12 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_ef
     relays.restart(0..2);
     bob.set(&group, "later", "yes");
     assert!(!bob.ok(&["board", "export", &group]).contains("secret"));
+
+    // Two relays cannot show that there is nothing to delete.
+    bob.unconfirmed(&["board", "unset", &group, "unseen"]);
+    bob.set(&group, "unseen", "later");
+    relays.restart(2..5);
+    assert_eq!(bob.board(&group)["unseen"], "later");
 }
 
 #[test]
@@ -135,6 +141,7 @@ fn work_that_waits_for_a_new_token_exits_with_three() {
     std::fs::write(&path, text.replace(line, &format!("token = {expired:?}"))).unwrap();
     assert_eq!(alice.run(&["board", "set", &group, "a", "1"]).expect(3), "");
     let second = alice.run(&["group", "create"]).expect(3);
+    alice.run(&["device", "rename", "Laptop"]).expect(3);
     alice.refused(&["board", "watch", &group], "admission token");
 
     std::fs::write(&path, text).unwrap();

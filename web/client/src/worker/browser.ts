@@ -3,7 +3,7 @@
 import { failureOf } from '../errors.js';
 import type { FromWorker, Start, ToHost } from '../protocol.js';
 import { answerProbes } from '../pulse.js';
-import { loadCore } from './core.js';
+import { type Core, loadCore } from './core.js';
 import { Superseded } from './disk.js';
 import { Host, type Surroundings } from './host.js';
 import { IndexedDb } from './indexed-db.js';
@@ -50,10 +50,14 @@ onmessage = async ({ data: start }: MessageEvent<Start>) => {
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
   const claim = IndexedDb.claim(start, () => end());
+  let core: Core | undefined;
   const loaded = start.job === 'host' ? loadCore() : undefined;
-  if (loaded) makeRoom = () => loaded.then(() => IndexedDb.makeRoom(start));
+  if (loaded) makeRoom = () => loaded.then(() => IndexedDb.makeRoom(start, core?.cachedAttachments() ?? []));
   const [database] = await Promise.all([claim, loaded]);
-  if (start.job === 'host') return Host.start(start, database, surroundings);
-  await database.erase();
-  end();
+  if (start.job === 'host') {
+    core = await Host.start(start, database, surroundings);
+  } else {
+    await database.erase();
+    end();
+  }
 };

@@ -23,6 +23,7 @@ export function makeCalls(
   openBoard: (id: BoardId) => OpenBoard,
   dropBoard: (id: BoardId) => void,
   tellAll: (news: News) => void,
+  awaitsEdits: () => boolean,
 ) {
   const stored = async <T>(call: (core: Core) => T) => {
     const result = driver.act(call);
@@ -43,7 +44,7 @@ export function makeCalls(
     },
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),
-    hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
+    hasUnsaved: () => awaitsEdits() || driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
       await stored((core) => core.forgetRecoveryKey());
       await driver.disk.database.shredRecoveryKey?.();

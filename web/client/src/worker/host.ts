@@ -53,7 +53,7 @@ export class Host {
     start: Start & { job: 'host' },
     database: Database,
     worker: Surroundings,
-  ): Promise<void> {
+  ): Promise<Core> {
     const [keys, late] = await Promise.all([database.readKeys(), database.readLateEdits()]);
     if (start.expected && keys.length === 0) throw storageCleared();
     const rows = new Rows(keys);
@@ -72,6 +72,7 @@ export class Host {
     new BroadcastChannel(names.everyone(start.device)).postMessage({
       type: 'host-started',
     } satisfies ToEveryone);
+    return core;
   }
 
   private constructor(
@@ -88,6 +89,7 @@ export class Host {
       (id) => this.openBoard(id),
       (id) => this.dropBoard(id),
       (news) => this.tellAll(news),
+      () => [...this.boards.values()].some((board) => board.awaitsEdits),
     );
   }
 

@@ -52,12 +52,13 @@ export class IndexedDb implements Database {
     return new IndexedDb(database, term);
   }
 
-  /** Deletes unfinished downloads. It writes nothing, since a browser that is out of room allows only deletions. */
-  static async makeRoom({ store }: Start): Promise<void> {
+  /** Deletes unfinished downloads and `cached` rows. A browser that is out of room allows nothing but deletions. */
+  static async makeRoom({ store }: Start, cached: Uint8Array<ArrayBuffer>[]): Promise<void> {
     const database = await openDB<Schema>(store, VERSION);
     const keys = (await database.getAllKeys('rows')).map((key) => new Uint8Array(key as ArrayBuffer));
     const { store: rows, done } = database.transaction('rows', 'readwrite');
-    await Promise.all([...new Rows(keys).unfinishedDownloads().map((key) => rows.delete(key)), done]);
+    const doomed = [...new Rows(keys).unfinishedDownloads(), ...cached];
+    await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
   }
 
   private constructor(

@@ -25,7 +25,7 @@ export class LevelDb implements Database {
   /** Terms are only compared within one process. */
   readonly term = Number(process.hrtime.bigint() / 1000n);
 
-  /** Opens the store, and changes nothing in one that is damaged. */
+  /** Fails if the store is damaged. */
   static async claim(folder: string): Promise<LevelDb> {
     const gate = await openGate(folder);
     let [level, file]: [Level?, FileHandle?] = [];

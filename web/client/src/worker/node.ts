@@ -63,8 +63,8 @@ async function load(): Promise<void> {
 
 async function run(): Promise<void> {
   const [database] = await Promise.all([claim, start.job === 'host' && load()]);
-  if (start.job === 'host' && database) return Host.start(start, database, surroundings);
-  end();
+  if (start.job === 'host' && database) await Host.start(start, database, surroundings);
+  else end();
 }
 
 process.on('uncaughtException', end).on('unhandledRejection', end);

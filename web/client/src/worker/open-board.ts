@@ -41,6 +41,8 @@ interface View {
   /** Its next catch-up only shows whether its document holds edits that were discarded. */
   isSuspect?: boolean;
   wasReset?: boolean;
+  /** Its document has edits that the core has yet to get. */
+  hasUnsent?: boolean;
   presence?: Uint8Array;
   /** Its awareness state is past the limit, and the page has been told. */
   isPresenceRefused?: boolean;
@@ -68,6 +70,10 @@ export class OpenBoard {
     return this.liveViews().length > 0;
   }
 
+  get awaitsEdits(): boolean {
+    return [...this.views.values()].some(({ hasUnsent }) => hasUnsent);
+  }
+
   get isBusy(): boolean {
     return this.storing + this.reads > 0;
   }
@@ -87,6 +93,8 @@ export class OpenBoard {
     if (!view) return;
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
+    } else if (message.type === 'unsent') {
+      view.hasUnsent = true;
     } else if (message.type === 'catch-up' && this.mayBeOthers(message.update)) {
       view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
@@ -245,6 +253,7 @@ export class OpenBoard {
     const isCatchUp = edit.type === 'catch-up';
     view.held = undefined;
     view.owesCatchUp &&= !isCatchUp;
+    view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
       view.isSuspect = false;
       view.isRefused = this.isNews(edit.update);
@@ -345,7 +354,7 @@ export class OpenBoard {
     });
     if (view.isRefused) return state('refused', stored);
     if (view.owesCatchUp) return state('saving', stored);
-    if (refused > 0 || (unsaved > 0 && standing === 'outsider')) return state('refused', stored);
+    if (refused > 0) return state('refused', stored);
     if (unsaved === 0 && !creating) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     if (stored < taken && told && told.through < taken) return state(told.saveState, told.through);

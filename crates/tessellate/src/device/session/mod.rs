@@ -22,18 +22,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The deadline passed. Whatever was asked for stays on the device and goes out later.
 #[derive(Debug, thiserror::Error)]
 #[error("not confirmed yet: {0}")]
-pub struct NotConfirmed(pub String);
+pub struct NotConfirmed(String);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the relays refuse this device: {0}")]
 pub struct ShutOut(Refusal);
-
-impl ShutOut {
-    /// With a new token or an upgrade, unlike a revocation.
-    pub fn may_pass(&self) -> bool {
-        self.0 != Refusal::BadCredential
-    }
-}
 
 pub struct Session {
     pub client: Client,
@@ -177,9 +170,9 @@ impl Session {
         tokio::select! {
             biased;
             ended = timeout_at(deadline, wait) => Ok(ended.ok().transpose()?),
-            shut_out = self.shut_out() => match shut_out.may_pass() && count_waiting(&self.client)? > self.waiting_at_start {
+            shut_out = self.shut_out() => match count_waiting(&self.client)? > self.waiting_at_start {
                 // What this command has asked for will still happen, so it has not failed.
-                true => Err(NotConfirmed(shut_out.to_string()).into()),
+                true => Err(as_unconfirmed(shut_out.into())),
                 false => Err(shut_out.into()),
             },
         }
@@ -188,7 +181,7 @@ impl Session {
     /// A device that has yet to find its Welcome must not report that it is no member, even if it was once
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
-        if !self.send_postponed(group.id()).await? {
+        if !self.send_postponed(group.id(), false).await? {
             return Ok(false);
         }
         let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
@@ -236,6 +229,17 @@ impl Session {
             }
             (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
         })
+    }
+}
+
+/// For a request that stays on the device. It has not failed if relays may yet take the device in.
+pub fn as_unconfirmed(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        // A new token or an upgrade mends any refusal but a revocation.
+        Some(ShutOut(refusal)) if *refusal != Refusal::BadCredential => {
+            NotConfirmed(error.to_string()).into()
+        }
+        _ => error,
     }
 }
 
