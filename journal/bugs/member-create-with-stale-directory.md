@@ -18,3 +18,4 @@ The same mistake was in link codes: a code got seats only in the groups that its
 **Cost.** Nothing for a device that is online already. One that has just started waits for its directory, beside the creation.
 
 **What is left.** An app that creates a group before `client.sync()`, after a *recovered* device that it never heard of has replaced the key, is still refused. Its edits can be exported.
+`a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced` shows it, and is expected to fail.

@@ -21,4 +21,5 @@ Letting both new keys work was considered. It would never take a key away, but a
 **Cost.** One more lookup for each replacement.
 
 **What is left.** If the later replacement also gathers its endorsements before the first is published, and is itself cut off until the first has ended, the later key wins in the end although the first was reported as committed.
-Groups that took the first then refuse the later key's devices. Closing that needs an order of the directory's records. This is from reasoning, and no test shows it.
+Groups that took the first then refuse the later key's devices. Closing that needs an order of the directory's records. `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` shows it, and is expected to fail.
+Relays could refuse a confirmation once they hold a rival's. That was not built: one relay may hold it already, and its device would then report a refusal for the key that wins.

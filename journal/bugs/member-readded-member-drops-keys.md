@@ -16,3 +16,4 @@ Skipping to a checkpoint kept earlier keys, and joining again did not.
 **What is left.** A holder that is removed and *not* added again cannot share, since only members may. The key is then in the seats of admins' recovery keys, and giving one of those to a member mends the group.
 Two other ways were argued through and not built. Putting off the removal would let a reset protect a member from an admin. Letting former members share would let them add an epoch every ten seconds for good,
 since relays cannot tell a sound link from a false one.
+`a_removed_device_shares_the_skipped_keys_that_no_member_has` shows it, and is expected to fail. Mail to the members' inboxes, sealed to their key packages, is the next thing to try.

@@ -1,10 +1,11 @@
 //! An outcome says what is so.
 
 use tessellate_device::membership::{Change, Role, Status};
-use tessellate_group::Reason;
-use tessellate_sim::{Dev, World};
+use tessellate_group::{CHAPTER_EPOCHS, INTENT_WINDOW_EPOCHS, Reason};
+use tessellate_sim::{Dev, Fate, World};
 use tessellate_wire::GroupId;
 
+use crate::chapters::reach_chapter;
 use crate::devices::revoke;
 use crate::invites::{accept, invite};
 use crate::revoking::linked;
@@ -146,4 +147,22 @@ fn a_sync_that_skips_to_a_checkpoint_goes_on_past_a_second_removal() {
     sync(&mut world, bob, group);
     assert_eq!(world.group(bob, group).unwrap().status, Status::Member);
     assert_eq!(world.epoch(bob, group), world.epoch(ann, group));
+}
+
+/// An open bug: relays have dropped the epoch with the outcome, and the roster has forgotten it.
+#[test]
+#[should_panic(expected = "away too long to learn")]
+fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    world.tamper(move |packet| if packet.to == bob.into() { Fate::Drop } else { Fate::Deliver });
+    let change = world.change(bob, group, Change::SetTitle { title: "Bob's".into() });
+    world.run_until("it is committed", |world| world.group(ann, group).unwrap().title == "Bob's");
+    world.kill(bob);
+    world.stop_tampering();
+    reach_chapter(&mut world, ann, group, INTENT_WINDOW_EPOCHS / CHAPTER_EPOCHS + 1);
+    age(&mut world, ann, group);
+    world.start(bob);
+    world.await_outcome(bob, change).unwrap();
 }

@@ -145,3 +145,21 @@ fn both_keys_together_open_a_board_whose_device_was_lost_halfway_through_the_rep
     assert!(resume_recovery(&mut world, found, &old).is_err());
     assert_opens(&mut world, new, group);
 }
+
+/// An open bug: both devices are cut off just as they have their endorsements, and the first comes back first.
+#[test]
+#[should_panic(expected = "reads diary")]
+fn a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    let [(first, change), _] = [laptop, phone].map(|device| {
+        let asked = replace(&mut world, device, &key).unwrap();
+        kill_at(&mut world, device, |request| submits(request, |mail| matches!(mail, Mail::Confirmed(..))));
+        asked
+    });
+    world.start(laptop);
+    world.await_outcome(laptop, change).unwrap();
+    world.start(phone);
+    world.run_for(seconds(30));
+    assert_opens(&mut world, first, group);
+}

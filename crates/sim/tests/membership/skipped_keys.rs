@@ -90,3 +90,16 @@ fn a_member_that_is_removed_and_added_again_keeps_and_shares_the_skipped_keys() 
     world.await_key(backup, group, "after");
     world.settle();
 }
+
+/// An open bug: only a member can share a key. Ann's recovery key would mend the group.
+#[test]
+#[should_panic(expected = "reads after")]
+fn a_removed_device_shares_the_skipped_keys_that_no_member_has() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = reset_by_a_backup(&mut world, ann, group);
+    world.commit(backup, group, world.removing(bob));
+    world.start(bob);
+    world.await_key(backup, group, "after");
+}
