@@ -45,6 +45,7 @@ pub fn check_record(bytes: &[u8]) -> bool {
     match record {
         Record::Authored(authored) => assert!(!authored.is_signed_for(&TOPIC)),
         Record::Fence(fence) => assert!(!fence.is_valid(federation)),
+        Record::Endorsement(endorsement) => assert!(!endorsement.is_valid(federation)),
         Record::Cut(cut) => assert!(!cut.is_valid(federation)),
         Record::Proof(proof) => assert_eq!(proof.saved_digests(federation), []),
         Record::Pledge(pledge) => assert_eq!(pledge.accepted_digests(federation), []),

@@ -133,6 +133,12 @@ impl Board {
         Ok(())
     }
 
+    /// Each stream's edits that the board holds. Events tell only of those that are merged while it is open.
+    #[doc(hidden)]
+    pub fn merged_edits(&self) -> Result<Vec<tessellate_device::Edits>> {
+        self.shared().read(|state| Ok(state.device.merged_edits(self.id())))
+    }
+
     pub fn status(&self) -> Result<BoardStatus> {
         self.group.board_status()
     }

@@ -13,6 +13,7 @@ use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::listing::{Breadth, Listing};
 use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Taken, Witness};
+use crate::record::Endorsement;
 use crate::repair::RepairMessage;
 use crate::time::Dated;
 use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic, UserId};
@@ -84,6 +85,9 @@ pub enum PeerMessage {
     Bequeath(Bequest),
     /// The new owner has their records and their votes on disk.
     Inherited(Bequest),
+    /// From a node that trims by that snapshot.
+    AskEndorsement(Endorsement),
+    Endorsement(RelaySigned<Endorsement>),
 }
 
 /// Shards that a node keeps for their new owner.

@@ -7,7 +7,7 @@ use crate::crypto::side_by_side::Hashes;
 use crate::log::Heads;
 use crate::receipt::{Pledge, SavedProof};
 use crate::{BlobId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature};
-use crate::{StreamId, Topic, codec};
+use crate::{Federation, StreamId, Topic, codec};
 
 const DIGEST_PREFIX: &[u8] = b"r";
 
@@ -22,6 +22,8 @@ pub enum Record<'a> {
     Pledge(Box<Pledge>),
     /// Written by a relay into its own log of a group's intents.
     Cut(RelaySigned<Cut>),
+    /// In no log. It is handed out with a snapshot's notices.
+    Endorsement(RelaySigned<Endorsement>),
 }
 
 /// A record that a device signed. Relays read the header and leave the signature to other devices.
@@ -100,6 +102,43 @@ pub struct SnapshotNotice {
 impl SnapshotNotice {
     pub fn digest(&self) -> Hash {
         Hash::of("tessellate snapshot", self)
+    }
+}
+
+/// "The snapshot with this digest was confirmed by writers who had the right to."
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub group: GroupId,
+    pub snapshot: Hash,
+}
+
+impl Signable for Endorsement {
+    const PURPOSE: &'static str = "tessellate endorsement";
+}
+
+impl Endorsement {
+    /// Of so many relays, one tells the truth.
+    pub const NEEDED: usize = 2;
+
+    pub fn parse(record: &[u8]) -> Option<RelaySigned<Endorsement>> {
+        match Record::parse(record) {
+            Ok(Record::Endorsement(endorsement)) => Some(endorsement),
+            _ => None,
+        }
+    }
+
+    /// Enough relays' signatures of this statement, if the records have them.
+    pub fn find_in<'r>(
+        self,
+        records: impl Iterator<Item = &'r [u8]>,
+        federation: &Federation,
+    ) -> Option<Vec<RelaySigned<Endorsement>>> {
+        let mut signed: Vec<_> =
+            records.filter_map(Endorsement::parse).filter(|one| one.statement == self).collect();
+        signed.sort_by_key(|one| one.relay);
+        signed.dedup_by_key(|one| one.relay);
+        signed.retain(|one| one.is_valid(federation));
+        (signed.len() >= Endorsement::NEEDED).then_some(signed)
     }
 }
 

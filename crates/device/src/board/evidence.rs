@@ -50,7 +50,7 @@ struct Cover {
 pub(super) fn names_unknown_key(record: &Record, federation: &Federation) -> bool {
     let is_unknown = |relay, key: u16| usize::from(key) >= federation.operator(relay).keys.len();
     match record {
-        Record::Authored(_) | Record::Cut(_) => false,
+        Record::Authored(_) | Record::Cut(_) | Record::Endorsement(_) => false,
         Record::Fence(fence) => is_unknown(fence.relay, fence.key),
         Record::Proof(proof) => proof.receipts.iter().any(|receipt| is_unknown(receipt.relay, receipt.key)),
         Record::Pledge(pledge) => {
@@ -69,7 +69,7 @@ impl Evidence {
             }
             Record::Proof(proof) => (Vec::new(), proof.saved_digests(federation)),
             Record::Pledge(pledge) => (Vec::new(), pledge.accepted_digests(federation)),
-            Record::Fence(_) | Record::Authored(_) | Record::Cut(_) => return None,
+            Record::Fence(_) | Record::Authored(_) | Record::Cut(_) | Record::Endorsement(_) => return None,
         };
         Some(Evidence { fences, proved: proved.into_iter().collect(), found_in: BTreeMap::new() })
     }

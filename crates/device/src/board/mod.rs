@@ -96,6 +96,12 @@ impl<D: Document> Board<D> {
         self.full.as_ref().is_some_and(|full| full.content.replica.pending.has_spent(blob))
     }
 
+    /// Each stream's edits that have been merged, from its first on.
+    pub fn merged_edits(&self) -> Vec<Edits> {
+        let streams = self.full.iter().flat_map(|full| &full.content.replica.streams);
+        streams.map(|(stream, count)| replica::first_edits(*stream, *count)).collect()
+    }
+
     pub fn is_synced(&self) -> bool {
         self.is_synced
     }

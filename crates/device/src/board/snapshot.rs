@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
-use tessellate_wire::record::{Header, Kind, SnapshotNotice};
+use tessellate_wire::record::{Endorsement, Header, Kind, SnapshotNotice};
 use tessellate_wire::{BlobId, GroupId, Map, Topic, decode, encode};
 
 use super::content::Content;
-use super::replica::{Pending, StreamKey};
+use super::replica::{Pending, StreamKey, first_edits};
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::context::{Context, Core, Errand};
 use crate::membership::{Authority, Role};
@@ -20,7 +20,7 @@ use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
-use crate::{Document, EditId, Edits, Event, Store};
+use crate::{Document, Event, Store};
 
 const VERSION: u8 = 1;
 /// Reading a record takes about as long as loading this much of a snapshot.
@@ -99,7 +99,9 @@ impl Snapshot {
             return Fetched::Unusable;
         }
         match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
-            Some((VERSION, Ok(snapshot))) if snapshot.covers == notice.covers => {
+            Some((VERSION, Ok(snapshot)))
+                if snapshot.covers == notice.covers && snapshot.pending.is_genuine(group) =>
+            {
                 Fetched::Ready(Box::new(snapshot))
             }
             unusable => {
@@ -135,8 +137,7 @@ impl Snapshot {
         content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);
-        let streams = (self.streams.into_iter())
-            .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
+        let streams = self.streams.into_iter().map(|(stream, count)| first_edits(stream, count));
         core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });
     }
 }
@@ -320,9 +321,13 @@ impl Offers {
         let best = usable.into_iter().max_by_key(|(backing, notice)| {
             (*backing > Backing::OneUser, cursor.distance_to(&notice.covers), *backing)
         });
+        let is_endorsed = |notice: &SnapshotNotice| {
+            let statement = Endorsement { group: content.group, snapshot: notice.digest() };
+            statement.find_in(self.notices.iter(), &core.context.config.federation).is_some()
+        };
         best.map(|(backing, notice)| Choice {
             notice: notice.clone(),
-            needs_vouchers: backing < Backing::Sound,
+            needs_vouchers: backing < Backing::Sound && !is_endorsed(notice),
         })
     }
 }

@@ -11,7 +11,7 @@ use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
-use crate::{Document, Event, Store};
+use crate::{Document, Edits, Event, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(&mut self, group: GroupId, confirm: Option<Bytes>) {
@@ -85,6 +85,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.core.context.emit(Event::Changed { group });
             }
         }
+    }
+
+    /// The edits that an open board holds. [`Event::Merged`] does not tell of those that it had when it was opened,
+    /// which may have been merged while it was closed.
+    pub fn merged_edits(&self, group: GroupId) -> Vec<Edits> {
+        self.shown_board(group).map(Board::merged_edits).unwrap_or_default()
     }
 
     /// For the simulator's checks: the board that is open without the app's knowledge.

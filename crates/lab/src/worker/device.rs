@@ -96,6 +96,7 @@ impl Device {
         });
         let handle = self.client.group(group);
         let board = Arc::new(if is_full { handle.open_board() } else { handle.open_light_board(is_viewer) }?);
+        self.recorder.note_held(group, &board.merged_edits()?);
         lock(&self.boards).insert(group, board.clone());
         self.recorder.boards.fetch_add(1, Relaxed);
         self.recorder.full_boards.fetch_add(is_full.into(), Relaxed);

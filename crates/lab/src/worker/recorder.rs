@@ -77,9 +77,7 @@ impl Recorder {
         let now = self.access.clock.now();
         match event {
             Event::Merged { group, edits, epoch, .. } => self.receive(*group, edits, *epoch, now),
-            Event::SnapshotMerged { group, streams } => {
-                streams.iter().for_each(|edits| self.receive(*group, edits, 0, now));
-            }
+            Event::SnapshotMerged { group, streams } => self.note_held(*group, streams),
             Event::Sent { group, edits, .. } => {
                 self.with_seat(*group, |seat| seat.sent_mut(edits.first.stream, sequences(edits), now).len());
             }
@@ -110,6 +108,11 @@ impl Recorder {
             }
             _ => {}
         }
+    }
+
+    /// Edits that came with a snapshot, or that the device merged while the board was closed.
+    pub fn note_held(&self, group: GroupId, streams: &[Edits]) {
+        streams.iter().for_each(|edits| self.receive(group, edits, 0, self.access.clock.now()));
     }
 
     fn receive(&self, group: GroupId, edits: &Edits, epoch: u64, at: Micros) {

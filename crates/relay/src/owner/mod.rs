@@ -203,6 +203,8 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
+            PeerMessage::AskEndorsement(statement) => self.shared.endorse(from, statement),
+            PeerMessage::Endorsement(endorsement) => self.shared.handle_endorsement(endorsement),
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
             PeerMessage::Listing { session, listing } => {
                 hand_over_listing(&mut self.shared, session, listing)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::Event;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Head;
@@ -191,4 +192,19 @@ fn a_writer_with_a_lasting_gap_visits_the_one_relay_that_holds_more() {
     assert!(world.run_within(Duration::from_secs(40), |world| !has_gap(world)));
     assert_eq!(world.board(ann, group)["key"], "bob");
     world.run_until("it is home again", |world| relay_of(world, ann) == Some(relay(0)));
+}
+
+/// The lab once counted only events, and reported such edits as missing.
+#[test]
+fn a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed() {
+    let (mut world, [ann, bob], group) = show_only_to_bob(6);
+    world.set(bob, group, "key", "bob");
+    world.close(bob, group);
+    let edit = world.set(ann, group, "late", "1");
+    world.run_for(Duration::from_secs(10));
+    world.isolate(bob);
+    world.open(bob, group);
+    let is_told = |event: &Event| matches!(event, Event::Merged { edits, .. } if edits.contains(edit));
+    assert!(world.board(bob, group).contains_key("late") && !world.events(bob).iter().any(is_told));
+    assert!(world.device(bob).merged_edits(group).iter().any(|edits| edits.contains(edit)));
 }

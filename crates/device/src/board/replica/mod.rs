@@ -91,6 +91,10 @@ pub(super) fn stream_of(edits: &Edits) -> StreamKey {
     (edits.first.author, edits.first.stream)
 }
 
+pub(super) fn first_edits((author, stream): StreamKey, count: u64) -> Edits {
+    Edits { first: EditId { author, stream, sequence: 0 }, count }
+}
+
 impl Replica {
     pub fn new(group: GroupId) -> Replica {
         let (streams, pending, changed_streams) = Default::default();

@@ -4,8 +4,8 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::record::Record;
-use tessellate_wire::{BlobId, Hash, RelaySet};
+use tessellate_wire::record::{Authored, Record};
+use tessellate_wire::{BlobId, GroupId, Hash, RelaySet, Topic};
 
 use super::opening::Opened;
 use super::{
@@ -32,6 +32,20 @@ impl Pending {
     /// Whether a merged edit has made the blob redundant.
     pub fn has_spent(&self, blob: BlobId) -> bool {
         self.spent.contains(&blob) || self.unechoed.iter().any(|(_, spent)| *spent == blob)
+    }
+
+    /// Whether each waiting record is the one that its key names, and signed. A snapshot's are checked nowhere else,
+    /// and the writer that confirms it compares only the keys.
+    pub fn is_genuine(&self, group: GroupId) -> bool {
+        let topic = Topic::Board(group);
+        self.waiting.iter().all(|((stream, sequence, digest), Waiting { record, .. })| {
+            let is_as_named = |(record, edits): (Authored, Edits)| {
+                (stream_of(&edits), edits.first.sequence) == (*stream, *sequence)
+                    && record.is_signed_for(&topic)
+            };
+            Record::digest(&topic, record) == *digest
+                && (*stream == UNKNOWN_SIGNER || parse_edit(record).is_some_and(is_as_named))
+        })
     }
 
     pub fn has_waiting(&self, digest: &Hash) -> bool {
@@ -272,4 +286,31 @@ impl Replica {
 
 fn end_of(stream: StreamKey) -> WaitingKey {
     (stream, u64::MAX, Hash([u8::MAX; 32]))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tessellate_wire::log::LogId;
+    use tessellate_wire::record::{Header, Kind};
+    use tessellate_wire::{DeviceId, RelayId, Rng, SecretKey, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn a_snapshot_cannot_carry_other_bytes_under_a_waiting_records_name() {
+        let (group, rng) = (GroupId([0; 32]), &mut Rng::seed_from_u64(1));
+        let (topic, [author, forger]) = (Topic::Board(group), [(); 2].map(|()| SecretKey::generate(rng)));
+        let stream = (DeviceId(author.public().0), StreamId([0; 8]));
+        let header = Header { kind: Kind::Edit, epoch: 1, author: stream.0, stream: stream.1, sequence: 5 };
+        let [real, other, forged] = [(1, &author), (2, &author), (1, &forger)]
+            .map(|(text, key)| Record::author(&topic, header, &[1, text], key));
+        let is_genuine = |named: &[u8], carried: &[u8]| {
+            let (mut replica, place) = (Replica::new(group), (LogId { relay: RelayId::ALL[0], run: 1 }, 1));
+            replica.hold((stream, 5, Record::digest(&topic, named)), carried, place);
+            replica.pending.is_genuine(group)
+        };
+        assert!(is_genuine(&real, &real));
+        assert!(!is_genuine(&real, &other) && !is_genuine(&forged, &forged));
+    }
 }

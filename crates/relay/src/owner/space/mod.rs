@@ -3,6 +3,7 @@
 pub mod allowances;
 pub mod cut_queue;
 mod cuts;
+mod endorsements;
 pub mod erasing;
 pub mod reserve;
 pub mod reserve_share;

@@ -4,7 +4,7 @@ use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Records, Run, head_of};
-use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
+use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{DeviceId, GroupId, Hash, RelayId, Topic, decode, encode};
 
@@ -154,7 +154,7 @@ impl<S: Store> Owner<S> {
                 };
                 for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
                     self.note_snapshot(group, record, Some(teller));
-                    self.note_voucher(group, teller, record);
+                    self.note_voucher(group, teller, record, &page.snapshots);
                 }
             }
             Topic::Intents(group) => self.apply_cuts(group, &page.snapshots),
@@ -195,8 +195,8 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// At most one relay lies, so a snapshot that two call confirmed is.
-    fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8]) {
+    /// At most one relay lies, so a snapshot that two call confirmed is. One of them may show both signatures.
+    fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8], offered: &Records) {
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
         let blob = notice.blob;
@@ -204,11 +204,15 @@ impl<S: Store> Owner<S> {
         {
             return;
         }
+        let statement = Endorsement { group, snapshot: notice.digest() };
         let mut snapshots = self.shared.snapshots_of(group);
         let place = snapshots.place_of(notice);
         let snapshot = &snapshots.0[place];
         let is_new_voucher = !snapshot.vouchers.contains(teller);
-        let confirms = !snapshot.is_confirmed && is_new_voucher && !snapshot.vouchers.is_empty();
+        let offered = offered.iter().take(MAX_NOTICES_FROM_PEER).filter(|_| !snapshot.is_confirmed);
+        let endorsements = statement.find_in(offered, &self.shared.cx.federation);
+        let confirms = endorsements.is_some()
+            || (!snapshot.is_confirmed && is_new_voucher && !snapshot.vouchers.is_empty());
         // The rest of a voucher's records may follow the one that has settled it.
         if (snapshot.is_confirmed && is_new_voucher)
             || (confirms && !snapshots.has_room_to_confirm(snapshot))
@@ -219,7 +223,9 @@ impl<S: Store> Owner<S> {
         let snapshot = &mut snapshots.0[place];
         snapshot.vouchers.insert(teller);
         snapshot.is_confirmed |= confirms;
-        if (snapshot.keep_record(bytes) || is_new_voucher)
+        let is_new_record = snapshot.keep_record(bytes);
+        endorsements.into_iter().flatten().for_each(|endorsement| _ = snapshot.keep_endorsement(endorsement));
+        if (is_new_record || is_new_voucher || confirms)
             && self.shared.rewrites.admit(Some(teller), bytes, &snapshots, self.shared.cx.now())
         {
             if confirms {

@@ -60,7 +60,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
     else {
         return;
     };
-    let applied = snapshots.0.remove(index);
+    let mut applied = snapshots.0.remove(index);
     let logs = shared.topic(&board).logs.clone();
     // A device may have seen records that no relay kept. That log is left as it is.
     let stored = |span: &LogSpan| {
@@ -90,6 +90,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
             shared.release_blob(group, *freed);
         }
     }
+    shared.seek_endorsements(group, &mut applied);
     snapshots.0.push(applied);
     shared.save_snapshots(group, snapshots);
 }

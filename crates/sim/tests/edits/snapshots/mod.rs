@@ -1,5 +1,6 @@
 //! Snapshots and trimming never lose a saved edit.
 
+mod endorsements;
 mod questions;
 mod reading;
 mod removals;

@@ -1,0 +1,69 @@
+//! Two relays' signatures that a snapshot is confirmed, which travel with its notices.
+//!
+//! Notices alone convince nobody once the board's writers have changed. Without these, a reader or a relay that has
+//! missed the trim would need two relays in reach that have not.
+
+use bytes::Bytes;
+use tessellate_storage::Store;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::record::{Endorsement, Record};
+use tessellate_wire::{GroupId, NodeId, RelaySigned, encode};
+
+use super::snapshot_list::Snapshot;
+use crate::owner::shared::Shared;
+
+impl<S: Store> Shared<S> {
+    /// Call it on trimming, when the peers have had time to confirm the snapshot too.
+    pub(super) fn seek_endorsements(&mut self, group: GroupId, snapshot: &mut Snapshot) {
+        let statement = Endorsement { group, snapshot: snapshot.notice.digest() };
+        snapshot.keep_endorsement(self.cx.signer.sign(statement));
+        for relay in self.cx.id.relay.others().filter(|_| !snapshot.is_endorsed()) {
+            let peer = self.cx.federation.owner(relay, group.shard());
+            self.cx.send(peer, Lane::Live, &PeerMessage::AskEndorsement(statement));
+        }
+    }
+
+    pub(in crate::owner) fn endorse(&mut self, asker: NodeId, statement: Endorsement) {
+        if self.may_read_snapshots(statement.group)
+            && self.confirmed_snapshots(statement.group).contains(&statement.snapshot)
+        {
+            self.cx.send(asker, Lane::Live, &PeerMessage::Endorsement(self.cx.signer.sign(statement)));
+        }
+    }
+
+    pub(in crate::owner) fn handle_endorsement(&mut self, endorsement: RelaySigned<Endorsement>) {
+        let Endorsement { group, snapshot: digest } = endorsement.statement;
+        if !self.may_read_snapshots(group) {
+            return;
+        }
+        let mut snapshots = self.snapshots_of(group);
+        let mut confirmed = snapshots.0.iter_mut().filter(|one| one.is_confirmed);
+        if let Some(snapshot) = confirmed.find(|one| one.notice.digest() == digest)
+            && endorsement.is_valid(&self.cx.federation)
+            && snapshot.keep_endorsement(endorsement)
+        {
+            self.save_snapshots(group, snapshots);
+        }
+    }
+
+    fn may_read_snapshots(&self, group: GroupId) -> bool {
+        self.cx.owns(group.shard()) && !self.heavy_reads.are_spent_on(group.0)
+    }
+}
+
+impl Snapshot {
+    /// Returns whether it was wanted.
+    pub(super) fn keep_endorsement(&mut self, new: RelaySigned<Endorsement>) -> bool {
+        let is_wanted = !self.is_endorsed() && self.endorsements().all(|known| known.relay != new.relay);
+        self.records.extend(is_wanted.then(|| Bytes::from(encode(&Record::Endorsement(new)))));
+        is_wanted
+    }
+
+    pub(super) fn is_endorsed(&self) -> bool {
+        self.endorsements().count() >= Endorsement::NEEDED
+    }
+
+    fn endorsements(&self) -> impl Iterator<Item = RelaySigned<Endorsement>> {
+        self.records.iter().filter_map(|record| Endorsement::parse(record))
+    }
+}
