@@ -29,6 +29,7 @@ mod refusing;
 mod removal;
 mod restarts;
 mod resuming;
+mod signing_twice;
 mod slow_repair;
 mod snapshots;
 mod stalls;
