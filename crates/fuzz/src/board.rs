@@ -24,12 +24,13 @@ pub fn apply(update: &[u8]) -> bool {
     document.apply(&updates()[0]).expect("the sample is valid");
     let mut state = BoardState::default();
     state.add(updates().remove(0).into()).expect("the sample is valid");
-    let news = state.news_in(update);
+    // A board takes from others some updates that it would refuse from its own app.
+    assert_eq!(state.news_in(update).is_ok(), state.check(update).is_ok());
     if state.add(update.to_vec().into()).is_ok() {
         let folded = state.encode();
         let mut again = BoardState::default();
         again.add(folded.clone().into()).expect("a board's state is a valid update");
-        assert!(news.is_ok() && again.state_vector() == state.state_vector());
+        assert_eq!(again.state_vector(), state.state_vector());
         _ = YrsDocument::new(3).apply(&folded);
     }
     document.apply(update).is_ok()
