@@ -17,6 +17,9 @@ Naming the seat in the relay's denial would be plainer than counting denials. It
 **Why the seeds missed it.** A seed has 60 steps, of which a quarter to two fifths are changes, so no group reached the 64 epochs that close a chapter. No seed used a recovery key.
 The one script with chapters and a guest gave that guest a seat.
 
+`keys_seeds.rs` now plays such groups. Its first form also missed this bug when it was put back, since it let any device wait until the end of the run.
+It now fails as soon as one waits while a member is online, and 2 of its 40 seeds catch the bug. With the taking of keys from guests switched off, 2 of the first 24 fail.
+
 **Test.** `a_member_seats_a_device_whose_secret_has_no_seat_in_an_old_group`.
 
 **Cost.** A Welcome's roster is decoded again for each guest that waits, and when chapters are missing.

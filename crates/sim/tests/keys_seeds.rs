@@ -43,7 +43,7 @@ struct Life {
 
 #[test]
 fn every_member_gets_in_and_reads_every_saved_edit() {
-    let range = std::env::var("KEYS_SEEDS").unwrap_or("0..24".into());
+    let range = std::env::var("KEYS_SEEDS").unwrap_or("0..40".into());
     let (first, end) = range.split_once("..").expect("a range such as 0..24");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let failed: Vec<u64> =
@@ -128,6 +128,11 @@ impl Life {
         let has_ended = self.world.run_within(Duration::from_secs(20), is_over);
         let (role, expected) = (self.role_at(device), self.roles.get(&self.world.user(device)).copied());
         assert!(has_ended || role.is_none() && expected.is_some(), "{device:?} waits, and not for a member");
+        let is_online = |other: Dev| self.world.is_member(other, group);
+        assert!(
+            has_ended || !self.world.devices().into_iter().any(is_online),
+            "{device:?} waits beside a member"
+        );
         assert!(!has_ended || role == expected, "{device:?} has synced as {role:?}, not {expected:?}");
     }
 
