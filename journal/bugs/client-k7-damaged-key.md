@@ -13,3 +13,4 @@ A model tester of 6dba9c2 found it while testing the clients.
 **Cost.** A look-up for each such row that is written, one more small row in each batch that adds or removes one, and a pass over their keys at the start.
 
 A count for the outbox alone would be cheaper, but a hidden wish, key or refused edit is as bad. Damage that a store had before its upgrade is still sealed in, and a device that has stopped cannot export its other unsent edits.
+The last is still open: `a_device_that_has_stopped_for_damage_can_export_its_other_unsent_edits` is marked as expected to fail. It needs a way to open a store for reading alone, which we did not attempt.

@@ -30,3 +30,11 @@ For the last point a disconnected provider keeps a view that only follows the sa
 - Comparing the document's state vector and delete set with the worker's is the plainest evidence. But Yjs builds the delete set by walking the whole document, and that would be paid at every keystroke.
 - Telling merges from edits by the transaction's origin is not evidence, since an app may pass the provider as the origin of its own edit. The merges are now known by their transaction objects.
 - A viewer's document may hold other members' edits that the device has yet to read, as from a second provider. Calling those refused would be false. So the worker holds a viewer's catch-up until the board is synced, and the state is `saving` meanwhile.
+
+## Calls in any order
+
+`web/tests/any-order.test.ts` makes seeded calls in Chromium and Node.js: before the board has loaded, in observers, with listeners that throw, disconnected and destroyed, while the line is cut and the role changes.
+It notes every state that is said of every edit and attachment, and kills the client. A newcomer must then have what was `saved` while its author is still gone, and the author's export what was `local` or `refused`.
+
+With the package of 6dba9c2 in Node.js, three of its four seeds fail: two for an edit that was called saved, and one for refused edits that the export lacked. With the fix they pass, as did 52 more seeds in Node.js.
+`crates/tessellate/tests/end_to_end/any_order.rs` does the same for the SDK. It uses `Client::stored`, which is new, so it has not been run against 6dba9c2.

@@ -353,10 +353,14 @@ test('a null secret is no secret', async () => {
   assert.equal(await second.evaluate(() => lib.start({ recoveryKey: null as never })), ada.id);
 });
 
-if (!IN_NODE)
-  test('a download that does not fit is given up, and the device goes on', async () => {
+const DOWNLOADS = [
+  { kind: 'download', mask: 255, todo: false },
+  { kind: 'compressible download', mask: 1, todo: 'Chromium does not free the room of small values' },
+];
+for (const { kind, mask, todo } of IN_NODE ? [] : DOWNLOADS)
+  test(`a ${kind} that does not fit is given up, and the device goes on`, { todo }, async () => {
     // Chromium remembers how much room a database has, so the quota is set before there is one.
-    const visitor = await world.visitor(root);
+    const visitor = await world.visitor(root, { isOnDisk: true });
     const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
     const session = await visitor.context.newCDPSession(page);
     await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 4 << 20 });
@@ -366,10 +370,10 @@ if (!IN_NODE)
     ];
     const board = await createBoard(ada);
     await invite(ada, bo, 'editor');
-    const id = await ada.page.evaluate(() => {
-      const parts = Array.from({ length: 150 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
-      return provider.board.addAttachment(new Blob(parts));
-    });
+    const id = await ada.page.evaluate((mask) => {
+      const parts = Array.from({ length: 300 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
+      return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
+    }, mask);
     await assert.rejects(
       page.evaluate((id) => provider.board.attachment(id), id),
       /Quota/i,

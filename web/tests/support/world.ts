@@ -24,6 +24,11 @@ export const IN_NODE = process.env.TESSELLATE_TEST_RUNTIME === 'node';
 export const run = (program: string, args: string[], cwd?: string) =>
   promisify(execFile)(program, args, { cwd, maxBuffer: 64 << 20 });
 
+const launching = () => ({
+  executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
+  args: ['--disable-gpu', '--disable-quic'],
+});
+
 export interface Visitor {
   context: BrowserContext;
   line: Line;
@@ -46,15 +51,7 @@ export class World {
   static async startWith(startRelays: (folder: string) => Promise<Cluster>): Promise<World> {
     const folder = mkdtempSync(join(tmpdir(), 'tessellate-web-'));
     const cluster = await startRelays(join(folder, 'relays'));
-    const args = ['--disable-gpu', '--disable-quic'];
-    return new World(
-      folder,
-      cluster,
-      await chromium.launch({
-        executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
-        args,
-      }),
-    );
+    return new World(folder, cluster, await chromium.launch(launching()));
   }
 
   private constructor(
@@ -64,14 +61,14 @@ export class World {
   ) {}
 
   /** A new browser profile for the site built in `root`, with its own line to the relays. */
-  async visitor(root: string): Promise<Visitor> {
+  async visitor(root: string, { isOnDisk = false } = {}): Promise<Visitor> {
     const line = new Line();
     const site = await serveSite(root, await line.reroute(this.cluster.federation));
     this.cleanups.push(
       () => line.close(),
       () => site.close(),
     );
-    return { context: IN_NODE ? this.nodeProfile(root) : await this.profile(), line, url: site.url };
+    return { context: IN_NODE ? this.nodeProfile(root) : await this.profile(isOnDisk), line, url: site.url };
   }
 
   nodeProfile(root: string): BrowserContext {
@@ -84,8 +81,16 @@ export class World {
     await Promise.all([...this.browser.contexts(), ...this.processes.splice(0)].map((one) => one.close()));
   }
 
-  async profile(): Promise<BrowserContext> {
-    const context = await this.browser.newContext({ viewport: { width: 1360, height: 800 } });
+  /** It keeps its storage in memory, as a private window does, unless `isOnDisk`. */
+  async profile(isOnDisk = false): Promise<BrowserContext> {
+    const viewport = { width: 1360, height: 800 };
+    const context = isOnDisk
+      ? await chromium.launchPersistentContext(mkdtempSync(join(this.folder, 'profile-')), {
+          ...launching(),
+          viewport,
+        })
+      : await this.browser.newContext({ viewport });
+    if (isOnDisk) this.cleanups.push(() => context.close());
     context.setDefaultTimeout(PATIENCE_MS);
     context.on('weberror', (error) => this.pageErrors.push(error.error()));
     // tsx wraps the functions that tests pass to a page in this helper.

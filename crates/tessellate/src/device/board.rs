@@ -173,7 +173,7 @@ fn show(board: &Board, format: Format) -> anyhow::Result<()> {
 async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
     tokio::select! {
         interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
-        shut_out = session.shut_out() => Err(shut_out.into()),
+        shut_out = session.shut_out_later() => Err(shut_out.into()),
         ended = print_changes(session, group) => ended,
     }
 }

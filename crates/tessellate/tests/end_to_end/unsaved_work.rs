@@ -197,3 +197,21 @@ fn a_device_does_not_open_under_another_federation() {
     std::fs::copy(others.federation(), alice.path.join("federation.toml")).unwrap();
     Outcome::of(&mut alice.command(&["whoami"])).expect_failure("another federation");
 }
+
+#[test]
+fn watch_fails_if_its_token_has_expired_when_it_must_connect_again() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let path = alice.path.join("federation.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let brief = operator(&relays.cluster.dir, "token --keys maker.keys --valid-for 8").expect(0);
+    let line = text.lines().find(|line| line.starts_with("token")).unwrap();
+    std::fs::write(&path, text.replace(line, &format!("token = {brief:?}"))).unwrap();
+    let mut watch = alice.command(&["board", "watch", &group]).stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(9));
+    relays.kill(0..5);
+    relays.restart(0..5);
+    eventually(|| watch.try_wait().unwrap().is_some());
+    assert_eq!(watch.wait().unwrap().code(), Some(1));
+}

@@ -9,6 +9,8 @@ import { type Database, type LateEdit, Superseded } from './disk.js';
 
 const VERSION = 2;
 const CURRENT = 'current';
+/** A full chunk of a blob, and the size from which Chromium keeps a value in a file of its own. */
+const [CHUNK_BYTES, FILE_BYTES] = [48 << 10, 64 << 10];
 
 interface Schema extends DBSchema {
   rows: { key: BufferSource; value: Uint8Array };
@@ -89,7 +91,7 @@ export class IndexedDb implements Database {
     const anyRow = await this.transact((rows) => {
       const anyRow = rows.getKey(IDBKeyRange.lowerBound(new Uint8Array()));
       for (const [key, value] of writes) {
-        if (value) rows.put(value, key);
+        if (value) rows.put(inFileIfChunk(value), key);
         else rows.delete(key);
       }
       return anyRow;
@@ -135,4 +137,16 @@ export class IndexedDb implements Database {
     if ((await this.database.get('hosts', CURRENT)) !== this.term) throw new Superseded();
     throw transaction.error ?? new Error('the database refused a write');
   }
+}
+
+/**
+ * Deleting a smaller value frees no room in Chromium, and at first takes more. A view is stored with its whole buffer.
+ * A `Blob` would need no padding, but Safari's private windows are reported not to store one.
+ */
+function inFileIfChunk(value: Uint8Array): Uint8Array {
+  if (value.length < CHUNK_BYTES || value.length >= FILE_BYTES) return value;
+  // Zeros would be compressed away.
+  const padded = crypto.getRandomValues(new Uint8Array(FILE_BYTES)).subarray(0, value.length);
+  padded.set(value);
+  return padded;
 }

@@ -10,6 +10,7 @@ use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending, Status};
 use tessellate_wire::Refusal;
+use tessellate_wire::ids::MAJORITY;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -93,8 +94,19 @@ impl Session {
         }
     }
 
+    /// [`Session::shut_out`] for a device that may have been dialling ever more rarely. Each relay that turns it away
+    /// makes it try the next at once.
+    pub async fn shut_out_later(&self) -> ShutOut {
+        let mut notices = self.notices.clone();
+        for doors in 1..MAJORITY {
+            _ = notices.wait_for(|notices| notices.closed_doors() >= doors).await;
+            _ = self.client.network_changed();
+        }
+        self.shut_out().await
+    }
+
     /// Never ends, unless the relays turn the device away.
-    pub async fn shut_out(&self) -> ShutOut {
+    async fn shut_out(&self) -> ShutOut {
         let mut notices = self.notices.clone();
         let reason = notices.wait_for(|notices| notices.reason_shut_out().is_some()).await;
         match reason.ok().and_then(|notices| notices.reason_shut_out().cloned()) {

@@ -49,6 +49,10 @@ impl Notices {
         true
     }
 
+    pub fn closed_doors(&self) -> usize {
+        self.closed_doors.len()
+    }
+
     /// It takes a majority, since one relay may be lying.
     pub fn reason_shut_out(&self) -> Option<&Refusal> {
         self.latest_refusal.as_ref().filter(|_| self.closed_doors.len() >= MAJORITY)
