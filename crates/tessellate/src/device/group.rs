@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
-use tessellate_sdk::{Group, GroupId, Role, Status, UserId};
+use tessellate_sdk::{Asked, Change, Group, GroupId, Role, Status, UserId};
 
 use super::output::{self, Format};
 use super::session::{Session, print_unless_failed};
@@ -155,8 +155,19 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
 }
 
 async fn remove(session: &Session, group: GroupId, user: UserId, keep_invites: bool) -> anyhow::Result<()> {
-    let (group, changed) = prepare_for_retry(session, group).await?;
-    if changed.get(&user) != Some(&None) {
+    let asked = Asked::Change(if keep_invites {
+        Change::RemoveKeepingLinks { user }
+    } else {
+        Change::Remove { user }
+    });
+    // A command that is run again after exit 3 waits for its first attempt. Another admin's removal of the user
+    // cannot stand in for that, since it may have kept the links.
+    let mut waiting = session.client.changes()?.into_iter().filter(|change| change.outcome.is_none());
+    let earlier = waiting.find(|change| change.group == Some(group) && change.asked == asked);
+    let group = session.prepare(group).await?;
+    if let Some(earlier) = earlier {
+        session.confirm(session.client.outcome(earlier.id)).await?;
+    } else {
         let removed = if keep_invites { group.remove_keeping_invites(user) } else { group.remove(user) };
         session.confirm(removed?).await?;
     }

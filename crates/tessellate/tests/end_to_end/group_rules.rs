@@ -24,6 +24,18 @@ fn a_removal_ends_the_open_links_and_names_them() {
 }
 
 #[test]
+fn another_admins_removal_that_kept_the_links_is_not_taken_for_ones_own() {
+    let relays = Relays::start();
+    let [ann, bob, cat] = ["ann", "bob", "cat"].map(|name| relays.user(name));
+    let group = ann.group_with(&[&bob]);
+    ann.ok(&["group", "add", &group, &cat.user, "--role", "admin"]);
+    ann.ok(&["invite", "create", &group]);
+    cat.ok(&["group", "status", &group]);
+    ann.ok(&["group", "remove", &group, &bob.user, "--keep-invites"]);
+    cat.refused(&["group", "remove", &group, &bob.user], "member");
+}
+
+#[test]
 fn an_add_asked_offline_does_not_undo_a_later_removal() {
     let mut relays = Relays::start();
     let [ann, bob, eve] = ["ann", "bob", "eve"].map(|name| relays.user(name));
