@@ -267,9 +267,9 @@ impl<S: Store> Core<S> {
         self.membership.group(group).filter(|info| info.status == Status::Member).map(|info| info.epoch)
     }
 
-    /// `None` while the device has heard of an epoch that it has not entered, unless that is long withheld.
+    /// `None` while the device has heard of an epoch that it has not entered.
     pub fn sealing_key(&mut self, group: GroupId) -> Option<(u64, ContentKey)> {
-        let epoch = self.epoch(group).filter(|_| self.membership.may_seal(group, self.context.now()))?;
+        let epoch = self.epoch(group).filter(|_| self.membership.is_current(group))?;
         Some((epoch, self.content_key(group, epoch)?))
     }
 

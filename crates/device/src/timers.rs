@@ -39,3 +39,5 @@ pub const LONGEST_BACKSTAGE: Duration = Duration::from_secs(300);
 pub const LINGER: Duration = Duration::from_secs(3);
 /// The device tries again to open a board whose edits are held back.
 pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// The app is told of an epoch that no relay has released. No honest relay withholds one for longer.
+pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);

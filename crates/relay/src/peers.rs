@@ -20,6 +20,7 @@ pub struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Nodes of this relay that keep shards for this one. They are only pulled from, and count towards nothing.
     keepers: BTreeMap<NodeId, Peer>,
+    rejoined_at: Option<Time>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -204,8 +205,30 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         if peer.heard_at.replace(now).is_none_or(|at| now - at > SILENCE) {
             peer.returned_at = Some(now);
+            let shards = peer.shards.clone();
+            if self.heard_relays(&shards, now).iter().filter(|relay| *relay != from.relay).count()
+                < MAJORITY - 1
+            {
+                self.rejoined_at = Some(now);
+            }
         }
         true
+    }
+
+    /// The relays whose owners of these shards have all been heard lately.
+    pub fn heard_relays(&self, shards: &Range<u16>, now: Time) -> RelaySet {
+        let is_heard = |relay: &RelayId| {
+            let owners = self.iter().filter(|(node, peer)| {
+                node.relay == *relay && !common_shards(shards, &peer.shards).is_empty()
+            });
+            owners.map(|(_, peer)| peer.heard_at).min().flatten().is_some_and(|at| now - at <= SILENCE)
+        };
+        RelayId::ALL.into_iter().filter(is_heard).collect()
+    }
+
+    /// When a peer last ended a silence while this node heard too few others to know of every commit.
+    pub fn rejoined_at(&self) -> Option<Time> {
+        self.rejoined_at
     }
 
     /// Wider than being up, which takes a ping and its answer. While a partition heals, it holds of every peer.

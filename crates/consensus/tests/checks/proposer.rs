@@ -82,6 +82,15 @@ fn two_values_under_one_ballot_wait_until_only_one_could_be_chosen() {
 }
 
 #[test]
+#[should_panic(expected = "the epoch waits for the fifth relay")]
+fn a_member_that_proposes_twice_cannot_stop_four_relays() {
+    let mut script = Script::prepared();
+    script.promises(0..2, Some(script.cast.proposal(0, 8)));
+    script.promises(2..4, Some(script.cast.proposal(0, 9)));
+    assert!(script.poll(SLOT).is_some(), "the epoch waits for the fifth relay");
+}
+
+#[test]
 fn a_lost_race_is_not_run_again_until_a_retry_is_due() {
     let mut script = Script::prepared();
     script.promises_to(script.cast.ballot(2), 0..5, None);

@@ -245,7 +245,7 @@ impl Offers {
         while !self.notices.0.is_empty() {
             if self.loading.is_none() {
                 // Who may vouch for a snapshot depends on the epoch. Reading stops for that only if one could help.
-                let is_in_step = core.membership.may_seal(content.group, core.context.now());
+                let is_in_step = core.membership.is_current(content.group);
                 if core.epoch(content.group).is_none() || !is_in_step && self.may_help(content, feed) {
                     return true;
                 }

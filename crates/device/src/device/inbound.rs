@@ -137,6 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.subscriptions.restart(context, is_handover);
         self.outbox.restart(context);
         self.core.membership.handle_connected(context);
+        self.review_all_withheld();
     }
 
     fn handle_message(&mut self, message: ToDevice) {
@@ -195,6 +196,12 @@ impl<S: Store, D: Document> Device<S, D> {
                     .for_each(|group| core.membership.handle_invitation(&mut core.context, group));
                 let inbox = self.mailboxes.get_mut(&Topic::Inbox(core.membership.identity().user()));
                 inbox.into_iter().for_each(|inbox| inbox.handle_no_page(core, None));
+            }
+            ToDevice::Epoch { group, reply: EpochReply::Withheld(epoch) } => {
+                self.handle_withheld(group, epoch)
+            }
+            ToDevice::Epoch { group, reply: EpochReply::Released(epoch) } => {
+                self.handle_released(group, epoch)
             }
             ToDevice::Epoch { group, reply } => {
                 if let EpochReply::Prompt { unix_s, .. } = reply {

@@ -9,7 +9,9 @@ mod inbound;
 mod refused;
 mod tokens;
 mod turn;
+mod withheld;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,6 +57,7 @@ pub struct Device<S, D> {
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
+    withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
     reported: Connectivity,
     /// The date of the last word from the relay in use, if that has a majority.
@@ -97,8 +100,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let settings = context.config.membership.clone();
         let membership = Membership::open(&mut context, settings);
         context.rows.check()?;
-        let device = Self::assemble(context, membership?)?;
+        let mut device = Self::assemble(context, membership?)?;
         device.check_federation()?;
+        device.resume_withholding();
         Ok(device)
     }
 
@@ -213,6 +217,7 @@ impl<S: Store, D: Document> Device<S, D> {
             shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
+            withheld: BTreeMap::new(),
             renewal: Default::default(),
             reported: Connectivity::Offline,
             in_touch_at: None,

@@ -47,8 +47,10 @@ impl<S: Store, D: Document> Device<S, D> {
             return;
         }
         let now = self.core.context.now();
+        self.release_overdue(now);
         while self.change_session(now) | self.work(now) {}
         let check_at = self.closed_boards.advance(&mut self.core, &self.subscriptions);
+        let release_at = self.withheld_deadline();
 
         let context = &mut self.core.context;
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
@@ -73,6 +75,7 @@ impl<S: Store, D: Document> Device<S, D> {
             poll_at,
             self.renewal.ask_at,
             check_at,
+            release_at,
         ];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {
@@ -168,7 +171,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let may_refocus =
             matches!(event, Joined { .. }) || matches!(event, Epoch { .. }) && core.context.link.has_focus();
-        core.context.emit(Event::Membership(event));
+        self.tell_app(event);
         if may_refocus {
             self.refocus();
         }

@@ -11,7 +11,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Topic, UserId};
 
 use super::ledger::Ledger;
-use super::{Asked, ChangeId, Committed, Event, Host, Refused};
+use super::{Asked, ChangeId, ChangeInfo, Committed, Event, Host, Membership, Refused};
 use crate::rows::Table;
 
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub(super) struct Changes {
     open: BTreeMap<ChangeId, Progress>,
     posts: BTreeMap<Hash, (Topic, Option<ChangeId>)>,
     next_id: u64,
+    /// Changes that are complete by this epoch of the group, or a later one, stay open with no parts.
+    held_from: BTreeMap<GroupId, u64>,
 }
 
 /// How one part ended.
@@ -62,6 +64,7 @@ impl Changes {
             open,
             posts: host.rows().all(Table::Posts).into_iter().collect(),
             next_id: host.rows().get(&Table::NextId.key()).unwrap_or(0),
+            held_from: BTreeMap::new(),
         }
     }
 
@@ -95,7 +98,22 @@ impl Changes {
     pub fn end_part(&mut self, host: &mut dyn Host, change: ChangeId, part: Part) -> Option<Event> {
         let progress = self.open.get_mut(&change)?;
         progress.note(part);
-        if progress.parts > 0 {
+        self.end_if_due(host, change)
+    }
+
+    fn end_if_due(&mut self, host: &mut dyn Host, change: ChangeId) -> Option<Event> {
+        let progress = self.open.get(&change)?;
+        let is_held = match progress.group {
+            Some(group) => self.held_from.get(&group).is_some_and(|first| progress.epoch >= Some(*first)),
+            // A revocation is a removal from every group.
+            None => {
+                let revokes = |info: &ChangeInfo| {
+                    matches!(info.asked, Asked::RevokeDevice { .. } | Asked::ReplaceRecoveryKey)
+                };
+                !self.held_from.is_empty() && self.ledger.get(change).is_some_and(revokes)
+            }
+        };
+        if progress.parts > 0 || is_held {
             host.rows_mut().put(Table::Changes.of(&change), progress);
             return None;
         }
@@ -134,12 +152,42 @@ impl Changes {
         self.end_part(host, change?, part)
     }
 
+    fn complete(&self) -> impl Iterator<Item = (&ChangeId, &Progress)> {
+        self.open.iter().filter(|(_, progress)| progress.parts == 0)
+    }
+
     pub fn is_posting_to(&self, topic: Topic) -> bool {
         self.posts.values().any(|(posted, _)| *posted == topic)
     }
 
     pub fn count_in(&self, group: GroupId) -> usize {
         self.open.values().filter(|progress| progress.group == Some(group)).count()
+    }
+}
+
+impl Membership {
+    /// Outcomes wait if their epoch is `first` or later.
+    pub(crate) fn hold_outcomes(&mut self, group: GroupId, first: Option<u64>) {
+        let changes = &mut self.shared.changes;
+        match first {
+            Some(first) => changes.held_from.insert(group, first),
+            None => changes.held_from.remove(&group),
+        };
+    }
+
+    pub(crate) fn give_due_outcomes(&mut self, host: &mut dyn Host) {
+        let changes = &mut self.shared.changes;
+        let complete: Vec<_> = changes.complete().map(|(change, _)| *change).collect();
+        self.shared.events.extend(complete.into_iter().filter_map(|change| changes.end_if_due(host, change)));
+    }
+
+    /// The group and epoch of each change that is complete, but whose outcome is held.
+    pub(crate) fn waiting_outcomes(&self) -> Vec<(GroupId, u64)> {
+        self.shared
+            .changes
+            .complete()
+            .filter_map(|(_, progress)| progress.group.zip(progress.epoch))
+            .collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_group::{Roster, SeatKind, WriteRight};
-use tessellate_wire::{DeviceId, GroupId, Time, UserId};
+use tessellate_wire::{DeviceId, GroupId, UserId};
 
 use super::group::Group;
 use super::{Authority, ContentKey, GroupInfo, Host, InviteInfo, MemberInfo, Membership, Shared};
@@ -92,11 +92,6 @@ impl Membership {
     /// Whether the device holds the key of the newest epoch that it has heard of. Seal nothing until it does.
     pub fn is_current(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::is_current)
-    }
-
-    /// Like [`Self::is_current`], but also while the relay withholds the next epoch from everyone.
-    pub fn may_seal(&self, group: GroupId, now: Time) -> bool {
-        self.groups.get(group).is_some_and(|group| group.may_seal(now))
     }
 
     /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.

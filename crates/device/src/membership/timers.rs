@@ -23,8 +23,6 @@ pub const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 pub const REFILL_DELAY: Duration = Duration::from_secs(10);
 /// After a rumour of an epoch has come to nothing: rumours stop the device from sealing again.
 pub const SCEPTICISM: Duration = Duration::from_secs(600);
-/// The device stops sealing in an epoch whose successor is withheld. No honest relay withholds one for longer.
-pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 /// A directory that a committer has vetted with is asked for again, since a device may have been revoked meanwhile.
 pub const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A device that is locked out and has been given no new leaf resets the group.

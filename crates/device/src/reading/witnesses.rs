@@ -221,9 +221,6 @@ impl Witnesses {
     ) -> bool {
         let Some(round) = &mut self.round else { return false };
         let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
-        // Every relay would keep the device waiting for that epoch.
-        let may_seal = |group| core.membership.may_seal(group, core.context.now());
-        let is_withheld = awaits_epoch && feed.topic.group().is_some_and(may_seal);
         let (context, topic) = (&mut core.context, feed.topic);
         for &(log, head) in round.answers.iter().flat_map(|witness| &witness.statement.heads) {
             if !feed.cursor.relation(log, head).is_covered() {
@@ -232,7 +229,7 @@ impl Witnesses {
         }
         let witnessed: Vec<_> = round.answers.iter().map(|witness| &witness.statement.heads).collect();
         let (covered, uncovered) = sort_out(&round.answers, feed, epoch, &witnessed);
-        if is_withheld || !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
+        if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
         // What the witnesses name may be on its way.

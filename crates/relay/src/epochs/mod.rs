@@ -2,6 +2,7 @@
 //!
 //! An idle group is only [`rows`]. Anything that happens to a group makes it [`busy`] for a few seconds.
 
+mod briefing;
 mod busy;
 mod chapters;
 mod checkpoints;
@@ -28,6 +29,7 @@ mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use briefing::Briefing;
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
 use inheriting::Inheriting;
@@ -43,7 +45,7 @@ use tessellate_group::{Assumption, Intent, IntentId};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
 use tessellate_wire::peer::DirectoryCheck;
 use tessellate_wire::record::Authored;
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Time};
 pub use timers::LONG_SILENCE;
 use voting::Via;
 
@@ -55,6 +57,7 @@ const MAX_PROBED_GROUPS: usize = 50_000;
 
 pub struct Epochs {
     memory: Memory,
+    pub(crate) briefing: Briefing,
     sweep: Sweep,
     /// By keeper.
     inheriting: BTreeMap<NodeId, Inheriting>,
@@ -101,6 +104,7 @@ impl Epochs {
         let mut epochs = Epochs {
             sweep: Sweep::new(host, &memory),
             memory,
+            briefing: Briefing::default(),
             inheriting: BTreeMap::new(),
             load: Load::default(),
             budgets: PageBudgets::default(),
@@ -145,6 +149,15 @@ impl Epochs {
                     group.merging.is_wanted = true;
                     group.knows_readers()
                 })
+    }
+
+    /// See [`briefing`]. `heard` are the relays that this node hears.
+    pub(crate) fn is_briefed_on(&mut self, host: &mut impl Host, group: GroupId, heard: RelaySet) -> bool {
+        let remembers = |relay: &RelayId| {
+            !self.memory.forgetful.contains(&host.federation().owner(*relay, group.shard()))
+        };
+        let able = heard.iter().filter(remembers).collect();
+        self.briefing.is_briefed_on(host, group, able)
     }
 
     /// Whether the device has lost the right to write since `epoch`, even if it has it again.
@@ -207,6 +220,7 @@ impl Epochs {
                 self.visit(host, group, |group| group.clearance.note_verdict(from.relay, value, agrees))
             }
             Message::Holds { group, epoch, value, hears } => {
+                self.briefing.note_holder(from.relay, group, epoch);
                 self.visit(host, group, |group| group.handle_holds(from, epoch, value, hears));
             }
             Message::Vacated { group, ballot } => {
@@ -309,13 +323,6 @@ impl Epochs {
     /// Like [`Epochs::catch_up`], but nothing is done or learned before the end of the node's turn.
     pub fn expect_soon(&mut self, host: &mut impl Host, group: GroupId, peer: NodeId, epoch: u64) {
         self.visit_lazily(host, group, |group| group.expect(peer, epoch.saturating_add(1)));
-    }
-
-    /// A record sealed in the newest epoch has arrived, so some device has been told of that epoch.
-    pub fn handle_epoch_in_use(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
-        if self.busy.get(&group).is_some_and(|busy| busy.audience.withholds(epoch)) {
-            self.visit_lazily(host, group, |group| group.audience.note_in_use(epoch));
-        }
     }
 
     pub fn handle_job_done(&mut self, host: &mut impl Host, done: JobDone) {

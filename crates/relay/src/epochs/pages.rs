@@ -113,6 +113,7 @@ impl<H: Host> Group<'_, H> {
     fn send_page(&mut self, session: u64, numbers: Range<u64>) -> u64 {
         let (first, newest) = (self.horizon().first, numbers.end - 1);
         if numbers.start >= first {
+            self.notices_for(numbers.clone()).into_iter().for_each(|notice| self.reply(session, notice));
             let epochs = rows::epochs(self.host.store(), self.id, numbers, Welcomes::Without);
             let bytes = size(&epochs);
             self.reply(session, EpochReply::Epochs { epochs, newest });

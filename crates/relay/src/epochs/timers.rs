@@ -18,11 +18,11 @@ pub const POLL: Duration = Duration::from_millis(100);
 /// After the last message about a group: it leaves memory. One that is still not recovered is woken after half of
 /// this.
 pub const LINGER: Duration = Duration::from_secs(4);
-/// A relay that answers heartbeats but never takes the epoch delays it this long, and twice its lag more:
+/// A relay that answers heartbeats but never takes the epoch delays its release this long, and twice its lag more:
 /// once to hear of the epoch, and once to fetch it.
 pub const WITHHOLDING: Duration = Duration::from_millis(2000);
-/// Writers that a receipt has stopped are told to go on, since the next epoch is still withheld.
-pub const WRITERS_WAIT: Duration = Duration::from_millis(1000);
+/// After a time without a majority: a group is served again although the peers have not told its newest epoch.
+pub const LONGEST_BRIEFING: Duration = Duration::from_millis(2000);
 /// A group may tell another stranger that it has no seat, which takes a signature at each relay.
 pub const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 /// An intent that several epochs have passed over is being censored.

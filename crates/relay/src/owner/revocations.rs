@@ -7,10 +7,32 @@
 use tessellate_storage::Store;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{NodeId, Topic};
+use tessellate_wire::{GroupId, NodeId, Refusal, Topic};
 
+use super::Owner;
 use super::shared::Shared;
 use crate::epochs::Access;
+use crate::timers::SILENCE;
+
+impl<S: Store> Owner<S> {
+    /// A node that may have missed a removal takes and serves none of the group's records until it has asked.
+    pub(super) fn check_briefed(&mut self, group: GroupId) -> Result<(), Refusal> {
+        let shared = &mut self.shared;
+        let (peers, now) = (&shared.cx.peers, shared.cx.now());
+        let Some(since) = peers.rejoined_at() else { return Ok(()) };
+        // Repair counts only the peers that answer heartbeats, which one that has just returned does not yet.
+        let is_repaired = || now - since > SILENCE && self.follower.pulled_until(peers, now) >= Some(since);
+        if !shared.epochs.briefing.is_due(since, is_repaired) {
+            return Ok(());
+        }
+        let shard = group.shard().0;
+        let heard = peers.heard_relays(&(shard..shard + 1), now);
+        if shared.with_epochs(|epochs, host| epochs.is_briefed_on(host, group, heard)) {
+            return Ok(());
+        }
+        Err(Refusal::Later { retry_ms: 50 })
+    }
+}
 
 impl<S: Store> Shared<S> {
     /// What to send with the topic's records. Zero for topics that hold nothing sealed.

@@ -98,6 +98,7 @@ impl Device {
             EpochReply::Promise { promise, mark } => {
                 self.proposer.as_mut()?.handle_promise(federation, promise, mark)
             }
+            EpochReply::Withheld(epoch) => return Some(EpochRequest::AwaitRelease { epoch }),
             EpochReply::Dismissed { .. } => {
                 self.proposer.as_mut()?.stop();
                 let insists = EpochRequest::Volunteer { has_own_commit: true, leaf: None };

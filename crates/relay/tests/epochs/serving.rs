@@ -11,11 +11,17 @@ use tessellate_wire::{Hash, RelaySigned, RelaySigner};
 use crate::device::Device;
 use crate::world::{World, add, ms, node};
 
+/// Whether the device may tell its app of epoch 1.
+fn is_released(device: &Device) -> bool {
+    let has_heard = |reply| device.heard.contains(&reply);
+    device.epoch() == Some(1) && (!has_heard(EpochReply::Withheld(1)) || has_heard(EpochReply::Released(1)))
+}
+
 #[test]
-fn nobody_hears_of_a_removal_before_every_answering_relay_holds_it() {
+fn no_app_hears_of_a_removal_before_every_answering_relay_holds_it() {
     let mut world = World::new(1, 6);
     world.remove(0, 5);
-    assert!(world.run_until(ms(2000), |world| world.chosen.contains_key(&1)));
+    assert!(world.run_until(ms(2000), |world| world.devices.iter().any(is_released)));
     assert!((0..5).all(|seat| world.epoch_at(node(seat)) == Some(1)));
 }
 
@@ -23,8 +29,8 @@ fn nobody_hears_of_a_removal_before_every_answering_relay_holds_it() {
 fn a_silent_relay_delays_no_removal_and_is_named() {
     let mut world = World::new(2, 6);
     world.cut_off = vec![node(4)];
-    let intent = world.remove(0, 5);
-    assert!(world.await_outcome(0, &intent).unwrap() < ms(1000));
+    world.remove(0, 5);
+    assert!(world.run_until(ms(1000), |world| is_released(&world.devices[0])));
     let carried = newest_epoch(&world, 0);
     assert_eq!(enforcers(&mut world), [0, 1, 2, 3]);
     world.cut_off.clear();
@@ -38,8 +44,8 @@ fn a_relay_that_never_takes_a_removal_delays_it_only_so_long() {
     let mut world = World::new(3, 6);
     world.tap =
         Box::new(|from, _, message| from != node(4) || !matches!(message, EpochPeerMessage::Holds { .. }));
-    let intent = world.remove(0, 5);
-    assert!(world.await_outcome(0, &intent).unwrap() < ms(3000));
+    world.remove(0, 5);
+    assert!(world.run_until(ms(3000), |world| is_released(&world.devices[0])));
 }
 
 #[test]
@@ -54,10 +60,11 @@ fn a_relay_that_restarts_goes_on_withholding_a_removal() {
     world.start(node(1), disk, Boot::Current);
     world.connect(1, node(1));
     world.request(1, fetch(1));
+    world.request(1, EpochRequest::AwaitRelease { epoch: 1 });
     world.run_for(ms(1500));
-    assert!(!world.chosen.contains_key(&1));
+    assert!(!world.devices.iter().any(is_released));
     world.run_for(ms(1000));
-    assert_eq!(world.devices[1].epoch(), Some(1));
+    assert!(is_released(&world.devices[1]));
 
     let disk = world.stop(node(1));
     world.start(node(1), disk, Boot::Current);

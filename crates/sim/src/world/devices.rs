@@ -22,6 +22,8 @@ pub struct Handset {
     /// Current only while no process runs.
     pub disk: DeviceDisk,
     pub region: usize,
+    /// Events that the checks have seen, and the app has not.
+    withheld: Vec<Event>,
     pub line: Line,
     /// Opened again at every start.
     pub boards: BTreeSet<GroupId>,
@@ -164,6 +166,7 @@ impl World {
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         let events: Vec<_> = std::iter::from_fn(|| core.poll_event()).collect();
+        let withheld: Vec<_> = core.withheld_events().cloned().map(Event::Membership).collect();
         self.checks.see_turn(device, core);
         let mut is_dying = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for output in outputs {
@@ -181,9 +184,13 @@ impl World {
                 }
             }
         }
+        // The checks hold a device to an epoch from when it enters it.
+        let seen = std::mem::replace(&mut self.handsets[device.0].withheld, withheld.clone());
+        for event in events.iter().chain(&withheld).filter(|event| !seen.contains(event)) {
+            self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, event);
+        }
         for event in events {
             self.note(format_args!("{place:?} EVENT {}", Brief(&event)));
-            self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, &event);
             self.handsets[device.0].events.push(event);
         }
         if is_dying {
@@ -204,6 +211,7 @@ impl World {
         self.handsets.push(Handset {
             host,
             core: None,
+            withheld: Vec::new(),
             disk,
             region,
             line: Line::default(),

@@ -276,10 +276,7 @@ impl World {
     /// Honest relays hand a removed device nothing that was made after they all knew, whatever key sealed it.
     /// One that is added again may read the whole board.
     fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
-        let Some(document) = self.device(removed).document(group).filter(|_| self.checks.liars.is_empty())
-        else {
-            return;
-        };
+        let Some(document) = self.device(removed).document(group) else { return };
         let text = read_text(document);
         for made in
             self.checks.edits.made.iter().filter(|made| made.group == group && made.enforced_epoch >= removal)
@@ -300,9 +297,7 @@ impl World {
         for group in self.checks.epochs.groups() {
             let newest = self.checks.epochs.newest(group).unwrap_or(0);
             for device in self.devices() {
-                if self.checks.liars.is_empty() {
-                    self.checks.removals.check(device, self.device_id(device), group, newest);
-                }
+                self.checks.removals.check(device, self.device_id(device), group, newest);
                 if let Some(barred) = self.checks.removals.barred_from(device, group) {
                     self.checks.secrecy.probe_removed(device, group, barred, self.disk_history(device));
                 }

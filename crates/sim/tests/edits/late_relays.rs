@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_device::membership::Change;
+use tessellate_device::Event;
+use tessellate_device::membership::{self, Change};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, Pace};
@@ -14,10 +15,12 @@ use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, relay_of, snapshots, team};
+use crate::{
+    await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, snapshots, team,
+};
 
 /// Ann is the admin, at relay 0. The others can reach only relay 4.
-fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
+pub fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob, eve], group) = team(&mut world);
     for device in [bob, eve] {
@@ -28,12 +31,18 @@ fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
     (world, [ann, bob, eve], group)
 }
 
-fn is_epoch_news_for(packet: &Packet, relay: RelayId) -> bool {
+pub fn is_epoch_news_for(packet: &Packet, relay: RelayId) -> bool {
     packet.to.relay() == Some(relay) && matches!(packet.message, Message::Peer(PeerMessage::Epoch(_)))
 }
 
+/// Whether the device's app has heard of an epoch after `earlier`.
+fn is_told(world: &World, device: Dev, earlier: u64) -> bool {
+    let is_later = |event: &Event| matches!(event, Event::Membership(membership::Event::Epoch { epoch, .. }) if *epoch > earlier);
+    count_events(world, device, is_later) > 0
+}
+
 /// Counts what devices have written and this one is sent, from now on.
-fn handed_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
+pub fn handed_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
     let authored = |run: &Run| run.records.iter().filter_map(Header::of).count();
     meter(world, move |packet| match message_to(packet, device) {
         Some(ToDevice::Presence { .. }) => 1,
@@ -127,7 +136,7 @@ fn assert_bobs_next_edit_is_kept_from_eve(
     group: GroupId,
     earlier: u64,
 ) {
-    world.run_until("Ann is told", |world| world.group(ann, group).unwrap().epoch > earlier);
+    world.run_until("Ann is told", |world| is_told(world, ann, earlier));
     world.set(bob, group, "secret", "1");
     world.run_for(Duration::from_secs(1));
     world.stop_tampering();
@@ -162,7 +171,7 @@ fn a_removal_waits_for_a_relay_whose_links_are_the_last_to_come_back() {
     world.run_for(ms(300));
     let earlier = world.group(ann, group).unwrap().epoch;
     world.change(ann, group, Change::Remove { user: world.user(eve) });
-    world.run_within(ms(900), |world| world.group(ann, group).unwrap().epoch > earlier);
+    world.run_within(ms(900), |world| is_told(world, ann, earlier));
     mend_all_but(&mut world, &[]);
     assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
 }
@@ -176,7 +185,7 @@ fn relays_that_have_just_started_wait_for_one_that_they_have_yet_to_hear() {
     world.run_for(ms(300));
     let earlier = world.group(ann, group).unwrap().epoch;
     world.change(ann, group, Change::Remove { user: world.user(eve) });
-    world.run_within(ms(900), |world| world.group(ann, group).unwrap().epoch > earlier);
+    world.run_within(ms(900), |world| is_told(world, ann, earlier));
     world.heal();
     [bob, eve].into_iter().for_each(|device| pin(&mut world, device, relay(4)));
     assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
@@ -202,7 +211,7 @@ fn a_removal_waits_for_a_relay_that_is_seconds_behind() {
     assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
 }
 
-fn make_relay_4_say_it_is_busy(world: &mut World) {
+pub fn make_relay_4_say_it_is_busy(world: &mut World) {
     world.tamper(|packet| {
         if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message
             && packet.from.relay() == Some(relay(4))
@@ -243,7 +252,7 @@ fn writers_go_on_while_a_removal_waits_and_the_removed_device_gets_none_of_it() 
         world.run_for(ms(1500));
         assert!(world.board(ann, group).contains_key(key), "{key} has not arrived");
     }
-    assert_eq!(world.group(ann, group).unwrap().epoch, earlier);
+    assert!(!is_told(&world, ann, earlier));
     assert!(world.board(eve, group).keys().all(|key| key.len() > 1));
 }
 
@@ -270,7 +279,7 @@ fn a_member_that_reconnects_while_a_removal_waits_reads_on() {
     world.run_for(ms(1000));
     world.resume(bob);
     await_key(&mut world, bob, group, "missed");
-    assert_eq!(world.group(bob, group).unwrap().epoch, earlier);
+    assert!(!is_told(&world, bob, earlier));
 }
 
 #[test]
@@ -281,7 +290,7 @@ fn a_removal_that_waits_moves_nobody() {
     world.restart(bob);
     world.open(bob, group);
     move_to(&mut world, bob, relay(1));
-    while world.group(bob, group).unwrap().epoch == earlier {
+    while !is_told(&world, ann, earlier) {
         world.set(ann, group, "typing", "1");
         world.run_for(ms(100));
         assert_eq!(relay_of(&world, bob), Some(relay(1)));

@@ -57,7 +57,8 @@ fn build_on_an_edit_sent_twice(seed: u64, key: &str) -> (World, [Dev; 3], GroupI
     cut_from_peers(&mut world, relay(4));
     pin(&mut world, bob, relay(1));
     let proofs = meter(&mut world, move |packet| {
-        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Saved(_))))
+        let is_proof = matches!(message_to(packet, bob), Some(ToDevice::Saved(_)));
+        usize::from(is_proof && packet.from.relay() == Some(relay(1)))
     });
     world.set(bob, group, key, "bob");
     world.run_until("two relays have signed for it", |_| proofs.get() > 0);
@@ -165,8 +166,9 @@ fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
     world.set(eve, group, "key", "eve");
     await_key(&mut world, bob, group, "key");
     world.isolate(bob);
-    // A pledge would show Bob that the edit counts.
+    // A pledge would show Bob that the edit counts, and so would Eve's receipts.
     world.run_until("no pledge is left", |world| pledge_rows(world) == 0);
+    world.kill(eve);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.run_for(Duration::from_secs(30));
     write(&mut world, ann, group, 45);

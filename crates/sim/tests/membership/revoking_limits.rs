@@ -90,13 +90,13 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
     assert_eq!(count_seats(&mut world), 300);
 
     // The first 256 groups to be asked get no answer.
-    let mut stuck = BTreeSet::new();
+    let (mut stuck, asked) = (BTreeSet::new(), Rc::new(RefCell::new(BTreeSet::new())));
+    let noted = asked.clone();
     world.tamper(move |packet| {
         let Message::ToRelay(ToRelay::Request(request)) = &packet.message else { return Fate::Deliver };
-        if let Request::Submit { topic: Topic::Intents(group), .. } = request
-            && stuck.len() < 256
-        {
-            stuck.insert(*group);
+        if let Request::Submit { topic: Topic::Intents(group), .. } = request {
+            noted.borrow_mut().insert(*group);
+            stuck.extend(Some(*group).filter(|_| stuck.len() < 256));
         }
         match request.topic().group().is_some_and(|group| stuck.contains(&group)) {
             true => Fate::Drop,
@@ -105,7 +105,7 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
     });
     let change = revoke(&mut world, kept, lost);
     world.run_for(seconds(3));
-    assert_eq!(count_seats(&mut world), 300, "the others wait");
+    assert_eq!(asked.borrow().len(), 256, "the others wait");
     world.run_for(seconds(5));
     assert_eq!(count_seats(&mut world), 256, "but not for long");
 

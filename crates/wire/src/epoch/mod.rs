@@ -100,6 +100,8 @@ pub enum EpochRequest {
     AskEnforced { epoch: u64 },
     /// The chapter of the group's history that a Welcome names. Answered by [`EpochReply::Chapters`].
     FetchChapters { newest: Hash, leaf: Option<LeafProof> },
+    /// Answered by [`EpochReply::Released`], when the epoch is no longer [withheld](EpochReply::Withheld).
+    AwaitRelease { epoch: u64 },
 }
 
 /// From a relay to a device.
@@ -143,8 +145,9 @@ pub enum EpochReply {
     Denied(Denial),
     /// Two certificates for one slot. A device that verifies both stops and says so.
     Fork(Box<[Certificate; 2]>),
-    /// The epoch that the device asked for is waiting for a late relay. Edits should not wait that long.
-    Withheld,
+    /// Comes before an epoch that takes rights away, if a relay in touch may lack it. The device enters the epoch,
+    /// but does not tell its app yet.
+    Withheld(u64),
     /// In place of epochs that are gone. A device that has had a seat since also gets the checkpoint.
     /// The other relays' notices follow.
     Trimmed {
@@ -155,6 +158,8 @@ pub enum EpochReply {
     Chapters(Vec<Bytes>),
     /// Relays hold back their votes for this value, since a user's directory speaks against it.
     Doubted(Hash),
+    /// No epoch up to this one is withheld any more.
+    Released(u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

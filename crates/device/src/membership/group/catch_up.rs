@@ -10,7 +10,7 @@ use tessellate_wire::epoch::{EpochRequest, Seating};
 use super::replica::kept_epoch;
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
-use crate::membership::timers::{LONGEST_WITHHOLDING, SCEPTICISM};
+use crate::membership::timers::SCEPTICISM;
 use crate::membership::{Host, Status};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
@@ -26,10 +26,6 @@ pub(super) struct CatchUp {
     /// Counted across epochs, or a member could keep a rumour alive by committing now and then.
     fetches_for_rumour: u32,
     sceptical_until: Option<Time>,
-    /// Set once in an epoch, when the relay says that the next is withheld.
-    seals_until: Option<Time>,
-    /// Whether it said so in this session. Another relay may not know of the removal.
-    is_withheld: bool,
     pub retry: Retry,
     pub fetched_at: Option<Time>,
     /// The newest epoch carried to the relay in this session.
@@ -45,20 +41,10 @@ impl CatchUp {
         self.offer.is_some() || self.rumour.is_some() && self.sceptical_until.is_none()
     }
 
-    pub fn stops_sealing(&self, now: Time) -> bool {
-        self.is_behind() && !(self.is_withheld && Some(now) < self.seals_until)
-    }
-
-    /// Nobody has been told of the next epoch yet, and a relay that takes these records enforces it.
-    pub fn handle_withheld(&mut self, now: Time) {
-        self.seals_until.get_or_insert(now + LONGEST_WITHHOLDING);
-        self.is_withheld = true;
-    }
-
     pub fn handle_connected(&mut self) {
         self.rumour = self.rumour.max(self.offer.take());
         self.retry.hasten();
-        (self.carried, self.is_withheld) = (None, false);
+        self.carried = None;
     }
 
     pub fn handle_answer(&mut self, host: &dyn Host) {
@@ -72,7 +58,7 @@ impl CatchUp {
         if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
             self.fetches_for_rumour = 0;
         }
-        (self.retry, self.seals_until) = (Retry::default(), None);
+        self.retry = Retry::default();
     }
 }
 

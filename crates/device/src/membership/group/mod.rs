@@ -181,10 +181,6 @@ impl Group {
         self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs())
     }
 
-    pub fn may_seal(&self, now: Time) -> bool {
-        self.summary.key.is_some() && !self.catch_up.stops_sealing(now)
-    }
-
     pub fn is_in_step(&self) -> bool {
         match self.info().status {
             Status::Creating => false,
@@ -319,8 +315,7 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
-            EpochReply::Withheld => self.catch_up.handle_withheld(context.host.clock().now),
-            EpochReply::Denied(Denial::CatchingUp) => {}
+            EpochReply::Withheld(_) | EpochReply::Released(_) | EpochReply::Denied(Denial::CatchingUp) => {}
         }
     }
 

@@ -21,18 +21,20 @@ use crate::epochs::timers::NOTICE_INTERVAL;
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
 
 pub struct Audience {
-    /// Devices may be told of the epochs below this one.
-    released: u64,
-    unreleased: VecDeque<Unreleased>,
-    in_use: Option<u64>,
+    /// Devices may be sent the epochs below this one.
+    announced: u64,
+    /// The devices that the epochs from there on seat or remove.
+    moved: Set<DeviceId>,
+    /// The epochs that apps are not to hear of yet.
+    withheld: VecDeque<Withheld>,
+    /// Sessions that wait for an epoch's release.
+    awaiting: BTreeMap<u64, u64>,
     /// The newest epoch that each peer has said it holds.
     holders: [Option<u64>; RELAYS],
     /// The relays that each peer was in touch with when it said so.
     heard_by: [RelaySet; RELAYS],
     /// Sessions that are owed epochs, subscribed or not: the first, and the end of what they may read.
     followers: BTreeMap<u64, (u64, u64)>,
-    /// Those of them that have not been told why they wait.
-    uninformed: BTreeSet<u64>,
     /// Each epoch whose Welcome is owed, with the session.
     joiners: BTreeSet<(u64, u64)>,
     /// The same, while the Welcome is being fetched from a peer.
@@ -41,15 +43,12 @@ pub struct Audience {
     notices_resume_at: Time,
     /// Sessions that asked who enforces an epoch.
     askers: BTreeMap<u64, u64>,
-    /// Sessions that have brought an epoch, and may have the next.
-    carriers: BTreeMap<u64, u64>,
-    /// Devices whose intents the unreleased epochs decide.
+    /// Devices whose intents the unannounced epochs decide.
     authors: Set<DeviceId>,
 }
 
-struct Unreleased {
-    revokes: bool,
-    seated_or_removed: Vec<DeviceId>,
+struct Withheld {
+    epoch: u64,
     learned_at: Time,
     /// From before a restart. Which peers answer is not known yet, so all are awaited.
     is_resumed: bool,
@@ -58,45 +57,33 @@ struct Unreleased {
 impl Audience {
     pub fn new(slot: u64) -> Audience {
         Audience {
-            released: slot,
-            unreleased: VecDeque::new(),
-            in_use: None,
+            announced: slot,
+            moved: Set::default(),
+            withheld: VecDeque::new(),
+            awaiting: BTreeMap::new(),
             holders: [None; RELAYS],
             heard_by: Default::default(),
             followers: BTreeMap::new(),
-            uninformed: BTreeSet::new(),
             joiners: BTreeSet::new(),
             unwelcomed: BTreeSet::new(),
             welcomes_resume_at: Time::default(),
             notices_resume_at: Time::default(),
             askers: BTreeMap::new(),
-            carriers: BTreeMap::new(),
             authors: Set::default(),
         }
-    }
-
-    pub fn note_in_use(&mut self, epoch: u64) {
-        self.in_use = self.in_use.max(Some(epoch));
     }
 
     pub fn note_heard_by(&mut self, holder: RelayId, relays: RelaySet) {
         self.heard_by[holder.index()] = relays;
     }
 
-    pub fn withholds(&self, epoch: u64) -> bool {
-        (self.released..self.released + self.unreleased.len() as u64).contains(&epoch)
+    /// The first epoch that is not released.
+    fn released(&self) -> u64 {
+        self.withheld.front().map_or(self.announced, |first| first.epoch.min(self.announced))
     }
 
     pub fn has_released(&self, epoch: u64) -> bool {
-        epoch < self.released
-    }
-
-    pub fn is_withholding(&self) -> bool {
-        !self.unreleased.is_empty()
-    }
-
-    fn has_revocation_withheld(&self) -> bool {
-        self.unreleased.iter().any(|unreleased| unreleased.revokes)
+        epoch < self.released()
     }
 
     pub fn lacks_welcome(&self, epoch: u64) -> bool {
@@ -154,7 +141,7 @@ impl<H: Host> Group<'_, H> {
                     self.follow(session, from, end);
                 } else {
                     self.probe();
-                    let newest = self.audience.released.saturating_sub(1);
+                    let newest = self.audience.announced.saturating_sub(1);
                     self.reply(session, EpochReply::Epochs { epochs: Vec::new(), newest });
                 }
             }
@@ -179,9 +166,9 @@ impl<H: Host> Group<'_, H> {
                     self.probe();
                 }
                 self.seat(caller, None)?;
-                self.audience.carriers.insert(session, number);
-                self.reply(session, EpochReply::Newest(self.audience.released.saturating_sub(1)));
+                self.reply(session, EpochReply::Newest(self.audience.announced.saturating_sub(1)));
             }
+            EpochRequest::AwaitRelease { epoch } => _ = self.audience.awaiting.insert(session, epoch),
             EpochRequest::AskEnforced { epoch } => {
                 self.seat(caller, None)?;
                 self.audience.askers.insert(session, epoch);
@@ -223,21 +210,20 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    /// Sends a page of the epochs in `from..end` as soon as the first has been released.
+    /// Sends a page of the epochs in `from..end` as soon as the first has been announced.
     pub fn follow(&mut self, session: u64, from: u64, end: u64) {
-        let released = self.audience.released.min(end);
-        if from < released {
-            self.pages.owe(session, from..released);
+        let announced = self.audience.announced.min(end);
+        if from < announced {
+            self.pages.owe(session, from..announced);
         } else if from < end {
             self.audience.followers.insert(session, (from, end));
-            self.audience.uninformed.insert(session);
         }
     }
 
-    /// Sends the Welcomes that are owed and released, a share at a time.
+    /// Sends the Welcomes that are owed and announced, a share at a time.
     pub fn tend_welcomes(&mut self) {
-        let released = self.audience.released;
-        let Some(&(number, _)) = self.audience.joiners.first().filter(|(number, _)| *number < released)
+        let announced = self.audience.announced;
+        let Some(&(number, _)) = self.audience.joiners.first().filter(|(number, _)| *number < announced)
         else {
             return;
         };
@@ -263,7 +249,7 @@ impl<H: Host> Group<'_, H> {
         let spent = Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
         self.audience.welcomes_resume_at = self.now + spent;
         for session in sessions {
-            self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: released - 1 });
+            self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: announced - 1 });
         }
     }
 }

@@ -1,16 +1,19 @@
-//! When devices are told of an epoch.
+//! When devices are sent an epoch, and when their apps may hear of it.
 //!
-//! An epoch that takes rights away is withheld until every relay holds it that is in touch with this one, or
-//! with another holder. Whatever a device sends afterwards then meets only relays that enforce it.
+//! Devices get every epoch at once, so that they give up the old key. One that takes rights away is withheld from
+//! apps until every relay holds it that is in touch with this one, or with another holder. Whatever a device sends
+//! after its release meets only relays that enforce it.
+
+use std::ops::Range;
 
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::{DeviceId, RelayId, Set};
 
-use super::{Group, Host, Unreleased};
+use super::{Group, Host, Withheld};
 use crate::epochs::rows::{self, SeatRow, Welcomes};
-use crate::epochs::timers::{ASK_AGAIN_AFTER, POLL, WITHHOLDING, WRITERS_WAIT};
+use crate::epochs::timers::{ASK_AGAIN_AFTER, POLL, WITHHOLDING};
 
 /// An epoch takes a while to reach this many listeners, so those who wait for it get a copy first: the
 /// committer, and the authors of its intents.
@@ -40,36 +43,29 @@ impl<H: Host> Group<'_, H> {
 
     pub fn note_learned(&mut self, transition: &Transition) {
         let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
-        let seated_or_removed = moves.map(|change| change.device).collect();
-        let (revokes, audience) = (transition.revokes(), &mut self.busy.audience);
-        audience.unreleased.push_back(Unreleased {
-            revokes,
-            seated_or_removed,
-            learned_at: self.now,
-            is_resumed: false,
-        });
-        if revokes {
-            rows::WITHHELD.put(self.host.store(), self.id, &(), &audience.released);
+        let (epoch, audience) = (transition.epoch, &mut self.busy.audience);
+        audience.moved.extend(moves.map(|change| change.device));
+        if transition.revokes() {
+            audience.withheld.push_back(Withheld { epoch, learned_at: self.now, is_resumed: false });
+            rows::WITHHELD.put(self.host.store(), self.id, &(), &audience.withheld[0].epoch);
         }
     }
 
     /// The node has skipped to a checkpoint, which devices were told of long ago.
     pub fn note_resumed(&mut self, checkpoint: u64, seated_or_removed: Vec<DeviceId>) {
-        let resumed =
-            Unreleased { revokes: false, seated_or_removed, learned_at: self.now, is_resumed: false };
-        (self.audience.released, self.audience.unreleased) = (checkpoint, [resumed].into());
+        self.audience.announced = checkpoint;
+        self.audience.moved.extend(seated_or_removed);
+        self.audience.withheld.clear();
     }
 
     /// The node stopped while it was withholding the epochs from `first` on.
     pub fn resume_withholding(&mut self, first: u64) {
-        let resumed = |_| Unreleased {
-            revokes: true,
-            seated_or_removed: Vec::new(),
-            learned_at: self.now,
-            is_resumed: true,
-        };
-        self.busy.audience.unreleased = (first..self.slot()).map(resumed).collect();
-        self.audience.released = first;
+        let resumed = |epoch| Withheld { epoch, learned_at: self.now, is_resumed: true };
+        self.busy.audience.withheld = (first..self.slot()).map(resumed).collect();
+    }
+
+    pub fn has_unannounced(&self) -> bool {
+        self.audience.announced < self.slot()
     }
 
     pub fn tend_release(&mut self) {
@@ -77,44 +73,33 @@ impl<H: Host> Group<'_, H> {
         if self.learned.iter().rev().any(|learned| learned.group == self.id) {
             return self.wake_by(self.now);
         }
-        let first = self.audience.released;
-        let was_stored = self.audience.has_revocation_withheld();
-        let mut moved = Set::default();
         while self.may_release_next() {
-            moved.extend(
-                self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed),
-            );
-            self.audience.released += 1;
+            self.audience.withheld.pop_front();
+            if self.audience.withheld.is_empty() {
+                rows::WITHHELD.delete(self.host.store(), self.id, &());
+            }
         }
-        if was_stored && !self.audience.has_revocation_withheld() {
-            rows::WITHHELD.delete(self.host.store(), self.id, &());
-        }
-        if self.audience.released > first {
+        if self.has_unannounced() {
+            let slot = self.slot();
+            let first = std::mem::replace(&mut self.audience.announced, slot);
+            let moved = std::mem::take(&mut self.audience.moved);
             self.announce(first, &moved);
             self.busy.turns.note_release(self.now);
         }
-        self.answer_carriers();
-        if self.audience.unreleased.front().is_some_and(|next| self.now - next.learned_at >= WRITERS_WAIT) {
-            for session in std::mem::take(&mut self.audience.uninformed) {
-                self.reply(session, EpochReply::Withheld);
-            }
-        }
+        let released = self.audience.released();
+        let told: Vec<_> = self.audience.awaiting.extract_if(.., |_, epoch| *epoch < released).collect();
+        told.into_iter().for_each(|(session, _)| self.reply(session, EpochReply::Released(released - 1)));
     }
 
-    /// They know of the epoch anyway. The next may be another removal, which must not wait for this one's release.
-    fn answer_carriers(&mut self) {
-        let slot = self.slot();
-        let carriers: Vec<_> = self.audience.carriers.extract_if(.., |_, epoch| *epoch < slot).collect();
-        for (session, epoch) in carriers {
-            if self.audience.withholds(epoch) {
-                self.reply(session, EpochReply::Newest(epoch));
-            }
-        }
+    /// What must come before these epochs on their way to a device.
+    pub fn notices_for(&self, epochs: Range<u64>) -> Vec<EpochReply> {
+        let withheld = self.audience.withheld.iter().map(|withheld| withheld.epoch);
+        withheld.filter(|epoch| epochs.contains(epoch)).map(EpochReply::Withheld).collect()
     }
 
     fn may_release_next(&mut self) -> bool {
-        let Some(next) = self.audience.unreleased.front() else { return false };
-        let epoch = Some(self.audience.released);
+        let Some(next) = self.audience.withheld.front() else { return false };
+        let epoch = Some(next.epoch);
         let waited = self.now - next.learned_at;
         let holds = |relay: &RelayId| self.audience.holders[relay.index()] >= epoch;
         let (peers, in_touch) = (|| self.host.id().relay.others(), self.host.relays_in_touch(self.id));
@@ -126,9 +111,7 @@ impl<H: Host> Group<'_, H> {
         let has_had_time = |relay: RelayId| {
             waited >= WITHHOLDING + 2 * self.host.lag(self.host.federation().owner(relay, self.id.shard()))
         };
-        let may_release = !next.revokes
-            || self.audience.in_use >= epoch
-            || peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
+        let may_release = peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
         if !may_release {
             self.wake_by(self.now + POLL);
             if waited >= ASK_AGAIN_AFTER {
@@ -139,12 +122,11 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn announce(&mut self, first: u64, moved: &Set<DeviceId>) {
-        let released = self.audience.released;
-        let newest = released - 1;
+        let announced = self.audience.announced;
+        let newest = announced - 1;
         let subscribers = self.host.subscribers(self.id);
         let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
         let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
-        self.audience.uninformed.clear();
         for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
             if !live.contains(&session) {
                 self.follow(session, from, end);
@@ -153,17 +135,20 @@ impl<H: Host> Group<'_, H> {
         self.tend_pages();
         let authors = std::mem::take(&mut self.audience.authors);
         if !live.is_empty() {
-            let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
-            let reply = EpochReply::Epochs { epochs, newest };
+            let epochs = rows::epochs(self.host.store(), self.id, first..announced, Welcomes::Without);
+            let mut replies = self.notices_for(first..announced);
+            replies.push(EpochReply::Epochs { epochs, newest });
             if live.len() >= CROWD {
                 let authors = subscribers.iter().filter(|(caller, _)| authors.contains(&caller.device));
                 let committer = self.turns.session();
                 let authors =
                     authors.map(|(caller, _)| caller.session).filter(|session| Some(*session) != committer);
                 let waiting = committer.into_iter().chain(authors).filter(|session| live.contains(session));
-                waiting.take(live.len() / 2).for_each(|session| self.reply(session, reply.clone()));
+                for session in waiting.take(live.len() / 2) {
+                    replies.iter().for_each(|reply| self.reply(session, reply.clone()));
+                }
             }
-            self.host.broadcast(self.id, Interest::Live, reply);
+            replies.into_iter().for_each(|reply| self.host.broadcast(self.id, Interest::Live, reply));
         }
         self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
 

@@ -42,7 +42,7 @@ impl<H: Host> Group<'_, H> {
         let turns = &self.turns;
         let starts = [turns.active_at, turns.failed_at, turns.turn.map(|turn| turn.since)];
         let due = starts.into_iter().flatten().fold(oldest, Time::max) + self.patience();
-        let is_stalled = !self.learner.is_working && !self.audience.is_withholding() && self.is_due(due);
+        let is_stalled = !self.learner.is_working && !self.has_unannounced() && self.is_due(due);
         // A doubtful device is asked only when a whole wait has passed with no better one stepping in.
         let takes_anyone = is_stalled && self.turns.opening.is_some();
         if is_stalled {
@@ -63,7 +63,7 @@ impl<H: Host> Group<'_, H> {
         }
         let last_step = self.turns.active_at.map_or(turn.since, |at| at.max(turn.since));
         let keep = if turn.has_own_commit { 2 * KEEP_IDLE_TURN } else { KEEP_IDLE_TURN };
-        if !self.has_waiting() && !self.audience.is_withholding() && self.is_due(last_step + keep) {
+        if !self.has_waiting() && !self.has_unannounced() && self.is_due(last_step + keep) {
             return self.dismiss();
         }
         self.prompt(turn.session, None);

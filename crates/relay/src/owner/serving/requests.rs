@@ -209,7 +209,7 @@ impl<S: Store> Owner<S> {
     fn check_access(&mut self, caller: Caller, group: GroupId, needed: Access) -> Result<(), Refusal> {
         let access = self.shared.access(group, caller.device);
         if access >= needed {
-            return Ok(());
+            return self.check_briefed(group);
         }
         // The device may know an epoch that this relay has missed.
         self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));

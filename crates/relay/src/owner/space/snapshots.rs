@@ -92,8 +92,6 @@ impl<S: Store> Owner<S> {
         let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
             self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
-        } else if state.standing.is_some_and(|standing| standing.last_revocation == epoch && epoch > 0) {
-            self.shared.with_epochs(|epochs, host| epochs.handle_epoch_in_use(host, group, epoch));
         }
         if header.kind == Kind::Snapshot {
             self.note_snapshot(group, bytes, None);
