@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { after, beforeEach, test } from 'node:test';
 
 import { WEB } from '../scripts/cluster.js';
-import { agree, arrive, dropFile, newBoard, pasteNoise, press } from './support/canvas.js';
+import { agree, arrive, dropFile, newBoard, pasteNoise, press, program } from './support/canvas.js';
 import { Person, type Point } from './support/person.js';
 import { blockWrites, button, confirm, row } from './support/screens.js';
 import { World, eventually } from './support/world.js';
@@ -19,7 +19,6 @@ const both = [ada, bo];
 let link: string;
 beforeEach(async () => {
   for (const { line } of both) line.mend();
-  ada.line.kbitPerS = Infinity;
   link = await newBoard(ada, bo);
 });
 
@@ -47,6 +46,8 @@ const PICTURE = Buffer.from(
 test('a board that is left by Back or by its link stays open until its work is on the disk', async () => {
   const unblock = await blockWrites(ada.page);
   await pasteNoise(ada, AT, 200);
+  await ada.seesShapes(['image']);
+  await ada.sees('Saving…');
   await ada.page.goBack();
   await button(question(ada), 'Stay').click();
   await question(ada).waitFor({ state: 'detached' });
@@ -82,20 +83,21 @@ test('with storage full the user is told, is asked before leaving, and loses not
 });
 
 test('a picture whose upload was cut is not called saved, and goes up when someone else pastes it', async () => {
-  ada.line.kbitPerS = 100;
-  await ada.pasteImage(AT, PICTURE, 'image/png');
+  const cy = await arrive(world, 'Cy', link);
+  await cy.sees('Saved');
+  cy.line.kbitPerS = 100;
+  await cy.pasteImage(AT, PICTURE, 'image/png');
   await bo.seesShapes(['image']);
-  ada.line.cut();
+  cy.line.cut();
+  await cy.page.context().close();
   await bo.sees('Loading images…');
   await bo.page.mouse.click(...AT);
   await press(bo, 'Delete');
   await bo.seesShapes([]);
   await bo.pasteImage(AT, PICTURE, 'image/png');
   await hasPictures(bo);
-  await bo.sees('Saved');
-  const cy = await arrive(world, 'Cy', link);
-  await hasPictures(cy);
-  await cy.page.context().close();
+  await hasPictures(ada);
+  await agree(both);
 });
 
 test('a picture that is pasted again after a reload has its own size', async () => {
@@ -156,4 +158,25 @@ test('hiding the notes keeps their Undo', async () => {
   await ada.notes.focus();
   await press(ada, ...Array<string>(5).fill('Control+z'));
   assert.equal((await agree(both)).notes, '');
+});
+
+test('an image as version 0.4 stored it shows, and can be deleted', async (t) => {
+  const { page } = await program(world, link);
+  await page.evaluate(async (bytes) => {
+    const attachment = await provider.board.addAttachment(new Uint8Array(bytes));
+    provider.doc.getMap('images').set('file', { attachment, mimeType: 'image/png' });
+    const place = { x: 500, y: 300, width: 400, height: 300 };
+    provider.doc.getMap('shapes').set('image', { id: 'image', type: 'image', fileId: 'file', ...place });
+  }, Array.from(PICTURE));
+  await hasPictures(ada);
+  await ada.page.mouse.click(...AT);
+  await press(ada, 'Delete');
+  await bo.seesShapes([]);
+  await agree(both);
+  await ada.page.reload();
+  await page.waitForFunction(() => provider.doc.getMap('shapes').size === 0);
+  await t.test('its attachment is freed when its shape is erased', { todo: true }, async () => {
+    assert.equal(await page.evaluate(() => provider.doc.getMap('images').size), 0);
+  });
+  await page.close();
 });
