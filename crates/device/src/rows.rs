@@ -48,6 +48,8 @@ pub(crate) enum Table {
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.
     Wishes = b'W',
+    /// By group: the notice of the own snapshot that is being uploaded.
+    Draft = b'_',
     /// By topic: attachments that may be dropped to make room.
     Cached = b'a',
     /// A board's merged updates, by group and number.
@@ -85,6 +87,8 @@ pub(crate) enum Table {
     Refused = b'r',
     /// How many own edits have left the outbox saved, by group and stream.
     Saved = b's',
+    /// The relays that have signed for a saved chunk in the outbox, by topic and number.
+    Holders = b't',
     /// Own attachments that were refused, by topic.
     RefusedUpload = b'u',
     Version = b'v',
@@ -100,7 +104,9 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 14] = [
+    const REPLACEABLE: [Table; 16] = [
+        Table::Draft,
+        Table::Holders,
         Table::Cached,
         Table::Journal,
         Table::Cursor,

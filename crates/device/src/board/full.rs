@@ -15,6 +15,7 @@ use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
+use crate::rows::Table;
 use crate::{Document, Showing, Store};
 
 /// Witnesses are asked early when this much is kept.
@@ -30,6 +31,8 @@ pub(super) struct Full<D> {
     pub are_offers_fresh: bool,
     pub audit: Option<Box<Audit>>,
     draft: Draft,
+    /// Whether the store has been asked for an upload that began before the board was opened.
+    has_resumed_draft: bool,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
@@ -52,6 +55,7 @@ impl<D: Document> Full<D> {
             are_offers_fresh: false,
             audit,
             draft: Draft::None,
+            has_resumed_draft: false,
             waiting: 0,
             gap_check: None,
             search: None,
@@ -133,6 +137,9 @@ impl<D: Document> Full<D> {
             self.advance_draft(core, outbox, feed);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
+            if matches!(self.draft, Draft::Uploading(_)) {
+                core.context.rows.delete(Table::Draft.of_group(group));
+            }
             (self.draft, self.audit) = (Draft::None, None);
         }
         let early_bytes = self.content.replica.early_bytes(core);
@@ -208,8 +215,15 @@ impl<D: Document> Full<D> {
         }
     }
 
+    /// Relays free only a snapshot that a notice names, so the notice is stored for as long as the upload is.
     fn advance_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
         let content = &self.content;
+        let key = || Table::Draft.of_group(content.group);
+        if !std::mem::replace(&mut self.has_resumed_draft, true)
+            && let Some(notice) = core.context.rows.get(&key())
+        {
+            self.draft = Draft::Uploading(notice);
+        }
         match &self.draft {
             Draft::Wanted
                 if content.may_fold()
@@ -218,11 +232,13 @@ impl<D: Document> Full<D> {
                     && !content.is_tainted
                     && !content.replica.awaits_blob(core) =>
             {
-                self.draft =
-                    Snapshot::take(core, outbox, content, &feed.cursor).map_or(Draft::None, Draft::Uploading);
+                let notice = Snapshot::take(core, outbox, content, &feed.cursor);
+                notice.iter().for_each(|notice| core.context.rows.put(key(), notice));
+                self.draft = notice.map_or(Draft::None, Draft::Uploading);
             }
             Draft::Uploading(notice) if !outbox.is_uploading(content.group, notice.blob) => {
                 post_notice(core, outbox, content.group, notice, Stance::Proposes);
+                core.context.rows.delete(key());
                 self.draft = Draft::None;
             }
             _ => {}

@@ -83,6 +83,7 @@ impl Journal {
             Table::Tainted,
             Table::Gaps,
             Table::Echoes,
+            Table::Draft,
         ] {
             rows.delete_all(&table.of_group(group));
         }

@@ -11,6 +11,7 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
 use crate::context::Core;
+use crate::link::Link;
 use crate::membership::ContentKey;
 use crate::rows::{Table, Ticket, or_default};
 use crate::sealing::Payload;
@@ -50,6 +51,8 @@ pub(super) struct Entry {
     pub submission: u64,
     /// From two relays. It stays set when the entry is sealed anew.
     pub has_receipts: bool,
+    /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
+    pub holders: RelaySet,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
 }
@@ -76,6 +79,7 @@ impl Entry {
             sent_at: Time(0),
             submission: 0,
             has_receipts: false,
+            holders: RelaySet::default(),
             proof: None,
         }
     }
@@ -114,6 +118,13 @@ impl Entry {
 
     pub fn is_settled(&self) -> bool {
         self.parcel.as_ref().is_some_and(|parcel| parcel.signers.len() >= SETTLED_RELAYS)
+    }
+
+    /// Whether sending it gains nothing: it is saved, the own relay has it, and no third relay can sign.
+    pub fn can_rest(&self, link: &Link) -> bool {
+        self.has_receipts
+            && link.storing_relays() < SETTLED_RELAYS
+            && link.relay().is_some_and(|relay| self.holders.contains(relay))
     }
 
     pub fn record_bytes(&self) -> usize {

@@ -77,6 +77,7 @@ impl Outbox {
         }
         outbox.load_gates(context);
         outbox.load_proofs(context);
+        outbox.load_holders(context);
         outbox.load_set_aside(context);
         outbox
     }

@@ -192,6 +192,7 @@ impl Queue {
         let entry = &mut self.entries[index];
         let parcel = entry.parcel.as_mut()?;
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
+        entry.holders = entry.holders.iter().chain(signers.iter()).collect();
         if entry.has_receipts || parcel.signers.len() < SAVED_RELAYS {
             return None;
         }
@@ -258,13 +259,14 @@ impl Queue {
         if !context.link.was_in_use(context.now()) && !context.is_due(self.topic, excused_until) {
             return;
         }
-        let reachable = context.link.reachable().len();
         // At a relay that is quick to answer pings, the wait grows only once the device has tried to leave.
         let doublings = self.failures.saturating_sub(u32::from(!context.link.is_slow()));
         let [save_delay, settle_delay] = [SAVED_RELAYS, SETTLED_RELAYS]
             .map(|signers| SWAMPED_WAIT * context.link.is_short_of_signers(signers, context.now()).into());
         let settled_by = oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings) + settle_delay;
-        if reachable < SETTLED_RELAYS && self.settles_from < context.now() + SETTLE_WITHIN / 2 {
+        if context.link.storing_relays() < SETTLED_RELAYS
+            && self.settles_from < context.now() + SETTLE_WITHIN / 2
+        {
             // A third relay that returns has to catch up, and is not helped by every writer resending at once.
             self.settles_from = context.now() + jittered(SETTLE_WITHIN, &mut context.rng);
         }
@@ -356,6 +358,11 @@ impl Queue {
     pub fn send<S: Store>(&mut self, core: &mut Core<S>, clearance: Clearance) {
         let (mut buffer, mut count) = (Vec::new(), 0);
         while let Some(entry) = self.entries.get_mut(self.sent) {
+            if entry.can_rest(&core.context.link) {
+                (self.sent, entry.submission, entry.sent_at) =
+                    (self.sent + 1, self.submissions, core.context.now());
+                continue;
+            }
             let is_ready = match entry.is_verbatim() {
                 true => core.context.rows.is_durable(entry.ticket),
                 false => clearance.key.is_some() && entry.rows.start < clearance.barrier,
@@ -433,6 +440,9 @@ impl Queue {
         }
         if entry.may_be_stored() {
             entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
+        }
+        if entry.is_chunk() && entry.has_receipts {
+            context.rows.delete(Table::Holders.numbered(self.topic, entry.rows.start));
         }
         if entry.proof.is_some() {
             context.rows.delete(Table::Proof.numbered(self.topic, entry.rows.end - 1));

@@ -75,8 +75,10 @@ impl Outbox {
         for (topic, _, (proof, rows)) in context.rows.scan::<ProofRow>(&Table::Proof.key()) {
             let (Some(queue), proof) = (self.queues.get_mut(&topic), Arc::new(proof)) else { continue };
             let is_proved = |entry: &&mut Entry| rows.iter().any(|rows| rows.contains(&entry.rows.start));
+            let whole = proof.receipts.iter().filter(|receipt| receipt.statement.except.is_empty());
+            let holders: RelaySet = whole.map(|receipt| receipt.relay).collect();
             for entry in queue.entries.iter_mut().filter(is_proved) {
-                (entry.has_receipts, entry.proof) = (true, Some(proof.clone()));
+                (entry.has_receipts, entry.holders, entry.proof) = (true, holders, Some(proof.clone()));
             }
             // Only edits have their receipts stored. A notice or a proof ahead of one must not make that unsaved again.
             let proved = queue.entries.iter().rposition(|entry| entry.proof.is_some()).unwrap_or(0);
@@ -85,6 +87,18 @@ impl Outbox {
                 .range_mut(..proved)
                 .filter(|entry| entry.is_verbatim())
                 .for_each(|entry| entry.has_receipts = true);
+            queue.report_saved(context);
+        }
+    }
+
+    /// Marks the chunks that were saved before the device last stopped.
+    pub(super) fn load_holders<S: Store>(&mut self, context: &mut Context<S>) {
+        for (topic, row, holders) in context.rows.scan::<RelaySet>(&Table::Holders.key()) {
+            let Some(queue) = self.queues.get_mut(&topic) else { continue };
+            let Ok(index) = queue.entries.binary_search_by_key(&row, |entry| entry.rows.start) else {
+                continue;
+            };
+            (queue.entries[index].has_receipts, queue.entries[index].holders) = (true, holders);
             queue.report_saved(context);
         }
     }
@@ -119,6 +133,9 @@ impl Outbox {
             core.context.link.note_saved(now - entry.sent_at, now);
             if matches!(topic, Topic::Blob(..)) {
                 self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
+            }
+            if entry.is_chunk() {
+                core.context.rows.put(Table::Holders.numbered(topic, row), &entry.holders);
             }
             if entry.edits().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());

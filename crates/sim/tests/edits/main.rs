@@ -34,6 +34,7 @@ mod returning_relays;
 mod signing_twice;
 mod slow_repair;
 mod snapshots;
+mod space;
 mod stalls;
 mod stand_ins;
 mod starved_nodes;

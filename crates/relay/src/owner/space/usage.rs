@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::limits::SNAPSHOT_MARK;
+use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
@@ -35,7 +35,8 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, bytes: u64) {
-        if bytes >= NEGLIGIBLE_BYTES {
+        // Each attachment is a topic of its own, so what is left over may be all of it.
+        if bytes >= NEGLIGIBLE_BYTES || bytes > 0 && matches!(topic, Topic::Blob(..)) {
             self.change_usage(topic, |used| used + bytes);
         }
     }
@@ -122,8 +123,8 @@ impl<S: Store> Owner<S> {
         let quota = self.shared.cx.limits.group_stored_bytes;
         let limit = match topic {
             _ if records.iter().all(is_of_snapshot) => quota.saturating_mul(2),
-            Topic::Board(_) => quota.saturating_add(quota / 8),
-            _ => quota,
+            Topic::Blob(..) if !records.iter().all(is_of_oversized_edit) => quota,
+            _ => quota.saturating_add(quota / 8),
         };
         if self.shared.group_usage(group) > limit {
             self.snapshot_questions.consider(&mut self.shared, group);
@@ -136,6 +137,10 @@ impl<S: Store> Owner<S> {
 /// No topic's key has this length.
 fn oversized_edits_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"edits"].concat()
+}
+
+fn is_of_oversized_edit(record: &[u8]) -> bool {
+    matches!(Record::parse(record), Ok(Record::Authored(chunk)) if chunk.header.stream.0.starts_with(EDIT_MARK))
 }
 
 fn is_of_snapshot(record: &[u8]) -> bool {

@@ -1,0 +1,172 @@
+//! Work goes on with two relays and at a quota, and relays store it once.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_sim::{Dev, Fate, Setup, World, ms, relay};
+use tessellate_wire::device::Request;
+use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
+
+use crate::full_disks::set_full;
+use crate::snapshots::{ask_for_snapshot, notices_from, write};
+use crate::{count_events, meter, request_from, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn records_at(world: &mut World, seat: usize, topic: Topic) -> u64 {
+    let owner = world.federation().owner(relay(seat), topic.shard());
+    world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum()
+}
+
+fn saved_attachments(world: &World, device: Dev) -> usize {
+    count_events(world, device, |event| matches!(event, Event::AttachmentSaved { .. }))
+}
+
+fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobId {
+    let before = saved_attachments(world, device);
+    let blob = world.act(device, |core| core.add_attachment(group, &vec![7; bytes])).unwrap();
+    let is_saved = world.run_within(MINUTE, |world| saved_attachments(world, device) > before);
+    assert!(is_saved, "the attachment is not saved");
+    blob
+}
+
+fn save(world: &mut World, device: Dev, group: GroupId, value: &str) -> bool {
+    let edit = world.set(device, group, "key", value);
+    world.run_within(MINUTE, |world| world.is_saved(edit))
+}
+
+fn with_quota(bytes: u64) -> World {
+    let mut setup = Setup::new(1);
+    (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (bytes, 2);
+    World::with(setup)
+}
+
+fn is_refused(world: &World, device: Dev) -> bool {
+    count_events(world, device, |event| matches!(event, Event::Throttled { refusal: Refusal::Quota(_), .. }))
+        > 0
+}
+
+#[test]
+fn two_relays_save_an_edit_far_larger_than_the_rate_limits_burst() {
+    let mut setup = Setup::new(1);
+    setup.limits.device_bytes_per_s = 1_000_000;
+    let mut world = World::with(setup);
+    let ([ann, _], group) = team(&mut world);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(ms(10_000));
+    assert!(save(&mut world, ann, group, &"x".repeat(12_000_000)), "the large edit is not saved");
+    assert!(save(&mut world, ann, group, "later"));
+    world.settle();
+}
+
+#[test]
+fn restarts_neither_send_nor_store_again_what_two_relays_have_saved() {
+    for is_full in [false, true] {
+        let mut world = World::new(2);
+        let ([ann, _], group) = team(&mut world);
+        for seat in 2..5 {
+            if is_full { set_full(&mut world, seat, group, true) } else { world.kill(relay(seat)) }
+        }
+        world.run_for(ms(10_000));
+        let topic = Topic::Blob(group, attach(&mut world, ann, group, 500_000));
+        let chunks = records_at(&mut world, 0, topic);
+        world.take_traffic(ann);
+        for visit in 0..5 {
+            world.run_for(ms(200));
+            world.restart(ann);
+            world.open(ann, group);
+            assert!(save(&mut world, ann, group, &visit.to_string()));
+        }
+        assert_eq!(records_at(&mut world, 0, topic), chunks, "chunks are stored again");
+        let sent = world.take_traffic(ann).up_bytes;
+        assert!(sent < 100_000, "{sent} bytes went up");
+        world.settle();
+        world.run_for(MINUTE);
+        assert!((0..5).all(|seat| records_at(&mut world, seat, topic) >= chunks));
+    }
+}
+
+#[test]
+fn an_idle_writer_sends_nothing_while_three_relays_are_full() {
+    let mut world = World::new(3);
+    let ([ann, _], group) = team(&mut world);
+    (2..5).for_each(|seat| set_full(&mut world, seat, group, true));
+    assert!(save(&mut world, ann, group, "1"));
+    let submissions = meter(&mut world, move |packet| {
+        matches!(request_from(packet, ann), Some(Request::Submit { .. })).into()
+    });
+    world.run_for(2 * MINUTE);
+    assert_eq!(submissions.get(), 0, "saved edits are sent again");
+    world.settle();
+}
+
+#[test]
+fn an_oversized_edit_may_use_the_edits_share_past_the_quota() {
+    let mut world = with_quota(4 << 20);
+    let ([ann, _], group) = team(&mut world);
+    attach(&mut world, ann, group, 4_100_000);
+    attach(&mut world, ann, group, 150_000);
+    world.run_for(2 * MINUTE);
+    assert!(save(&mut world, ann, group, &"x".repeat(80_000)), "the edit is not saved");
+}
+
+#[test]
+fn small_attachments_count_towards_the_quota() {
+    let mut world = with_quota(100_000);
+    let ([ann, _], group) = team(&mut world);
+    (0..20).for_each(|_| _ = attach(&mut world, ann, group, 7_000));
+    world.run_for(2 * MINUTE);
+    world.act(ann, |core| core.add_attachment(group, &[7; 7_000])).unwrap();
+    assert!(world.run_within(MINUTE, |world| is_refused(world, ann)), "nothing is refused");
+}
+
+#[test]
+fn a_snapshot_whose_upload_outlasts_a_restart_gets_its_notice() {
+    let mut world = World::new(4);
+    let ([ann, _], group) = team(&mut world);
+    write(&mut world, ann, group, 5);
+    world.run_for(ms(5_000));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(ms(1_500));
+    world.stop_tampering();
+    let notices = meter(&mut world, notices_from(ann));
+    world.restart(ann);
+    world.open(ann, group);
+    assert!(world.run_within(MINUTE, |_| notices.get() > 0), "no notice names the snapshot");
+}
+
+#[test]
+#[should_panic(expected = "the removal is not saved")]
+fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
+    let mut world = with_quota(1 << 20);
+    let ([ann, bob], group) = team(&mut world);
+    let blob = attach(&mut world, bob, group, 900_000);
+    assert!((0..40).any(|_| !save(&mut world, ann, group, &"x".repeat(30_000))) && is_refused(&world, ann));
+    world.run_for(2 * MINUTE);
+    let removal = world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
+    assert!(world.run_within(MINUTE, |world| world.is_saved(removal)), "the removal is not saved");
+    assert!(save(&mut world, ann, group, "later"));
+}
+
+#[test]
+#[should_panic(expected = "the first is never freed")]
+fn more_removed_attachments_than_one_notice_names_are_all_freed() {
+    let mut world = crate::snapshots::world(1, 1_200);
+    let ([ann], group) = team(&mut world);
+    let first = attach(&mut world, ann, group, 10);
+    let mut blobs = vec![first];
+    blobs.extend((0..1_030).map(|_| attach(&mut world, ann, group, 10)));
+    for blob in &blobs {
+        world.act(ann, |core| core.remove_attachment(group, *blob)).unwrap();
+    }
+    for _ in 0..2 {
+        write(&mut world, ann, group, 1_900);
+        world.run_for(MINUTE);
+    }
+    assert_eq!(records_at(&mut world, 0, Topic::Blob(group, blobs[1_030])), 0);
+    assert_eq!(records_at(&mut world, 0, Topic::Blob(group, first)), 0, "the first is never freed");
+}
