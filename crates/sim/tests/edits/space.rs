@@ -69,6 +69,8 @@ fn restarts_neither_send_nor_store_again_what_two_relays_have_saved() {
         }
         world.run_for(ms(10_000));
         let topic = Topic::Blob(group, attach(&mut world, ann, group, 500_000));
+        // A relay learns that its peers are full once they have turned something away.
+        world.run_for(ms(2_000));
         let chunks = records_at(&mut world, 0, topic);
         world.take_traffic(ann);
         for visit in 0..5 {
