@@ -10,5 +10,6 @@
 We meant to forbid all content that Yjs would not write there, such as values in a text or text under a key. Fuzzing found no harm in those, and other Yjs ports may have written them, so they stay.
 
 **What is left.** No update names a root's type. An app that reads a root as an array with `yrs` still hangs if another has used that root as a text with such a letter. The command line reads only maps.
+`a_root_with_text_in_it_can_be_read_as_an_array` in `crates/fuzz/tests/update_sequences.rs` shows it, and is expected to fail.
 
 **Test.** `text_in_an_array_is_refused_and_where_it_is_saved_not_shown` in `crates/sim/tests/edits/odd_updates.rs`.

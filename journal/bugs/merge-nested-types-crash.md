@@ -31,6 +31,7 @@ It broke our first five versions.
 | 23708, 59188 | A length went below zero | A deletion had split a pair before that pair came, while another copy of the ids made them look present. What counts now is whether they have passed the gate. |
 
 Seeds 0 to 120,000 then passed, with freed memory overwritten (`MALLOC_PERTURB_`), which makes such faults repeat.
+We also gave Yjs what a page would get from the first 10,000. It took and emptied all but one, in which the page opened between two copies of the same ids. Some of those mid-way pages are also left with blocks that wait.
 
 **Tests.** `crates/sim/tests/edits/odd_updates.rs`, and the fuzz test.
 

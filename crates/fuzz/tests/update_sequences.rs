@@ -158,3 +158,18 @@ fn a_document_survives_any_sequence_of_updates() {
         }
     }
 }
+
+/// No update names a root's type, so the core cannot know that an app takes this one for an array.
+#[test]
+#[should_panic(expected = "it never ends")]
+fn a_root_with_text_in_it_can_be_read_as_an_array() {
+    let (mut state, mut document) = (BoardState::default(), YrsDocument::new(8));
+    state.add(encode(&([1u8, 1, 7, 0, 4, 1], "list", "😀", 0u8)).into()).unwrap();
+    document.apply(&state.show_afresh()).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let list = document.doc().get_or_insert_array("list");
+        sender.send(list.to_json(&document.doc().transact()))
+    });
+    receiver.recv_timeout(std::time::Duration::from_secs(1)).expect("it never ends");
+}

@@ -346,3 +346,40 @@ fn a_viewer_from_whom_a_snapshot_hides_a_fenced_head_is_not_synced_until_a_write
     assert_eq!([ann, cat].map(|device| world.board(device, group).len()), [1, 1]);
     assert_eq!(count_events(&world, cat, |event| matches!(event, Event::Rebuilt { .. })), 0);
 }
+
+#[test]
+#[should_panic(expected = "the viewer waits for a writer")]
+fn such_a_viewer_is_synced_with_nobody_else_online() {
+    let mut world = snapshots::world(11, 5_000);
+    let ([ann, eve], group) = team(&mut world);
+    let fence = remove_with_an_edit_at_one_relay(&mut world, ann, eve, group);
+    snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    snapshots::await_trim(&mut world, group);
+    let cat = crate::add_member(&mut world, ann, group, 0, Role::Viewer);
+    world.kill(ann);
+    tell_all(&mut world, group, &fence);
+    world.open(cat, group);
+    let is_synced = |world: &mut World| world.device(cat).board_status(group).is_synced;
+    assert!(world.run_within(Duration::from_secs(60), is_synced), "the viewer waits for a writer");
+}
+
+#[test]
+fn a_pending_edit_stays_out_when_its_author_is_added_and_removed_again() {
+    let mut world = World::new(12);
+    let ([ann, eve], group) = team(&mut world);
+    let user = world.user(eve);
+    crate::pin(&mut world, eve, relay(1));
+    crate::cut_from_peers(&mut world, relay(1));
+    world.set(eve, group, "late", "1");
+    world.run_for(Duration::from_secs(1));
+    world.commit(ann, group, Change::Remove { user });
+    world.run_for(Duration::from_secs(30));
+    world.heal();
+    world.run_for(Duration::from_secs(30));
+    for change in [Change::Add { users: vec![user], role: Role::Editor }, Change::Remove { user }] {
+        assert!(world.board(ann, group).is_empty());
+        world.commit(ann, group, change);
+        world.run_for(Duration::from_secs(30));
+    }
+    assert!(world.board(ann, group).is_empty(), "the edit has appeared");
+}
