@@ -147,7 +147,8 @@ pub struct Pong {
     /// Those with a node that is catching up or short of time, its own if it is so itself. A device that is served
     /// elsewhere should stay there.
     pub busy: RelaySet,
-    /// The others among those whose nodes are all dropping or turning away records. Sending those again would only add to that.
+    /// Those of them whose nodes are all dropping or turning away records. Sending those again would only add to that,
+    /// and a reader there would miss edits.
     pub swamped: RelaySet,
     /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
     pub round_trips_ms: [u16; RELAYS],

@@ -2,7 +2,7 @@
 
 use crate::Topic;
 
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 /// One encoded record. Larger edits and attachments travel as chunks of a blob.
 pub const MAX_RECORD_BYTES: usize = 64 * 1024;

@@ -155,6 +155,7 @@ impl Link {
             None if self.session.is_some() => return None,
             // It is there, which is all that a device without a session asks.
             None => Condition::Isolated,
+            Some(word) if word.swamped.contains(candidate.node.relay) => Condition::Useless,
             Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
             Some(_) => Condition::Ready,
         };

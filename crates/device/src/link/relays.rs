@@ -124,6 +124,7 @@ impl Relays {
         self.known[own.index()].hearsay = None;
         for relay in own.others() {
             let fault = |word: &Pong| match word.reachable.contains(relay) {
+                true if word.swamped.contains(relay) => Some(Condition::Useless),
                 true => word.busy.contains(relay).then_some(Condition::Impaired),
                 false => Some(Condition::Silent),
             };

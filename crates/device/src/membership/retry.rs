@@ -36,10 +36,10 @@ impl Retry {
         is_due
     }
 
-    /// Whether the latest attempt is the `first`, or twice, four times or any such multiple of it.
-    /// These are the moments to try another relay, in case this one is the cause.
+    /// Whether to try another relay now, in case this one is the cause. That is after the `first` attempt, and then
+    /// after 2 more, 4 more and so on. Attempts are far apart by then, so each relay gets about twice the last one's time.
     pub fn calls_for_another_relay(&self, first: u32) -> bool {
-        self.attempts.is_multiple_of(first) && (self.attempts / first).is_power_of_two()
+        self.attempts.checked_sub(first).is_some_and(|more| more.saturating_add(2).is_power_of_two())
     }
 
     /// The latest attempt got an answer that did not help. Unlike silence, that rules out a large answer

@@ -48,10 +48,14 @@ impl Outlook {
             true => !health.is_ready(),
             false => cx.peers.is_partly_busy(*relay),
         };
+        let is_swamped = |relay: &RelayId| match *relay == cx.id.relay {
+            true => !health.can_store,
+            false => cx.peers.is_swamped(*relay),
+        };
         ToDevice::Pong(Pong {
             reachable: self.reachable(cx),
             busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
-            swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
+            swamped: RelayId::ALL.into_iter().filter(is_swamped).collect(),
             round_trips_ms: RelayId::ALL.map(round_trip_ms),
             unix_s: cx.clock.unix_s,
         })

@@ -450,7 +450,8 @@ impl<S: Store> Owner<S> {
 
     fn report_health(&mut self) {
         self.shared.cx.is_starved = self.vitals.is_starved();
-        self.shared.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
+        let has_room = !self.reserve.is_reached() && !self.reserve.has_left_gaps();
+        self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 

@@ -126,3 +126,12 @@ fn a_relay_that_falsely_calls_the_others_swamped_is_left() {
         assert!(world.run_within(Duration::from_secs(45), |world| world.is_saved(edit)));
     }
 }
+
+#[test]
+fn a_writer_and_a_reader_go_straight_to_the_one_relay_that_has_room() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (0..4).for_each(|seat| set_full(&mut world, seat, group, true));
+    world.set(ann, group, "key", "1");
+    assert!(world.run_within(Duration::from_secs(3), |world| world.board(bob, group).contains_key("key")));
+}

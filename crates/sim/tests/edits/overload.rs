@@ -156,7 +156,8 @@ fn step_aside_until(relieve: fn(&mut World)) {
     relieve(&mut world);
     type_for(&mut world, &[ann], bob, group, 4);
     let edit = world.set(ann, group, "last", "1");
-    assert!(world.run_within(Duration::from_secs(2), |world| world.is_saved(edit)));
+    let is_saved = world.run_within(Duration::from_secs(2), |world| world.is_saved(edit));
+    assert!(is_saved, "the last edit took over 2 s to save");
     assert!(batches.get() > 0);
 }
 
@@ -165,8 +166,9 @@ fn a_starved_node_leaves_live_work_to_the_others_until_it_has_its_processor_back
     step_aside_until(|world| world.stop_starving(relay(4)));
 }
 
+/// A known issue: the batches that waited swamp it.
 #[test]
-#[ignore = "known defect: the batches that waited swamp it for over 2 s, see journal/stepping-aside.md"]
+#[should_panic(expected = "the last edit took over 2 s to save")]
 fn a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay() {
     step_aside_until(|world| (1..4).for_each(|seat| world.kill(relay(seat))));
 }

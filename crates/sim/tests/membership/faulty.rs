@@ -339,3 +339,25 @@ fn acceptors_object_to_a_new_epoch_under_older_rules() {
     assert_eq!(world.commit(eve, group, Change::Rotate).epoch, before + 1);
     assert!(has_objected.get());
 }
+
+/// The first relay stands for a passing fault, and the second for a liar that the device meets next.
+#[test]
+fn a_change_gets_past_two_relays_in_a_row_that_sit_on_it() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.prefer_relay(ann, relay(3));
+    world.run_for(seconds(10));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. })
+            if [0, 3].map(|seat| Some(relay(seat))).contains(&packet.from.relay()) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    let change = world.change(ann, group, Change::Rotate);
+    world.run_for(seconds(9));
+    world.prefer_relay(ann, relay(0));
+    assert!(world.run_within(seconds(30), |world| world.outcome(ann, change).is_some()));
+}

@@ -1,0 +1,17 @@
+# With four full disks, edits stayed unseen while devices tried one relay after another
+
+**Found by** the audit, which saw an edit unseen for 16 s, and for 33 s in a model tester's run of 6dba9c2. An [earlier search](../stepping-aside.md) found no cause.
+
+**How it showed.** Printing each device's relay five times a second in the simulator showed it at once. The writer went through all four full relays before it reached the fifth, and then the reader did the same, in 4.8 s together.
+
+**Cause.** A full node said that it could store until it had turned a peer's record away, and a relay never named itself as swamped. To a device a full relay was merely busy, like the one relay with room, whose batches nobody signed.
+
+**Fix.** A node below its reserve says so at once, to its peers and its devices. A device ranks a swamped relay below a busy one, both when it dials and when it moves.
+
+**Steps that were not enough alone.** Ranking by hearsay changed nothing, since a device takes the first better connection that answers. Adding the relay's own word spared the reader its visits, but the writer made its four before any relay had turned anything away. With all three the edit is seen after 2.4 s.
+
+**Cost.** Devices leave a full relay even if they only read a quiet board.
+
+**Not shown.** The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
+
+**Test.** `a_writer_and_a_reader_go_straight_to_the_one_relay_that_has_room`, in `crates/sim/tests/edits/full_disks.rs`.
