@@ -12,6 +12,6 @@
 
 **Cost.** Devices leave a full relay even if they only read a quiet board.
 
-**Not shown.** The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
+**Still open.** If both devices were idle until that edit, it takes 3.7 s, against the audit's limit of 3. We have not traced the difference. The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
 
-**Test.** `a_writer_and_a_reader_go_straight_to_the_one_relay_that_has_room`, in `crates/sim/tests/edits/full_disks.rs`.
+**Tests.** `editors_go_straight_to_the_one_relay_that_has_room`, in `crates/sim/tests/edits/full_disks.rs`, and beside it `idle_devices_find_the_one_relay_that_has_room_as_soon`, which is expected to fail.

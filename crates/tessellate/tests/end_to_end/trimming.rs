@@ -60,6 +60,8 @@ async fn after_a_trim_a_wiped_relay_serves_a_device_that_was_away_and_turns_away
     let (bob, entered) = reopen(&paths[0]);
     let board = bob.group(group.id()).open_board().unwrap();
     eventually(|| contents(&board).len() == 24);
+    // Listeners are called after the board has changed.
+    eventually(|| !entered.lock().unwrap().is_empty());
     assert!(entered.lock().unwrap()[0] > removed_in + 1, "it skipped nothing");
     soon(board.saved(set(&board, "back", "yes"))).await.unwrap();
     // This needs the vote of the relay that was wiped.

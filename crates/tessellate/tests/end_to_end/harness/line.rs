@@ -92,7 +92,7 @@ async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, direction: usize
     let take = async move {
         let mut packet = [0; PACKET_BYTES];
         while let Ok(length @ 1..) = from.read(&mut packet).await {
-            let passed_at = state.lock().unwrap().pass(direction, length);
+            let Some(passed_at) = state.lock().unwrap().pass(direction, length) else { return };
             if queue.send((passed_at + ONE_WAY, packet[..length].to_vec())).await.is_err() {
                 return;
             }
@@ -110,11 +110,14 @@ async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, direction: usize
 }
 
 impl State {
-    /// When the last of these bytes has passed.
-    fn pass(&mut self, direction: usize, bytes: usize) -> Instant {
+    /// When the last of these bytes has passed. `None` if the line is dead, which ends the connection.
+    fn pass(&mut self, direction: usize, bytes: usize) -> Option<Instant> {
+        if self.kbit_s == Some(0) {
+            return None;
+        }
         self.traffic.bytes[direction] += bytes;
         let start = self.free_at[direction].map_or(Instant::now(), |free_at| free_at.max(Instant::now()));
-        *self.free_at[direction]
-            .insert(start + self.kbit_s.map_or(Duration::ZERO, |rate| time_for(bytes, rate)))
+        let end = start + self.kbit_s.map_or(Duration::ZERO, |rate| time_for(bytes, rate));
+        Some(*self.free_at[direction].insert(end))
     }
 }
