@@ -148,6 +148,12 @@ fn each_step_of_recovery_is_needed() {
 }
 
 #[test]
+#[should_panic(expected = "the group has forked")]
+fn a_lying_relay_and_a_member_together_cannot_fork() {
+    assert!(Scenario { has_equivocator: true, ..LIAR }.search().fork.is_none(), "the group has forked");
+}
+
+#[test]
 fn a_lying_relay_and_a_member_together_can_fork() {
     Scenario { has_equivocator: true, ..LIAR }.assert_forks();
 }
