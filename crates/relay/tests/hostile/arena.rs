@@ -61,6 +61,8 @@ impl Arena {
         let mut arena = Arena { rig, mal, client, group, offers: BTreeMap::new(), sent_bytes: 0 };
         arena.request(client, Request::Epoch { group, request: EpochRequest::Create(value.to_wire()) });
         arena.run_ms(300);
+        // A node that has just started puts a group's first request off, and this client never repeats one.
+        arena.rest();
         arena
     }
 
@@ -189,6 +191,8 @@ impl Arena {
     pub fn run_ms(&mut self, ms: u64) {
         for _ in 0..ms {
             self.metered(0, |rig| rig.run_ms(1));
+            // A node that was taken out may have had a frame on its way, and cannot be answered.
+            self.rig.undelivered.retain(|(from, _)| self.rig.nodes.contains_key(from));
             for (from, frame) in std::mem::take(&mut self.rig.undelivered) {
                 codec::messages(&frame).for_each(|message| self.answer_as_liar(from, message.unwrap()));
             }
