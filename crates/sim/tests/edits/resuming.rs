@@ -50,7 +50,7 @@ impl Upload {
 }
 
 /// No chunk is settled, so each new pass begins with the first.
-fn withhold_third_receipts(world: &mut World, ann: Dev) {
+pub fn withhold_third_receipts(world: &mut World, ann: Dev) {
     world.tamper(move |packet| {
         match &mut packet.message {
             Message::ToDevice(ToDevice::Receipt(_)) if packet.to == ann.into() => return Fate::Drop,

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
 use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Setup, World, ms, relay};
 use tessellate_wire::device::Request;
-use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
+use tessellate_wire::record::Record;
+use tessellate_wire::{BlobId, GroupId, Refusal, Rng, Topic};
 
 use crate::full_disks::set_full;
 use crate::snapshots::{ask_for_snapshot, notices_from, write};
@@ -155,7 +158,6 @@ fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
 }
 
 #[test]
-#[should_panic(expected = "the first is never freed")]
 fn more_removed_attachments_than_one_notice_names_are_all_freed() {
     let mut world = crate::snapshots::world(1, 1_200);
     let ([ann], group) = team(&mut world);
@@ -171,4 +173,93 @@ fn more_removed_attachments_than_one_notice_names_are_all_freed() {
     }
     assert_eq!(records_at(&mut world, 0, Topic::Blob(group, blobs[1_030])), 0);
     assert_eq!(records_at(&mut world, 0, Topic::Blob(group, first)), 0, "the first is never freed");
+}
+
+#[test]
+#[should_panic(expected = "chunks are stored again")]
+fn a_restart_stores_no_copy_while_a_third_receipt_is_only_late() {
+    let mut world = World::new(2);
+    let ([ann, _], group) = team(&mut world);
+    crate::resuming::withhold_third_receipts(&mut world, ann);
+    let topic = Topic::Blob(group, attach(&mut world, ann, group, 200_000));
+    world.run_for(ms(200));
+    let chunks = records_at(&mut world, 0, topic);
+    world.restart(ann);
+    world.open(ann, group);
+    world.run_for(ms(5_000));
+    assert_eq!(records_at(&mut world, 0, topic), chunks, "chunks are stored again");
+}
+
+#[test]
+#[should_panic(expected = "the newcomer's edit is not saved")]
+fn a_member_saves_edits_at_two_relays_that_missed_its_add() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    let [bob] = world.add_users();
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_until("it has joined", |world| world.is_member(bob, group));
+    world.open(bob, group);
+    world.run_for(ms(5_000));
+    world.kill(ann);
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    (3..5).for_each(|seat| world.start(relay(seat)));
+    assert!(save(&mut world, bob, group, "1"), "the newcomer's edit is not saved");
+}
+
+/// Three relays are down or full for minutes, while writers make a call or two and restart. At rest, a relay may
+/// hold an attachment three times: the first copy, one from before the fault was known, and one for the third receipt.
+#[test]
+fn seeded_spells_with_two_relays_save_all_work_and_store_few_copies() {
+    for seed in 0..12 {
+        let (mut world, mut rng) = (World::new(seed), Rng::seed_from_u64(seed));
+        let (writers, group) = team::<2>(&mut world);
+        let first = rng.random_range(0..5);
+        for seat in (first..first + 3).map(|seat| seat % 5) {
+            if rng.random() { set_full(&mut world, seat, group, true) } else { world.kill(relay(seat)) }
+        }
+        world.run_for(ms(10_000));
+        let mut attachments = Vec::new();
+        for call in 0..20 {
+            let writer = writers[rng.random_range(0..2)];
+            match rng.random_range(0..4) {
+                0 => attachments.push(attach(&mut world, writer, group, rng.random_range(1..300_000))),
+                1 => assert!(save(&mut world, writer, group, &"x".repeat(60_000 + call)), "seed {seed}"),
+                _ => assert!(save(&mut world, writer, group, &call.to_string()), "seed {seed}"),
+            }
+            world.run_for(ms(rng.random_range(200..20_000)));
+            if rng.random() {
+                world.restart(writer);
+                world.open(writer, group);
+            }
+        }
+        world.settle();
+        for topic in attachments.into_iter().map(|blob| Topic::Blob(group, blob)) {
+            for seat in 0..5 {
+                let (stored, distinct) =
+                    (records_at(&mut world, seat, topic), chunks_in(&mut world, seat, topic));
+                assert!(
+                    distinct > 0 && stored <= 3 * distinct,
+                    "seed {seed}: {stored} records for {distinct} chunks"
+                );
+            }
+        }
+    }
+}
+
+/// How many different chunks a relay has of a blob.
+fn chunks_in(world: &mut World, seat: usize, topic: Topic) -> u64 {
+    let owner = world.federation().owner(relay(seat), topic.shard());
+    let store = world.store(owner);
+    let mut indexes = std::collections::BTreeSet::new();
+    for span in store.logs(&topic) {
+        for run in (0..span.head.position).filter_map(|position| store.read(&topic, span.log, position, 1)) {
+            for record in run.records.iter() {
+                if let Ok(Record::Authored(chunk)) = Record::parse(record) {
+                    indexes.insert(chunk.header.sequence);
+                }
+            }
+        }
+    }
+    indexes.len() as u64
 }

@@ -13,6 +13,7 @@ use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic
 use self::opening::Opened;
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
+use super::snapshot::{Stance, parse_notice};
 use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
@@ -153,6 +154,17 @@ impl Replica {
         }
     }
 
+    /// A notice has room only for the end of the list. So what a confirmed one has named goes to the front, and
+    /// the next names the others. Nothing is taken out, since a relay may not have acted on this one.
+    fn note_notice(&mut self, record: &[u8]) {
+        let Some((header, notice)) = parse_notice(self.group, record) else { return };
+        if header.sequence == Stance::Confirms as u64 && notice.releases.len() < self.pending.spent.len() {
+            let named: Set<BlobId> = notice.releases.into_iter().collect();
+            self.pending.spent.sort_by_key(|blob| !named.contains(blob));
+            self.has_pending_changed = true;
+        }
+    }
+
     fn spend(&mut self, blob: BlobId) {
         if !self.pending.spent.contains(&blob) {
             self.pending.spent.push(blob);
@@ -236,6 +248,9 @@ impl Replica {
                     Authority::Holds | Authority::LostIn(_) => {}
                 }
                 self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
+            }
+            Record::Authored(record) if record.header.kind == Kind::Snapshot => {
+                self.note_notice(&arrival.record)
             }
             other if names_unknown_key(&other, &core.context.config.federation) => {
                 self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
