@@ -8,6 +8,8 @@ A model tester of 6dba9c2 found it, while testing data and storage. With three r
 
 **Test.** `space::restarts_neither_send_nor_store_again_what_two_relays_have_saved`. Without the fix 16 chunks became 89.
 
-**What remains.** A restarted device that believes a third relay can sign still seals anew, which stores a copy. The test's first version showed that: it restarted 200 ms after the upload, when the relay knew of only two of its three full peers, and 16 chunks became 32. It now waits 2 s. Sealing the same bytes again, from a stored or derived nonce, would remove that copy, and was not tried.
+**The first fix was not enough.** A restarted device that believed a third relay could sign still sealed anew. The test's first version showed that: it restarted 200 ms after the upload, when the relay knew of only two of its three full peers, and 16 chunks became 32. That test now waits 2 s, and `space::a_restart_stores_no_copy_while_a_third_receipt_is_only_late` covers the other case. A saved chunk's nonce and tag are stored too, and the same bytes are sealed again. They leave only if the tag matches, so no nonce serves two messages. Deriving every nonce from the plaintext would have hashed each chunk once more.
+
+**What remains.** Such chunks still go up again, and a small edit or an unsaved chunk that is sent after a restart is stored again.
 
 **Cost.** One small row for each chunk between its second and third receipt, with no sync of its own.

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_group::SealStamp;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::record::{Authored, Header, Record};
 use tessellate_wire::{BlobId, Topic, encode};
@@ -30,6 +31,10 @@ pub(crate) enum Payload {
 pub fn unseal(topic: &Topic, record: &Authored, key: &ContentKey) -> Option<Vec<u8>> {
     let (count, sealed) = decode_first::<u64>(record.body).ok()?;
     key.open(&encode(&(topic, &record.header, count)), sealed)
+}
+
+pub(crate) fn stamp_of(record: &[u8]) -> Option<SealStamp> {
+    SealStamp::of(decode_first::<u64>(parse_authored(record)?.body).ok()?.1)
 }
 
 pub(crate) fn count_of(record: &Authored) -> Option<u64> {
@@ -59,6 +64,20 @@ impl<S: Store> Core<S> {
     ) -> Bytes {
         let sealed = key.seal(&encode(&(topic, &header, count)), plaintext, &mut self.context.rng);
         self.sign(topic, header, &[encode(&count), sealed].concat())
+    }
+
+    /// The same record as the one that `stamp` is of, if the key and the input are the same.
+    pub fn seal_again(
+        &self,
+        topic: &Topic,
+        header: Header,
+        count: u64,
+        plaintext: &[u8],
+        key: &ContentKey,
+        stamp: SealStamp,
+    ) -> Option<Bytes> {
+        let sealed = key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?;
+        Some(self.sign(topic, header, &[encode(&count), sealed].concat()))
     }
 
     pub fn sign(&self, topic: &Topic, header: Header, body: &[u8]) -> Bytes {

@@ -17,13 +17,35 @@ pub struct KeyLink {
     sealed: Seed,
 }
 
+/// What it takes, besides the key and the input, to make a sealed body again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealStamp {
+    nonce: [u8; NONCE_BYTES],
+    tag: [u8; TAG_BYTES],
+}
+
+impl SealStamp {
+    pub fn of(sealed: &[u8]) -> Option<SealStamp> {
+        Some(SealStamp { nonce: *sealed.first_chunk()?, tag: *sealed.last_chunk()? })
+    }
+}
+
 impl ContentKey {
     /// How much longer a sealed body is than its plaintext.
     pub const OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
 
     /// AES-256-GCM with a random nonce. `context` is authenticated but not included.
     pub fn seal(&self, context: &[u8], plaintext: &[u8], rng: &mut Rng) -> Vec<u8> {
-        let nonce: [u8; NONCE_BYTES] = random_bytes(rng);
+        self.seal_with(random_bytes(rng), context, plaintext)
+    }
+
+    /// The very body that `stamp` is of. With any other key or input there is none, so no nonce is used for two.
+    pub fn seal_again(&self, context: &[u8], plaintext: &[u8], stamp: SealStamp) -> Option<Vec<u8>> {
+        Some(self.seal_with(stamp.nonce, context, plaintext))
+            .filter(|sealed| SealStamp::of(sealed) == Some(stamp))
+    }
+
+    fn seal_with(&self, nonce: [u8; NONCE_BYTES], context: &[u8], plaintext: &[u8]) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
         sealed.extend_from_slice(&nonce);
         sealed.extend_from_slice(plaintext);

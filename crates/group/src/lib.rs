@@ -32,7 +32,7 @@ mod trust;
 mod value;
 
 pub use chapter::{CHAPTER_EPOCHS, Chapter, Chapters};
-pub use content::{ContentKey, KeyLink};
+pub use content::{ContentKey, KeyLink, SealStamp};
 pub use error::Error;
 pub use identity::Identity;
 pub use intent::{Action, FreshRejoin, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};

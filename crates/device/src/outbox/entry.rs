@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_group::SealStamp;
 use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
@@ -53,6 +54,8 @@ pub(super) struct Entry {
     pub has_receipts: bool,
     /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
     pub holders: RelaySet,
+    /// Of a chunk that was saved before a restart. Relays recognise only the same bytes.
+    pub stamp: Option<SealStamp>,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
 }
@@ -80,6 +83,7 @@ impl Entry {
             submission: 0,
             has_receipts: false,
             holders: RelaySet::default(),
+            stamp: None,
             proof: None,
         }
     }
@@ -163,7 +167,11 @@ impl Entry {
                     return None;
                 };
                 let plaintext = [&path[..], &data].concat();
-                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, &plaintext, &key?.1)
+                let (header, key) = (header(Kind::Chunk, *stream, *index), &key?.1);
+                let same = self
+                    .stamp
+                    .and_then(|stamp| core.seal_again(topic, header, *count, &plaintext, key, stamp));
+                same.unwrap_or_else(|| core.seal(topic, header, *count, &plaintext, key))
             }
         };
         Some(Parcel { epoch, digest: Record::digest(topic, &record), record, signers: RelaySet::default() })

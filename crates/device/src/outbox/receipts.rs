@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tessellate_group::SealStamp;
 use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
@@ -14,6 +15,7 @@ use crate::Store;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::rows::Table;
+use crate::sealing::stamp_of;
 
 /// A proof, and the outbox rows that it covers.
 type ProofRow = (SavedProof, Vec<Range<u64>>);
@@ -93,12 +95,15 @@ impl Outbox {
 
     /// Marks the chunks that were saved before the device last stopped.
     pub(super) fn load_holders<S: Store>(&mut self, context: &mut Context<S>) {
-        for (topic, row, holders) in context.rows.scan::<RelaySet>(&Table::Holders.key()) {
+        for (topic, row, (holders, stamp)) in
+            context.rows.scan::<(RelaySet, Option<SealStamp>)>(&Table::Holders.key())
+        {
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
             let Ok(index) = queue.entries.binary_search_by_key(&row, |entry| entry.rows.start) else {
                 continue;
             };
-            (queue.entries[index].has_receipts, queue.entries[index].holders) = (true, holders);
+            let entry = &mut queue.entries[index];
+            (entry.has_receipts, entry.holders, entry.stamp) = (true, holders, stamp);
             queue.report_saved(context);
         }
     }
@@ -135,7 +140,8 @@ impl Outbox {
                 self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
             }
             if entry.is_chunk() {
-                core.context.rows.put(Table::Holders.numbered(topic, row), &entry.holders);
+                let stamp = entry.parcel.as_ref().and_then(|parcel| stamp_of(&parcel.record));
+                core.context.rows.put(Table::Holders.numbered(topic, row), &(entry.holders, stamp));
             }
             if entry.edits().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());

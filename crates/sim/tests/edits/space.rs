@@ -176,7 +176,6 @@ fn more_removed_attachments_than_one_notice_names_are_all_freed() {
 }
 
 #[test]
-#[should_panic(expected = "chunks are stored again")]
 fn a_restart_stores_no_copy_while_a_third_receipt_is_only_late() {
     let mut world = World::new(2);
     let ([ann, _], group) = team(&mut world);
