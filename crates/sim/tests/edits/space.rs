@@ -262,3 +262,31 @@ fn chunks_in(world: &mut World, seat: usize, topic: Topic) -> u64 {
     }
     indexes.len() as u64
 }
+
+#[test]
+fn short_visits_without_edits_leave_few_snapshots() {
+    let mut world = crate::snapshots::world(1, 20);
+    let ([ann], group) = team(&mut world);
+    let uploads = std::rc::Rc::new(std::cell::RefCell::new(std::collections::BTreeSet::new()));
+    let seen = uploads.clone();
+    meter(&mut world, move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: topic @ Topic::Blob(..), .. }) => {
+            seen.borrow_mut().insert(*topic).into()
+        }
+        _ => 0,
+    });
+    for visit in 0..240 {
+        world.prefer_relay(ann, relay(visit % 5));
+        world.open(ann, group);
+        let edit = (visit < 40).then(|| world.set(ann, group, &visit.to_string(), &"x".repeat(10_000)));
+        world.run_until("the visit is over", |world| {
+            world.device(ann).board_status(group).is_synced && edit.is_none_or(|edit| world.is_saved(edit))
+        });
+        world.run_for(ms(20));
+        world.kill(ann);
+        world.run_for(ms(500));
+        world.start(ann);
+    }
+    let count = uploads.borrow().len();
+    assert!(count <= 5, "short visits pile up snapshots: {count}");
+}
