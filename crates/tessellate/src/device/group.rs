@@ -199,6 +199,10 @@ async fn clear(session: &Session, group: GroupId) -> anyhow::Result<()> {
         Some(Status::Member) => _ = session.prepare(group.id()).await,
         Some(_) => {}
     }
+    let is_former = group.info()?.is_some_and(|info| info.status != Status::Member);
+    if is_former && session.client.groups_with_refused_work()?.contains(&group.id()) {
+        bail!("this is the only copy of some refused work; run `board discard` first");
+    }
     Ok(group.clear()?)
 }
 

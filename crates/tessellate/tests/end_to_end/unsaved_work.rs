@@ -215,3 +215,20 @@ fn watch_fails_if_its_token_has_expired_when_it_must_connect_again() {
     eventually(|| watch.try_wait().unwrap().is_some());
     assert_eq!(watch.wait().unwrap().code(), Some(1));
 }
+
+#[test]
+fn a_group_with_refused_work_is_cleared_only_once_that_is_discarded() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "only", "copy"]);
+    relays.restart(0..5);
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    relays.wait_until_repaired();
+    bob.refused(&["group", "clear", &group], "board discard");
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"only":"copy"}"#);
+    bob.ok(&["board", "discard", &group]);
+    bob.ok(&["group", "clear", &group]);
+}
