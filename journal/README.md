@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was when they were written.
-The [manual](../README.md#documentation) describes it as it is. Folders hold losing designs and probes, and are outside the build.
+The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) have a folder of their own. The other folders hold losing designs and probes, and are outside the build.
 
 ## Where it began
 
@@ -148,3 +148,202 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Holding the top rate for a whole minute](saturation/README.md)
 - [How a relay lays out its disk](storage-layout/README.md)
 - [Trunks: QUIC datagrams with adaptive parity](trunks/README.md)
+
+## Bugs
+
+Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers of release 0.4.0.
+Those marked as open or partly open are among the [known issues](../README.md#known-issues).
+
+### Saving, refused work and the device's store
+
+- **Partly open:** [Damage at the end of a store's log dropped `local` edits without an error](bugs/client-node-log-damage-silent.md)
+- **Partly open:** [One changed bit in a row's key hid an unsent edit](bugs/client-k7-damaged-key.md)
+- **Partly open:** [One download that did not fit stopped a browser's device for good](bugs/clients-download-fills-browser-for-good.md)
+- [A board id with a line break half worked](bugs/client-board-id-with-newline.md)
+- [A client that had ended could erase the next user's device](bugs/client-ended-client-signs-out-next-user.md)
+- [A demoted editor's document kept an edit that did not count, with no `reset`](bugs/merge-late-edit-no-reset.md)
+- [A device opened with another federation's file, and said that it was published](bugs/reports-other-federation.md)
+- [A disconnected provider called a new attachment saved](bugs/client-disconnected-attachment-saved.md)
+- [A document's content was called saved before the device had joined](bugs/client-saved-before-joining.md)
+- [A killed Node.js process lost an edit that it had shown](bugs/client-node-kill-loses-shown.md)
+- [A saved edit was reported as refused after a restart](bugs/core-saved-edit-later-refused.md)
+- [A user's own leave overtook its earlier work](bugs/clients-leave-overtakes-own-work.md)
+- [After a refusal the export was empty](bugs/client-export-after-refusal-is-empty.md)
+- [After an `update` listener had thrown, edits were called saved and never stored](bugs/reports-throwing-listener.md)
+- [After an undo in an SDK app, browsers never showed its later edits](bugs/clients-sdk-undo-hides-later-edits.md)
+- [An `ArrayBuffer` or a `Blob` was saved as an empty attachment](bugs/reports-empty-attachment.md)
+- [An attachment that was given up went from `local` to `saved`](bugs/client-refused-attachment-saved.md)
+- [An update that was applied before the board had loaded was never stored](bugs/client-update-before-load.md)
+- [`close()` resolved although the disk had refused the edits](bugs/client-close-on-full-disk.md)
+- [`destroy()` dropped edits that were made just after the provider](bugs/reports-early-destroy.md)
+- [Offline edits vanished under `saved` after a removal and a new add](bugs/client-readded-saved.md)
+- [`open()` destroyed a store without `CURRENT`, and `erase()` could not erase a damaged one](bugs/reports-node-store-damage.md)
+- [`open({ recoveryKey: null })` failed another tab's worker](bugs/null-secret-fails-the-worker.md)
+- [`signOut()` after `process.chdir` erased another device](bugs/reports-signout-wrong-folder.md)
+- [`signOut()` erased refused edits and waiting changes](bugs/client-signout-refused.md)
+- [`signOut()` ignored edits that a provider had yet to hand over](bugs/clients-signout-ignores-providers.md)
+- [`signToken` signed with a key from a comment](bugs/reports-sign-token-comments.md)
+- [The package's export was empty or old, without an error](bugs/client-export-unread.md)
+- [The recovery key stayed in the folder after it was confirmed](bugs/client-recovery-key-stays-in-node-store.md)
+- [The SDK's `flush` succeeded for refused work](bugs/client-sdk-flush-refused.md)
+- [The state was `local` before an attachment was on the disk](bugs/client-attachment-local-before-disk.md)
+- [`whenSaved()` resolved at once inside a Yjs observer](bugs/client-whensaved-in-observer.md)
+
+### The command line
+
+- [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
+- [A right secret was called invalid after an editor had saved it](bugs/reports-secret-with-bom.md)
+- [`board export --yjs` silently applied refused edits](bugs/clients-export-yjs-applies-refused-edits.md)
+- [`board set` dropped its edit while the relays refused the release](bugs/ops-edit-dropped-between-versions.md)
+- [`board set` exited with 0, and the key kept its older value](bugs/clients-set-on-stale-board-loses.md)
+- [`board unset` exited with 0 offline, and deleted nothing](bugs/client-unset-offline-exits-0.md)
+- [`board watch` ignored Ctrl-C while its output was full](bugs/reports-watch-misses-interrupt.md)
+- [`board watch` showed an old board once the relays refused the device](bugs/clients-watch-silent-when-shut-out.md)
+- [`group clear` erased refused edits that had never been reported](bugs/fixkeys-clear-erases-refused-unreported.md)
+- [`invite join` counted the wait for the link against its timeout](bugs/reports-invite-paste-timeout.md)
+- [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
+- [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
+
+### Boards, snapshots and syncing
+
+- **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
+- **Open:** [A writer that signs twice splits boards](bugs/signing-twice.md)
+- **Partly open:** [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
+- **Partly open:** [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
+- **Partly open:** [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
+- **Partly open:** [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
+- **Partly open:** [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
+- **Partly open:** [An editor could swap a snapshot after it was checked](bugs/merge-snapshot-swapped-after-check.md)
+- **Partly open:** [Fourteen bytes made `board show` run for ever](bugs/merge-k22-text-in-array-hangs.md)
+- [A full relay forgot on a restart what it had turned away](bugs/data-full-relay-restart.md)
+- [A native board showed an edit ahead of its author's earlier one](bugs/record-edit-shown-out-of-order.md)
+- [A new editor with `gc: false` brought deleted text back](bugs/merge-history-revives-deleted.md)
+- [A plain import took over the history of the board that it was exported from](bugs/client-import-inherits-history.md)
+- [A second import with `--keep-history` exited with 0 and kept nothing](bugs/client-keep-history-reimport.md)
+- [A synced board lacked a removed writer's saved edit](bugs/member-k12-synced-without-edit.md)
+- [`attachment(id)` handed out a removed attachment](bugs/client-removed-attachment-returned.md)
+- [Deeply nested types crashed every member that deleted them](bugs/merge-nested-types-crash.md)
+- [`move-in.js` moved only the first update of a file](bugs/client-move-in-drops-trailing-updates.md)
+- [Not reproduced: a removed writer's unsaved edit appears minutes later](bugs/pending-edit-appears-at-a-second-removal.md)
+- [Two healthy relays could not serve a trimmed board](bugs/data-two-relays-one-missed-trim.md)
+
+### Removal, revocation and consensus
+
+- **Open:** [A member that proposes two values makes an epoch wait for all five relays](bugs/member-proposes-twice.md)
+- **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
+- **Open:** [One lying relay can fork a group](bugs/one-liar-can-fork-a-group.md)
+- [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)
+- [A proposal for a later slot stopped all of a group's changes](bugs/merge-future-slot-blocks-changes.md)
+- [A relay that came back from a cut handed edits to a removed device](bugs/removal-meets-a-heal.md)
+- [A revocation from before the upgrade never reached the groups](bugs/ops-old-revocation-never-carried.md)
+- [A revocation that the recovery key had undone stayed in every group](bugs/member-undone-revocation-stays.md)
+- [A revocation that took effect was reported as refused](bugs/record-revocation-reported-refused.md)
+- [`group remove` exited with 0 and left the invite links open](bugs/clients-remove-exits-0-links-open.md)
+- [Members went on sealing with the old key for up to 10 s after a removal](bugs/old-key-used-after-a-removal.md)
+- [Of two devices that revoked each other, one kept its seat](bugs/member-disputed-revocation-keeps-seat.md)
+
+### Keys and members
+
+- **Open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
+- **Open:** [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
+- **Partly open:** [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
+- **Partly open:** [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
+- **Partly open:** [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
+- [A backup showed an old title as up to date](bugs/member-old-title-exits-0.md)
+- [A change behind a waiting leave made every sync time out](bugs/record-change-behind-leave-blocks-sync.md)
+- [A dead invite link shut a member out of its group](bugs/member-dead-link-blocks-member.md)
+- [A device that waited for a member never used a valid invite link](bugs/member-waiting-device-ignores-link.md)
+- [A join was reported as committed, and an earlier leave then undid it](bugs/member-join-undone-by-earlier-leave.md)
+- [A member that was removed and added twice while away was told that it was none](bugs/ops-member-told-not-a-member.md)
+- [A name that had waited offline overwrote a later one](bugs/member-stale-name-undoes-later.md)
+- [A new device never joined a group of over 64 epochs while it kept running](bugs/member-new-device-never-joins-older-group.md)
+- [A newly linked device was told that it was no member of its maker's groups](bugs/record-linked-device-told-no-member.md)
+- [A user with a few dozen devices could not be added](bugs/member-many-devices-cannot-be-added.md)
+- [Adding a member again as an admin succeeded and changed no role](bugs/member-add-as-admin-exits-0.md)
+- [An add by a user over its quota never told the new member](bugs/data-invitation-dropped.md)
+- [Opening an old backup made saved edits unreadable, even with the recovery key](bugs/member-backup-then-recovery-key.md)
+- [Replacing the recovery key could lose a board](bugs/member-key-replacement-strands-board.md)
+- [The recovery key of a promoted admin had no seat](bugs/member-admin-without-recovery-seat.md)
+
+### Stalls
+
+- **Open:** [A member cannot save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
+- **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
+- **Partly open:** [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
+- **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
+- [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
+- [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
+- [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
+
+### Hostile input at relays
+
+- **Open:** [One relay can fill the other four's disks](bugs/one-relay-fills-the-others.md)
+- **Partly open:** [A request of revocations froze a relay](bugs/review-revocation-freeze.md)
+- [A lying relay could spend any user's allowances](bugs/a-gateway-spends-any-users-allowance.md)
+- [A lying relay left the other four unable to start](bugs/review-liar-poisons-log.md)
+- [A removed viewer could write to the board](bugs/review-removed-device-writes.md)
+- [Connections that did not read could take all memory](bugs/unread-answers-have-no-total.md)
+- [Deleting a group with many attachments froze all five relays](bugs/review-delete-group-freeze.md)
+- [One request closed the trunk between a relay's nodes](bugs/review-big-request-closes-trunk.md)
+- [One request to create a group exhausted five relays' memory](bugs/review-create-tree-memory.md)
+- [One user's snapshot notices crashed four relays](bugs/review-snapshot-row-crash.md)
+- [Repeated intents passed every quota and the reserve](bugs/review-intents-fill-disks.md)
+- [Two answers to pulls panicked four relays](bugs/review-liar-graft-panic.md)
+
+### Space and quotas
+
+- **Open:** [A group whose edits are refused cannot make room](bugs/data-quota-lockout.md)
+- **Partly open:** [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
+- **Partly open:** [Short visits left snapshots that nothing freed](bugs/data-orphan-snapshots.md)
+- [An idle writer filled the last two relays](bugs/data-idle-writer-fills-last-relays.md)
+- [Every start stored saved blobs again](bugs/data-restart-stores-again.md)
+- [Giving space back filled the disk](bugs/data-reclaim-fills-disk.md)
+- [Just past the quota, a large edit blocked its author](bugs/data-large-edit-at-quota.md)
+- [Small attachments did not count towards the quota](bugs/data-small-attachments-uncounted.md)
+
+### Operators and disks
+
+- **Open:** [A node that gains shards after missing a map disowns all its votes](bugs/two-maps-at-once-disown-votes.md)
+- **Open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
+- [A device with an old file could not connect once all five keys had changed](bugs/ops-all-keys-rotated-locks-out.md)
+- [A drain made the heir disown the votes of its own shards](bugs/ops-drain-discards-heirs-votes.md)
+- [A drained node stopped before anyone had its map](bugs/operating-drained-node-tells-nobody.md)
+- [A drained node's number was used again, and the old machine came back as a twin](bugs/ops-dropped-node-returns-as-twin.md)
+- [A dropped node failed at every later start](bugs/ops-dropped-node-restart-loop.md)
+- [A map signed with a retired key locked its operator out](bugs/operating-map-signed-with-retired-key.md)
+- [A misspelt route was ignored in silence](bugs/reports-route-name-ignored.md)
+- [A node panicked when it could not write its log](bugs/reports-log-write-panic.md)
+- [A node that was told to stop as it started over ran on](bugs/stop-lost-while-starting-over.md)
+- [A returning relay dropped logs and called itself caught up](bugs/core-logs-past-64-never-repaired.md)
+- [A rotation never spread if its relay was down or out of touch when it was made](bugs/operating-rotation-never-spreads.md)
+- [An image from before a node's first start voted with no memory](bugs/core-restored-image-boots-as-first.md)
+- [An operator who lost a machine signed two maps as one version](bugs/operating-two-maps-one-version.md)
+- [Changing a setting and changing it back made an intact disk look old](bugs/ops-listen-change-kills-votes.md)
+- [In a quiet federation a change reached only the owners of the same shards](bugs/operating-change-stays-in-one-shard-range.md)
+- [One failed write ended compaction unseen, and later cost the whole store](bugs/review-compaction-error-swallowed.md)
+- [One failed write made a node miss a key rotation](bugs/ops-unwritable-folder-misses-rotation.md)
+- [One flipped bit in the list of tables went unnoticed, and forked a group](bugs/core-flipped-bit-forks-group.md)
+- [Rewriting a file lost its mode, and replaced a link](bugs/reports-rewrite-loses-mode.md)
+- [Some damage failed every start, and some harmless things counted as damage](bugs/reports-damage-not-repaired.md)
+- [`status --wait` passed before a restarted node had fetched anything](bugs/ops-wait-passes-while-behind.md)
+- [`status --wait` passed before the heir had read its new map](bugs/ops-k3-wait-after-drain.md)
+- [Three moves at once left a shard that never voted again](bugs/ops-k2-three-moves.md)
+
+### The whiteboard app
+
+- **Open:** [Deleting an image never frees its attachment](bugs/app-deleted-image-stays.md)
+- **Open:** [Undo brings back words that someone else deleted too](bugs/app-undo-retypes-deleted-words.md)
+- [A caret in a shared text became a selection, and the next key erased the text](bugs/app-caret-became-selection.md)
+- [An open label collapsed its box, and the two screens differed](bugs/app-label-collapsed-box.md)
+- [Images were not uploaded, had the wrong size, or were missing under "Saved"](bugs/app-images.md)
+- [Leaving a board while it was saving lost the work](bugs/app-leaving-lost-work.md)
+- [Screens dropped typing, or said what was not so](bugs/app-screens.md)
+- [Undo of a deletion brought back what others had changed or deleted](bugs/app-undo-brought-back-others-deletions.md)
+- [Undo of an Alt-drag split another user's shape](bugs/app-alt-drag-moved-original.md)
+- [What the context menu did to many shapes was not saved](bugs/app-context-menu-not-saved.md)
+
+### Tests and their checks
+
+- [A seeded test of hostile messages, and what it found](bugs/hostile-messages.md)
+- [The lab reported saved edits as missing that the device held](bugs/lab-counts-only-events.md)
+- [Trying the whiteboard's fixes at random, and in Firefox](bugs/app-trying-the-fixes.md)
