@@ -26,3 +26,5 @@ A model tester of 6dba9c2 found it while testing the clients.
 - Taking the former copy back at every offline opening would be simpler. But each command of the command line starts offline, so a large board would start again from nothing every time.
 - We do not send refused edits by ourselves after a promotion. They may be weeks old, and the right to write may have been taken away because of them.
 - Judging by content after every edit would cost a pass over the board for each keystroke, for as long as anything is refused.
+
+A model tester found that a home which release 0.4.0 had already emptied still exported nothing. `sync` now reads each board that has refused work, and an empty export says so. That has no test of its own.

@@ -6,9 +6,9 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 **Cause.** The command gave up reading the board halfway to its deadline, and ignored that. There was nothing to delete in the old copy, and an empty outbox counted as saved.
 
-**Fix.** An edit exits with 0 only once the board has been read. If reading is slow it is first made on the old copy, so that it can be saved meanwhile, and made again if the board that is then read does not show it. If there was nothing to delete and no majority confirms that, the request is postponed.
+**Fix.** An edit exits with 0 only once the board has been read. If reading is slow it is first made on the old copy, so that it can be saved meanwhile, and made again if the board that is then read does not show it. If there was nothing to delete and no majority confirms that, it fails and changes nothing. We first postponed that request, and a model tester showed that it then deleted a value which another member saved later.
 
-**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect`.
+**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed`.
 
 **Cost.** A command whose edit is saved, but which cannot read the board in time, now exits with 3.
 

@@ -8,7 +8,7 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 **Fix.** They wait for a sync until halfway to the deadline, and then make do with the own relay, as any edit does without a majority. A deletion of a key that this relay does not show stays postponed, holds up nothing, and is dropped by a later edit of its key.
 
-**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: the end of `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect`.
+**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: the end of `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed`.
 
 **Cost.** Nothing that we could measure.
 

@@ -8,6 +8,6 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 **Fix.** The same as for [`board unset`](client-unset-offline-exits-0.md).
 
-**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect`, with six such commands.
+**Test.** `crates/tessellate/tests/end_to_end/unsaved_work.rs`: `an_edit_of_a_board_that_could_not_be_read_is_not_confirmed`, with six such commands.
 
 **Cost.** A second edit when the first has lost.

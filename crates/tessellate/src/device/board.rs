@@ -137,9 +137,16 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
 
 async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
     let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone()).and(Err(cause));
+    // Kept for later, a deletion could take a value that someone saves meanwhile.
+    let cannot_tell = |cause: anyhow::Error| {
+        anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
+    };
     let (board, is_read) = match session.read_board(group).await.map_err(as_unconfirmed) {
         Ok(Some(read)) => read,
         Ok(None) => return postpone(session.not_confirmed()?.into()),
+        Err(error) if error.is::<NotConfirmed>() && matches!(edit, Edit::Unset { .. }) => {
+            return Err(cannot_tell(error));
+        }
         Err(error) if error.is::<NotConfirmed>() => return postpone(error),
         Err(error) => return Err(error),
     };
@@ -153,7 +160,7 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
         None => session.confirm(board.sync()).await,
     };
     match read.map_err(as_unconfirmed) {
-        Err(error) if made.is_none() && error.is::<NotConfirmed>() => return postpone(error),
+        Err(error) if made.is_none() && error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
         read => read?,
     }
     if (!is_read || made.is_none()) && !edit.is_shown(&board)? {
@@ -203,6 +210,9 @@ async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> 
 fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let board = session.client.group(group).open_board()?;
     let mut entries = board.read_with_refused(|document| entries(document, MAP))??;
+    if entries.is_empty() && board.status()?.refused > 0 {
+        eprintln!("note: refused edits may show only once `sync` has read the board");
+    }
     session.postponed.edits(group)?.iter().for_each(|edit| edit.apply_to(&mut entries));
     output::line(Value::Object(entries))
 }

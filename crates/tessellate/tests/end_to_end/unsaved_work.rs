@@ -58,7 +58,7 @@ async fn an_undo_by_the_library_is_an_edit_like_any_other() {
 }
 
 #[test]
-fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect() {
+fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
@@ -70,7 +70,7 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_ef
 
     // Each is made on a copy that lacks the old value, so it would win or lose by chance.
     (0..5).for_each(|node| relays.signal(node, Signal::STOP));
-    bob.unconfirmed(&["board", "unset", &group, "secret"]);
+    bob.refused(&["board", "unset", &group, "secret", "--timeout", "2"], "nothing was changed");
     std::thread::scope(|scope| {
         for (copy, key) in copies.iter().zip(keys) {
             let group = &group;
@@ -83,19 +83,20 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_ef
         (0..5).for_each(|node| relays.signal(node, Signal::CONT));
     });
     bob.ok(&["sync"]);
-    assert_eq!(alice.board(&group).get("secret"), None);
+    assert_eq!(alice.board(&group)["secret"], "old");
 
     // A postponed edit holds up no later one while only two relays are left.
     alice.set(&group, "secret", "again");
     relays.wait_until_repaired();
     relays.kill(0..5);
-    bob.unconfirmed(&["board", "unset", &group, "secret"]);
+    let request = json!([{ "group": group, "edit": { "unset": { "key": "secret" } } }]);
+    std::fs::write(bob.path.join("postponed.json"), request.to_string()).unwrap();
     relays.restart(0..2);
     bob.set(&group, "later", "yes");
     assert!(!bob.ok(&["board", "export", &group]).contains("secret"));
 
     // Two relays cannot show that there is nothing to delete.
-    bob.unconfirmed(&["board", "unset", &group, "unseen"]);
+    bob.refused(&["board", "unset", &group, "unseen", "--timeout", "2"], "nothing was changed");
     bob.set(&group, "unseen", "later");
     relays.restart(2..5);
     assert_eq!(bob.board(&group)["unseen"], "later");

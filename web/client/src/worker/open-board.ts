@@ -169,7 +169,9 @@ export class OpenBoard {
     this.load();
     const askedAtMs = performance.now();
     const isAsReadAsCanBe = () => {
-      const { synced, standing } = this.status();
+      const { synced, caughtUp, standing } = this.status();
+      // Relays that answer may still bear no witness, as when their disks are full.
+      if (caughtUp && performance.now() > askedAtMs + REACH_WITHIN_MS) return true;
       if (synced || standing === 'outsider') return true;
       if (standing === 'joining') return performance.now() > askedAtMs + REACH_WITHIN_MS;
       return !this.driver.isInReach && performance.now() > this.driver.inReachAtMs + REACH_WITHIN_MS;

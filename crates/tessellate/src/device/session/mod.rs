@@ -169,6 +169,11 @@ impl Session {
             };
             self.confirm(flushed).await?;
         }
+        // An earlier release may have erased what refused edits build on, and the export needs that.
+        for group in self.client.groups_with_refused_work()? {
+            let board = self.client.group(group).open_board()?;
+            _ = self.wait_until(self.deadline, board.sync()).await;
+        }
         ensure!(self.client.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
     }

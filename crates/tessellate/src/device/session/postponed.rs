@@ -1,4 +1,4 @@
-//! Edits that were asked for while no relay could say whether the device is in the group, or what there is to delete.
+//! Edits that were asked for while no relay could say whether the device is in the group.
 //!
 //! They are kept as requests and not as Yjs updates, so that each is made on the board as a member reads it.
 
