@@ -6,7 +6,7 @@ Found by a model tester of 6dba9c2, in the part on members and devices.
 
 **Cause.** The directory voids a thief's revocations. A roster's list only grew, and does not say who signed what.
 
-**Fix.** The recovery key's revocation now *pardons* the revoker and the thief's victims, by names in its list of spared devices, so its format is unchanged. A pardoned device asks for its seat with `Readmit`,
+**Fix.** The recovery key's revocation now *pardons* the revoker and [those that the user names](fixkeys-pardon-readmits-earlier-thief.md), by names in its list of spared devices, so its format is unchanged. A pardoned device asks for its seat with `Readmit`,
 which brings that revocation and takes the pardoned entries off the roster's list. Relays vote for it only if the directory trusts the device and has the revocation in force.
 A device that learns of its pardon asks in each group that has removed it. The revoker uses the key's seats meanwhile, so it needs nobody where its user is an admin.
 

@@ -9,3 +9,5 @@
 **What was considered.** Such a node would have announced an incarnation at three relays, so the peers could be asked. But a ledger drops an announcement once a higher one covers its shards, which the asker's own does. Keeping one for every node that a relay has ever had would mend that. It changes the model-checked rules and their bound of 1,024 announcements, and was not tried.
 
 **Test.** `a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it_had`, marked as expected to fail.
+
+**The old owner's side.** A model tester of the handover showed the same gap there. A node that sees two maps at once withholds its votes, even for shards that moved only once. It needs two `--unchecked` commands in a row. In a like case, vouching at the old owners brought the shards back.

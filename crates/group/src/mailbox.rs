@@ -286,13 +286,6 @@ impl Directory {
         self.revocations().into_iter().take_while(fits).collect()
     }
 
-    /// The devices that were revoked by those whom this revocation disowns.
-    pub fn victims_of(&self, revocation: &Revocation) -> Vec<DeviceId> {
-        let known = self.trust.all().map(|held| &held.revocation);
-        let by_thieves = known.filter(|known| !known.is_handover() && revocation.disowns(&known.signer));
-        by_thieves.collect::<Revoked>().devices()
-    }
-
     /// The confirmed revocation that pardons most of the devices which lead to this trusted one, itself included.
     pub fn pardon_of(&self, credential: &Credential) -> Option<&Revocation> {
         let count = |known: &Revocation| credential.links.iter().filter(|(id, _)| known.pardons(*id)).count();

@@ -119,7 +119,7 @@ export interface Device {
 export type Standing = 'active' | 'linking' | 'revoked' | 'code-used' | 'code-expired' | 'key-replaced';
 
 export interface Revoking {
-  /** Devices that the revoked one linked, and that stay. This device always does. */
+  /** Devices that stay, as this one always does. With the recovery key, they get back seats that the revoked one took. */
   keep?: DeviceId[];
   /** Also undoes the revocations that the revoked device made. */
   recoveryKey?: string;

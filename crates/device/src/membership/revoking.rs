@@ -16,7 +16,8 @@ use crate::rows::Table;
 /// How to revoke a device. By default all that it linked goes with it, but for the revoker's own chain.
 #[derive(Debug, Clone, Default)]
 pub struct Revoking {
-    /// Devices that stay, with those that they linked.
+    /// Devices that stay, with those that they linked. With the recovery key, they also get back any seats that the
+    /// lost device took from them.
     pub keep: Vec<DeviceId>,
     /// Signs in this device's place, which also voids the revocations that the lost device signed.
     pub recovery_key: Option<RecoveryKey>,
@@ -164,13 +165,13 @@ impl Membership {
             own_chain.skip(1).filter(|(_, kind)| *kind == LinkKind::Device).map(|((id, _), _)| *id);
         let spared: Vec<_> = own_chain.chain(how.keep.iter().copied()).collect();
         check_spared(&spared)?;
-        let plain = Revocation::sign(signer, device, spared.clone());
-        if !plain.is_by_user() {
-            return Ok(plain);
+        if signer.credential.kind() != LinkKind::RecoveryKey {
+            return Ok(Revocation::sign(signer, device, spared));
         }
+        // Only the user knows which of the lost device's revocations were a thief's, so the others must be named.
         // This device may not have heard of its own revocation, unless the key has only just started it.
         let own = how.recovery_key.as_ref().map(|_| own.device());
-        let pardoned = own.into_iter().chain(account.directory.victims_of(&plain));
+        let pardoned = own.into_iter().chain(how.keep.iter().copied());
         Ok(Revocation::sign_with_pardons(signer, device, spared, pardoned))
     }
 }

@@ -150,6 +150,62 @@ fn a_device_whose_revocation_the_recovery_key_has_undone_gets_its_seats_back() {
     }
 }
 
+/// The laptop revokes the phone, and is then itself revoked with the recovery key.
+fn revoke_a_revoker(keeps_phone: bool) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(1);
+    let (desktop, key) = world.add_user();
+    let [bob] = world.add_users();
+    let group = world.group_of(bob, &[desktop]);
+    let [laptop, phone] = [(); 2].map(|()| linked(&mut world, desktop));
+    let first = revoke(&mut world, laptop, phone);
+    world.await_outcome(laptop, first).unwrap();
+    world.destroy(laptop);
+    let keep = keeps_phone.then(|| world.device_id(phone)).into_iter().collect();
+    let second = revoke_with(&mut world, desktop, laptop, &Revoking { keep, recovery_key: Some(key) });
+    world.await_outcome(desktop, second).unwrap();
+    world.restart(phone);
+    world.run_for(seconds(60));
+    (world, [desktop, phone, bob], group)
+}
+
+#[test]
+fn only_a_device_that_the_user_names_is_pardoned() {
+    for is_named in [false, true] {
+        let (mut world, [_, phone, bob], group) = revoke_a_revoker(is_named);
+        assert_eq!(is_seated(&mut world, bob, group, phone), is_named);
+    }
+}
+
+/// A known issue: the directory cannot tell the laptop's genuine revocation from a thief's, and voids it.
+#[test]
+#[should_panic(expected = "the phone has a seat in a new group")]
+fn a_device_stays_revoked_when_its_revoker_is_revoked_with_the_recovery_key() {
+    let (mut world, [desktop, phone, bob], _) = revoke_a_revoker(false);
+    let later = world.group_of(bob, &[desktop]);
+    assert!(!is_seated(&mut world, bob, later, phone), "the phone has a seat in a new group");
+}
+
+/// A known issue: a join carries no pardon.
+#[test]
+#[should_panic(expected = "the join was refused")]
+fn a_pardoned_device_joins_by_a_link() {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    let [bob] = world.add_users();
+    let group = world.group_of(bob, &[laptop]);
+    let stolen = linked(&mut world, laptop);
+    let theft = revoke(&mut world, stolen, laptop);
+    world.await_outcome(stolen, theft).unwrap();
+    world.destroy(stolen);
+    world.commit(bob, group, world.removing(laptop));
+    let undoing =
+        revoke_with(&mut world, laptop, stolen, &Revoking { keep: Vec::new(), recovery_key: Some(key) });
+    world.await_outcome(laptop, undoing).unwrap();
+    let link = crate::invites::invite(&mut world, bob, group, Role::Editor);
+    let join = crate::invites::accept(&mut world, laptop, &link);
+    world.await_outcome(laptop, join).expect("the join was refused");
+}
+
 #[test]
 fn a_pardon_is_of_no_use_after_a_later_revocation() {
     let mut world = World::new(1);

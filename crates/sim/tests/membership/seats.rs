@@ -373,16 +373,19 @@ fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
 
 /// As after an upgrade from a format that lacks them.
 fn restart_without_tables(world: &mut World, tables: &[u8]) {
+    let mut emptied = std::collections::BTreeSet::new();
     for node in world.nodes() {
         world.feed_node(node, |core| {
             let store = core.store_mut();
             for &table in tables {
                 let rows = store.scan(&[table][..]..&[table + 1][..], usize::MAX);
                 rows.iter().for_each(|(key, _)| store.delete(key));
+                emptied.extend(rows.first().map(|_| table));
             }
         });
         world.shut_down(node);
     }
+    assert_eq!(emptied, tables.iter().copied().collect(), "each table had rows");
     world.nodes().into_iter().for_each(|node| world.start(node));
 }
 

@@ -65,7 +65,7 @@ pub enum DeviceCommand {
     Revoke {
         /// A device, or an unused link code
         device: DeviceId,
-        /// A device that it linked, and that stays. This device always does
+        /// A device that stays, as this one always does. With the recovery key, it gets back seats that it had lost
         #[arg(long, value_name = "DEVICE")]
         keep: Vec<DeviceId>,
         /// Read the recovery key from standard input, and also undo the revocations that the device made

@@ -145,11 +145,16 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
         return Ok(());
     }
     let committed = session.confirm(group.add(&users, role)?).await?;
+    let members = group.members()?;
+    let mut not_added = 0;
     for (user, reason) in &committed.left_out {
-        eprintln!("{user} was left out: {}", output::printable(reason));
+        let is_member = members.iter().any(|member| member.user == *user);
+        not_added += usize::from(!is_member);
+        let what = if is_member { "added, but one of its devices has no seat" } else { "left out" };
+        eprintln!("{user} was {what}: {}", output::printable(reason));
     }
-    if !committed.left_out.is_empty() {
-        bail!("{} of {} users were not added", committed.left_out.len(), users.len());
+    if not_added > 0 {
+        bail!("{not_added} of {} users were not added", users.len());
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tessellate_sdk::{SqliteStorage, Store};
 
-use crate::harness::{Home, Relays};
+use crate::harness::{Home, Outcome, Relays};
 use crate::users::{devices, link};
 
 fn is_on_disk(home: &Home, secret: &[u8]) -> bool {
@@ -96,4 +96,24 @@ fn the_recovery_key_is_not_stored_and_can_be_replaced() {
     for home in [&next, &alice] {
         assert_eq!(home.board(&group), json!({ "a": "1" }));
     }
+}
+
+#[test]
+fn a_user_with_a_device_that_gets_no_seat_is_reported_as_added() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = bob.group_with(&[&alice]);
+    let stolen = link(&relays, &alice, "stolen");
+    let [laptop_id, stolen_id] = [&alice, &stolen].map(|home| devices(home, "this").remove(0));
+    stolen.board(&group);
+    stolen.ok(&["device", "revoke", &laptop_id]);
+    bob.ok(&["group", "remove", &group, &alice.user]);
+    std::fs::write(relays.path("key"), &alice.recovery_key).unwrap();
+    let mut undoing = alice.command(&["device", "revoke", &stolen_id, "--with-recovery-key"]);
+    Outcome::of(undoing.stdin(std::fs::File::open(relays.path("key")).unwrap())).expect(0);
+
+    let adding = bob.run(&["group", "add", &group, &alice.user]);
+    assert!(adding.stderr.contains("was added, but one of its devices has no seat"), "{adding:?}");
+    adding.expect(0);
+    bob.assert_members(&group, &[&alice, &bob]);
 }
