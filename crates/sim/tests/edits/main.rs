@@ -31,6 +31,7 @@ mod removal;
 mod restarts;
 mod resuming;
 mod returning_relays;
+mod short_visits;
 mod signing_twice;
 mod slow_repair;
 mod snapshots;

@@ -1,0 +1,52 @@
+//! Visits that end before any receipt comes do not fill relays with copies of an upload.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessellate_sim::{Fate, World, ms, relay};
+use tessellate_wire::Topic;
+use tessellate_wire::device::Request;
+
+use crate::snapshots::ask_for_snapshot;
+use crate::{request_from, team};
+
+#[test]
+#[should_panic(expected = "each visit stores the chunk again")]
+fn visits_that_end_before_a_snapshots_receipts_store_no_more_copies() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    world.set(ann, group, "key", &"x".repeat(10_000));
+    world.settle();
+    let sent = Rc::new(Cell::new(None));
+    let seen = sent.clone();
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { topic: topic @ Topic::Blob(..), .. }) = request_from(packet, ann) {
+            seen.set(Some(*topic));
+        }
+        Fate::Deliver
+    });
+    let mut upload = None;
+    for visit in 0..30 {
+        world.prefer_relay(ann, relay(visit % 5));
+        world.restart(ann);
+        world.open(ann, group);
+        if visit == 0 {
+            world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+            ask_for_snapshot(&mut world, ann, 0, group);
+        }
+        world.run_until("the snapshot's only chunk is sent", |_| sent.get().is_some());
+        let topic = sent.take();
+        assert_eq!(upload.or(topic), topic, "another snapshot is taken");
+        upload = topic;
+        world.pause(ann);
+        world.run_for(ms(500));
+    }
+    let topic = upload.unwrap();
+    for seat in 0..5 {
+        let owner = world.federation().owner(relay(seat), topic.shard());
+        let copies: u64 = world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum();
+        // At most one in each relay's log.
+        assert!(copies <= 5, "each visit stores the chunk again: {copies} copies");
+        assert!(copies > 0, "the chunk has not arrived");
+    }
+}
