@@ -199,6 +199,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`board unset` exited with 0 offline, and deleted nothing](bugs/client-unset-offline-exits-0.md)
 - [`board watch` ignored Ctrl-C while its output was full](bugs/reports-watch-misses-interrupt.md)
 - [`board watch` showed an old board once the relays refused the device](bugs/clients-watch-silent-when-shut-out.md)
+- [`group add` said that a user was not added who was](bugs/fixkeys-add-exits-1-but-adds.md)
 - [`group clear` erased refused edits that had never been reported](bugs/fixkeys-clear-erases-refused-unreported.md)
 - [`invite join` counted the wait for the link against its timeout](bugs/reports-invite-paste-timeout.md)
 - [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
@@ -232,6 +233,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [A member that proposes two values makes an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - **Open:** [One lying relay can fork a group](bugs/one-liar-can-fork-a-group.md)
+- **Partly open:** [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
 - [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)
 - [A proposal for a later slot stopped all of a group's changes](bugs/merge-future-slot-blocks-changes.md)
 - [A relay that came back from a cut handed edits to a removed device](bugs/removal-meets-a-heal.md)
