@@ -11,11 +11,11 @@ use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
-use crate::context::Core;
+use crate::context::{Context, Core};
 use crate::link::Link;
 use crate::membership::ContentKey;
 use crate::rows::{Table, Ticket, or_default};
-use crate::sealing::Payload;
+use crate::sealing::{Payload, stamp_of};
 use crate::{EditId, Edits, Store};
 
 /// The outbox holds plaintext, so that each attempt can be sealed in the newest epoch.
@@ -54,7 +54,7 @@ pub(super) struct Entry {
     pub has_receipts: bool,
     /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
     pub holders: RelaySet,
-    /// Of a chunk that was saved before a restart. Relays recognise only the same bytes.
+    /// Of a chunk that has been sent, for after a restart. Relays recognise only the same bytes.
     pub stamp: Option<SealStamp>,
     /// For edits, those receipts. Other members need them if this device is removed.
     pub proof: Option<Arc<SavedProof>>,
@@ -133,6 +133,16 @@ impl Entry {
 
     pub fn record_bytes(&self) -> usize {
         self.parcel.as_ref().map_or(0, |parcel| parcel.record.len())
+    }
+
+    /// Relays keep a chunk whose receipts the device does not stay for, and would keep it again if sealed anew.
+    pub fn store_stamp<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        let unsaved = self.parcel.as_ref().filter(|_| self.is_chunk() && !self.has_receipts);
+        let stamp = unsaved.and_then(|parcel| stamp_of(&parcel.record));
+        if stamp.is_some() && stamp != self.stamp {
+            self.stamp = stamp;
+            context.rows.put(Table::Holders.numbered(topic, self.rows.start), &(RelaySet::default(), stamp));
+        }
     }
 
     /// A fresh parcel, unless the last one will do. Only verbatim records can do without a `key`.

@@ -392,6 +392,7 @@ impl Queue {
             if !is_held && let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
                 clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
+                entry.store_stamp(&mut core.context, self.topic);
             }
             let Some(parcel) = &entry.parcel else { continue };
             self.in_flight += if entry.has_receipts { 0 } else { parcel.record.len() };
@@ -441,7 +442,7 @@ impl Queue {
         if entry.may_be_stored() {
             entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
         }
-        if entry.is_chunk() && entry.has_receipts {
+        if entry.is_chunk() && (entry.has_receipts || entry.stamp.is_some()) {
             context.rows.delete(Table::Holders.numbered(self.topic, entry.rows.start));
         }
         if entry.proof.is_some() {

@@ -93,7 +93,7 @@ impl Outbox {
         }
     }
 
-    /// Marks the chunks that were saved before the device last stopped.
+    /// Marks the chunks that were sent before the device last stopped. Only saved ones have holders.
     pub(super) fn load_holders<S: Store>(&mut self, context: &mut Context<S>) {
         for (topic, row, (holders, stamp)) in
             context.rows.scan::<(RelaySet, Option<SealStamp>)>(&Table::Holders.key())
@@ -103,7 +103,7 @@ impl Outbox {
                 continue;
             };
             let entry = &mut queue.entries[index];
-            (entry.has_receipts, entry.holders, entry.stamp) = (true, holders, stamp);
+            (entry.has_receipts, entry.holders, entry.stamp) = (!holders.is_empty(), holders, stamp);
             queue.report_saved(context);
         }
     }

@@ -11,7 +11,6 @@ use crate::snapshots::ask_for_snapshot;
 use crate::{request_from, team};
 
 #[test]
-#[should_panic(expected = "each visit stores the chunk again")]
 fn visits_that_end_before_a_snapshots_receipts_store_no_more_copies() {
     let mut world = World::new(1);
     let ([ann], group) = team(&mut world);
