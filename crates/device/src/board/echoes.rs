@@ -2,7 +2,10 @@
 //! not read is lost there, as after all five were restored from backups.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Header;
 use tessellate_wire::{DeviceId, GroupId, StreamId};
 
@@ -14,13 +17,40 @@ use crate::rows::{Rows, Table};
 use crate::sealing::{edits_of, parse_authored};
 use crate::{Edits, Store};
 
+/// The edits of one stream that have come back.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Echoed {
+    /// How many, up to the first gap.
+    count: u64,
+    /// Those beyond it, in order, with a gap before each. Logs are confirmed one by one, and so edits in any order.
+    beyond: Vec<Range<u64>>,
+}
+
+impl Echoed {
+    /// Returns whether any of them is new.
+    fn add(&mut self, new: Range<u64>) -> bool {
+        if new.end <= self.count || self.beyond.iter().any(|old| old.start <= new.start && new.end <= old.end)
+        {
+            return false;
+        }
+        let touching = self.beyond.extract_if(.., |old| old.start <= new.end && new.start <= old.end);
+        let joined = touching.fold(new.clone(), |all, old| all.start.min(old.start)..all.end.max(old.end));
+        if joined.start <= self.count {
+            self.count = joined.end;
+        } else {
+            self.beyond.insert(self.beyond.partition_point(|old| old.start < joined.start), joined);
+        }
+        true
+    }
+}
+
 pub(super) struct Echoes {
     author: DeviceId,
-    /// For each own stream that has more, how many edits have come back in the confirmed part of the logs.
-    confirmed: BTreeMap<StreamId, u64>,
+    /// For each own stream that has more, the edits that have come back in the confirmed part of the logs.
+    confirmed: BTreeMap<StreamId, Echoed>,
     has_changed: bool,
-    /// The ends of records beyond that part, which is read again after a restart.
-    unconfirmed: Vec<(StreamId, u64, Place)>,
+    /// The edits in records beyond that part, which is read again after a restart.
+    unconfirmed: Vec<(StreamId, Range<u64>, Place)>,
     /// How many had left the outbox before witnesses were asked.
     settled: Vec<(StreamId, u64)>,
 }
@@ -39,31 +69,38 @@ impl Echoes {
 
     pub fn note_own(&mut self, edits: &Edits) {
         self.has_changed |= !self.confirmed.contains_key(&edits.first.stream);
-        self.confirmed.entry(edits.first.stream).or_insert(edits.first.sequence);
+        let echoed = Echoed { count: edits.first.sequence, beyond: Vec::new() };
+        self.confirmed.entry(edits.first.stream).or_insert(echoed);
     }
 
     pub fn handle_arrival(&mut self, Arrival { record, place, .. }: &Arrival) {
-        let is_awaited =
-            |header: Header| header.author == self.author && self.confirmed.contains_key(&header.stream);
-        if Header::of(record).is_some_and(is_awaited)
-            && let Some(edits) = parse_authored(record).as_ref().and_then(edits_of)
-        {
-            self.unconfirmed.push((edits.first.stream, edits.sequences().end, *place));
+        if let Some(edits) = self.awaited_in(record) {
+            self.unconfirmed.push((edits.first.stream, edits.sequences(), *place));
         }
     }
 
-    pub fn handle_snapshot(&mut self, streams: &[(StreamKey, u64)]) {
+    /// The records that a snapshot covers are never read. It has either merged them or holds them `waiting`.
+    pub fn handle_snapshot<'a>(
+        &mut self,
+        streams: &[(StreamKey, u64)],
+        waiting: impl Iterator<Item = &'a Bytes>,
+    ) {
         let author = self.author;
         let own = streams.iter().filter(|((other, _), _)| *other == author);
-        own.for_each(|((_, stream), end)| self.raise(*stream, *end));
+        own.for_each(|((_, stream), end)| self.confirm(*stream, 0..*end));
+        for record in waiting {
+            if let Some(edits) = self.awaited_in(record) {
+                self.confirm(edits.first.stream, edits.sequences());
+            }
+        }
     }
 
     pub fn handle_confirmed(&mut self, cursor: &Cursor, replica: &Replica) {
         let echoes: Vec<_> =
             self.unconfirmed.extract_if(.., |(.., place)| cursor.is_confirmed(*place)).collect();
-        echoes.into_iter().for_each(|(stream, end, _)| self.raise(stream, end));
+        echoes.into_iter().for_each(|(stream, sequences, _)| self.confirm(stream, sequences));
         self.unconfirmed.shrink_to(2 * self.unconfirmed.len());
-        self.confirmed.retain(|stream, count| *count < replica.next(&(self.author, *stream)));
+        self.confirmed.retain(|stream, echoed| echoed.count < replica.next(&(self.author, *stream)));
     }
 
     pub fn handle_retreat(&mut self, cursor: &Cursor) {
@@ -86,14 +123,44 @@ impl Echoes {
     /// Call it once all that those witnesses hold is read.
     pub fn take_loss(&mut self) -> bool {
         std::mem::take(&mut self.settled).into_iter().any(|(stream, count)| {
-            self.confirmed.get(&stream).is_some_and(|confirmed| *confirmed < count)
-                && !self.unconfirmed.iter().any(|(other, end, _)| *other == stream && *end >= count)
+            self.confirmed.get(&stream).cloned().is_some_and(|mut echoed| {
+                let unconfirmed = self.unconfirmed.iter().filter(|(other, ..)| *other == stream);
+                unconfirmed.for_each(|(_, sequences, _)| _ = echoed.add(sequences.clone()));
+                echoed.count < count
+            })
         })
     }
 
-    fn raise(&mut self, stream: StreamId, end: u64) {
-        if let Some(count) = self.confirmed.get_mut(&stream).filter(|count| **count < end) {
-            (*count, self.has_changed) = (end, true);
+    fn awaited_in(&self, record: &Bytes) -> Option<Edits> {
+        Header::of(record)
+            .filter(|header| header.author == self.author && self.confirmed.contains_key(&header.stream))?;
+        edits_of(&parse_authored(record)?)
+    }
+
+    fn confirm(&mut self, stream: StreamId, sequences: Range<u64>) {
+        self.has_changed |= self.confirmed.get_mut(&stream).is_some_and(|echoed| echoed.add(sequences));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::{decode, encode};
+
+    use super::Echoed;
+
+    #[test]
+    fn echoes_count_up_to_the_first_gap_in_any_order_and_across_restarts() {
+        let ranges: Vec<_> = (0..5).flat_map(|start| (start + 1..=5).map(move |end| start..end)).collect();
+        for choice in 0..ranges.len().pow(4) {
+            let (mut echoed, mut seen) = (Echoed::default(), 0u32);
+            for digit in 0..4 {
+                let range = ranges[choice / ranges.len().pow(digit) % ranges.len()].clone();
+                let before = seen;
+                range.clone().for_each(|sequence| seen |= 1 << sequence);
+                assert_eq!(echoed.add(range), seen != before);
+                echoed = decode(&encode(&echoed)).unwrap();
+                assert_eq!(echoed.count, u64::from(seen.trailing_ones()));
+            }
         }
     }
 }

@@ -131,7 +131,7 @@ impl Snapshot {
         let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.add_and_store(core, self.state, false);
-        content.echoes.handle_snapshot(&self.streams);
+        content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         content.skipped.skip_to(&reach);

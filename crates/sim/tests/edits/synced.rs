@@ -171,3 +171,39 @@ fn so_does_a_writer_that_has_only_read_it() {
     let (mut world, [_, bob, viewer], group) = restore_all(7, true, Duration::from_secs(40));
     assert_published_again(&mut world, [bob, viewer], group);
 }
+
+/// Bob has confirmed Ann's first edit and so hands in only her second, which he still keeps. She has confirmed neither.
+#[test]
+fn an_author_notices_a_lost_edit_although_a_later_one_comes_back() {
+    let mut world = World::new(8);
+    let ([ann, bob], group) = team(&mut world);
+    let viewer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    world.set(ann, group, "early", "1");
+    world.settle();
+    world.kill(viewer);
+    let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    world.set(ann, group, "first", "1");
+    world.run_for(ms(500));
+    world.restart(bob);
+    world.run_until("Bob has confirmed it", |world| is_synced(world, bob, group));
+    world.set(ann, group, "second", "1");
+    world
+        .run_until("both have left the outbox", |world| world.device(ann).board_status(group).unsettled == 0);
+    assert!(world.board(bob, group).contains_key("second"));
+
+    world.pause(ann);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(Duration::from_secs(10));
+    world.resume(ann);
+    world.run_for(Duration::from_secs(10));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(Duration::from_secs(40));
+
+    world.start(viewer);
+    world.open(viewer, group);
+    assert_eq!(has_when_synced(&mut world, viewer, group, 60), Some(true), "a saved edit is hidden");
+    assert_eq!(world.board(viewer, group), world.board(ann, group));
+}

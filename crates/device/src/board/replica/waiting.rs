@@ -52,6 +52,10 @@ impl Pending {
         self.waiting.keys().any(|(.., waiting)| waiting == digest)
     }
 
+    pub fn waiting_records(&self) -> impl Iterator<Item = &Bytes> {
+        self.waiting.values().map(|waiting| &waiting.record)
+    }
+
     /// A record that is left with no place goes too. It waits again once it is read.
     pub fn keep_places(&mut self, is_kept: impl Fn(Place) -> bool) {
         self.waiting.retain(|_, waiting| {
