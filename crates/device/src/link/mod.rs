@@ -101,17 +101,15 @@ impl Link {
         self.reachable().iter().filter(|relay| !busy.contains(*relay)).count()
     }
 
-    /// How many relays are in reach, and not turning records away.
-    pub fn storing_relays(&self) -> usize {
+    /// The relays that are in reach, and not turning records away.
+    pub fn storing_relays(&self) -> RelaySet {
         let swamped = self.word().map(|word| word.swamped).unwrap_or_default();
-        self.reachable().iter().filter(|relay| !swamped.contains(*relay)).count()
+        self.reachable().iter().filter(|relay| !swamped.contains(*relay)).collect()
     }
 
     /// Whether this many relays are in reach, but too many of them are swamped for as many receipts.
     pub fn is_short_of_signers(&self, wanted: usize, now: Time) -> bool {
-        let swamped = self.word().map(|word| word.swamped).unwrap_or_default();
-        let able = self.reachable().iter().filter(|relay| !swamped.contains(*relay));
-        able.count() < wanted && wanted <= self.reachable().len() && !self.has_strikes(now)
+        self.storing_relays().len() < wanted && wanted <= self.reachable().len() && !self.has_strikes(now)
     }
 
     pub fn connectivity(&self) -> Connectivity {

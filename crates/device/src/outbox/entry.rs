@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::SealStamp;
-use tessellate_wire::limits::SETTLED_RELAYS;
+use tessellate_wire::limits::{SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
@@ -124,11 +124,17 @@ impl Entry {
         self.parcel.as_ref().is_some_and(|parcel| parcel.signers.len() >= SETTLED_RELAYS)
     }
 
-    /// Whether sending it gains nothing: it is saved, the own relay has it, and no third relay can sign.
+    /// Whether sending it gains nothing: it is saved, the own relay has signed, and no third relay can.
     pub fn can_rest(&self, link: &Link) -> bool {
         self.has_receipts
-            && link.storing_relays() < SETTLED_RELAYS
+            && !self.has_new_signer_in_reach(link)
             && link.relay().is_some_and(|relay| self.holders.contains(relay))
+    }
+
+    /// Even one of only two relays in reach is worth a resend, since the other may have lost its copy.
+    pub fn has_new_signer_in_reach(&self, link: &Link) -> bool {
+        let storing = link.storing_relays();
+        storing.len() >= SAVED_RELAYS && storing.iter().any(|relay| !self.holders.contains(relay))
     }
 
     pub fn record_bytes(&self) -> usize {

@@ -264,7 +264,8 @@ impl Queue {
         let [save_delay, settle_delay] = [SAVED_RELAYS, SETTLED_RELAYS]
             .map(|signers| SWAMPED_WAIT * context.link.is_short_of_signers(signers, context.now()).into());
         let settled_by = oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings) + settle_delay;
-        if context.link.storing_relays() < SETTLED_RELAYS
+        if context.link.storing_relays().len() < SETTLED_RELAYS
+            && !(oldest.has_receipts && oldest.has_new_signer_in_reach(&context.link))
             && self.settles_from < context.now() + SETTLE_WITHIN / 2
         {
             // A third relay that returns has to catch up, and is not helped by every writer resending at once.

@@ -241,8 +241,9 @@ impl Witnesses {
         let is_expired = context.is_due(topic, expiry);
         let reachable = context.link.reachable();
         // A relay that turns records away bears no witness to them, and one that is out of reach cannot.
-        let has_four =
-            !self.is_synced && topic.group().is_some() && context.link.storing_relays() >= WITH_ONE_SIGNER;
+        let has_four = !self.is_synced
+            && topic.group().is_some()
+            && context.link.storing_relays().len() >= WITH_ONE_SIGNER;
         let needed = if has_four { WITH_ONE_SIGNER } else { MAJORITY };
         if round.answers.len() >= needed {
             let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));

@@ -290,3 +290,29 @@ fn short_visits_without_edits_leave_few_snapshots() {
     let count = uploads.borrow().len();
     assert!(count <= 5, "short visits pile up snapshots: {count}");
 }
+
+#[test]
+fn a_saved_edit_is_sent_again_when_one_signer_has_lost_it_and_the_other_is_gone() {
+    for meets_at_once in [true, false] {
+        let mut world = World::new(1);
+        let ([ann, bob], group) = team(&mut world);
+        world.kill(bob);
+        (2..5).for_each(|seat| world.kill(relay(seat)));
+        world.run_for(ms(10_000));
+        assert!(save(&mut world, ann, group, "first"));
+        world.run_for(ms(1_000));
+        world.kill(relay(0));
+        world.wipe(relay(1));
+        world.cut(ann, relay(2));
+        world.start(relay(1));
+        world.run_for(ms(if meets_at_once { 0 } else { 20_000 }));
+        world.start(relay(2));
+        world.run_for(ms(10_000));
+        assert!(save(&mut world, ann, group, "second"));
+        world.start(bob);
+        world.open(bob, group);
+        let has_both =
+            |world: &mut World| world.board(bob, group).get("key").is_some_and(|it| it == "second");
+        assert!(world.run_within(MINUTE, has_both), "Bob lacks the edits");
+    }
+}
