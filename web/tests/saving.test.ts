@@ -147,6 +147,18 @@ test('close() and signOut() reject if a document has edits that they would lose'
   assert.equal(await ada.page.evaluate(close), 'unsaved');
 });
 
+const CANNOT_TELL = { todo: 'a provider that never connects does not learn what the device holds' };
+test('close() resolves for a saved document whose new provider never connected', CANNOT_TELL, async () => {
+  const [ada, , board] = await pair();
+  await save(ada.page, 'key', 'saved');
+  await ada.page.evaluate((board) => {
+    const { doc } = provider;
+    provider.destroy();
+    new lib.TessellateProvider(client, board, doc, { connect: false });
+    return client.close();
+  }, board);
+});
+
 test('a board’s id may have white space and capitals, and a malformed one ends the wait', async () => {
   const [ada, , board] = await pair();
   await ada.page.evaluate((board) => lib.open(`${board.toUpperCase()}\n`), board);

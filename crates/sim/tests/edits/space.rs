@@ -316,3 +316,20 @@ fn a_saved_edit_is_sent_again_when_one_signer_has_lost_it_and_the_other_is_gone(
         assert!(world.run_within(MINUTE, has_both), "Bob lacks the edits");
     }
 }
+
+#[test]
+fn saved_chunks_are_sealed_only_once_more_in_a_new_epoch() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    crate::resuming::withhold_third_receipts(&mut world, ann);
+    let topic = Topic::Blob(group, attach(&mut world, ann, group, 200_000));
+    world.commit(bob, group, Change::Rotate);
+    let restart = |_| {
+        world.restart(ann);
+        world.open(ann, group);
+        world.run_for(ms(2_000));
+        (world.group(ann, group).unwrap().epoch, records_at(&mut world, 0, topic))
+    };
+    let after_each: Vec<_> = (0..6).map(restart).collect();
+    assert_eq!(after_each[2], after_each[5], "chunks are stored at every start");
+}

@@ -261,3 +261,14 @@ async fn an_edit_that_is_sent_again_after_a_move_is_signed_for_where_it_lies() {
     relays.restart([2]);
     soon(board.saved(set(&board, "b", "2"))).await.unwrap();
 }
+
+#[test]
+fn an_edit_is_confirmed_while_three_relays_are_full() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    (2..5).for_each(|node| relays.set_disk_full(node, true));
+    for value in ["1", "2"] {
+        alice.ok(&["board", "set", &group, "key", value, "--timeout", "20"]);
+    }
+}

@@ -211,11 +211,12 @@ impl Session {
         anyhow!("cannot tell yet whether this device is in the group, so nothing was changed: {reason}")
     }
 
-    /// Without a majority no sync can end, and the device's own relay has all that can be had.
+    /// Without a majority that can bear witness no sync ends, and the device's own relay has all that can be had.
+    /// Relays that are full or being refilled are in reach all the same, so only time shows that.
     async fn read_without_majority(&self, board: &Board) -> Result<(), Error> {
-        while !(matches!(self.client.connectivity()?, Connectivity::CutOff { .. })
-            && board.status()?.is_caught_up)
-        {
+        let halfway = self.halfway();
+        let is_cut_off = || self.client.connectivity().map(|it| matches!(it, Connectivity::CutOff { .. }));
+        while !((is_cut_off()? || Instant::now() >= halfway) && board.status()?.is_caught_up) {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
