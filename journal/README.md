@@ -156,6 +156,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Saving, refused work and the device's store
 
+- **Open:** [`close()` rejects for a document that is wholly saved](bugs/fixboards-close-rejects-saved-document.md)
 - **Partly open:** [Damage at the end of a store's log dropped `local` edits without an error](bugs/client-node-log-damage-silent.md)
 - **Partly open:** [One changed bit in a row's key hid an unsent edit](bugs/client-k7-damaged-key.md)
 - **Partly open:** [One download that did not fit stopped a browser's device for good](bugs/clients-download-fills-browser-for-good.md)
@@ -173,6 +174,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [After an undo in an SDK app, browsers never showed its later edits](bugs/clients-sdk-undo-hides-later-edits.md)
 - [An `ArrayBuffer` or a `Blob` was saved as an empty attachment](bugs/reports-empty-attachment.md)
 - [An attachment that was given up went from `local` to `saved`](bugs/client-refused-attachment-saved.md)
+- [An author stopped resending to a signer that had lost its disk](bugs/fixremoval-rests-at-wiped-holder.md)
 - [An update that was applied before the board had loaded was never stored](bugs/client-update-before-load.md)
 - [`close()` resolved although the disk had refused the edits](bugs/client-close-on-full-disk.md)
 - [`destroy()` dropped edits that were made just after the provider](bugs/reports-early-destroy.md)
@@ -204,6 +206,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`invite join` counted the wait for the link against its timeout](bugs/reports-invite-paste-timeout.md)
 - [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
 - [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
+- [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
 
 ### Boards, snapshots and syncing
 
@@ -222,6 +225,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A plain import took over the history of the board that it was exported from](bugs/client-import-inherits-history.md)
 - [A second import with `--keep-history` exited with 0 and kept nothing](bugs/client-keep-history-reimport.md)
 - [A synced board lacked a removed writer's saved edit](bugs/member-k12-synced-without-edit.md)
+- [After all five relays were restored, a writer's new edits were saved and nobody saw them](bugs/fixboards-saved-edits-hidden-after-restore.md)
 - [`attachment(id)` handed out a removed attachment](bugs/client-removed-attachment-returned.md)
 - [Deeply nested types crashed every member that deleted them](bugs/merge-nested-types-crash.md)
 - [`move-in.js` moved only the first update of a file](bugs/client-move-in-drops-trailing-updates.md)
@@ -296,7 +300,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - **Open:** [A group whose edits are refused cannot make room](bugs/data-quota-lockout.md)
 - **Partly open:** [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
-- **Partly open:** [Short visits left snapshots that nothing freed](bugs/data-orphan-snapshots.md)
+- **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
+- [After a new epoch, every command stored a saved attachment again](bugs/fixremoval-commands-store-saved-blob-again.md)
 - [An idle writer filled the last two relays](bugs/data-idle-writer-fills-last-relays.md)
 - [Every start stored saved blobs again](bugs/data-restart-stores-again.md)
 - [Giving space back filled the disk](bugs/data-reclaim-fills-disk.md)
