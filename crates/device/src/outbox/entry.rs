@@ -143,11 +143,12 @@ impl Entry {
 
     /// Relays keep a chunk whose receipts the device does not stay for, and would keep it again if sealed anew.
     pub fn store_stamp<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
-        let unsaved = self.parcel.as_ref().filter(|_| self.is_chunk() && !self.has_receipts);
-        let stamp = unsaved.and_then(|parcel| stamp_of(&parcel.record));
+        let chunk = self.parcel.as_ref().filter(|_| self.is_chunk());
+        let stamp = chunk.and_then(|parcel| stamp_of(&parcel.record));
         if stamp.is_some() && stamp != self.stamp {
             self.stamp = stamp;
-            context.rows.put(Table::Holders.numbered(topic, self.rows.start), &(RelaySet::default(), stamp));
+            let holders = if self.has_receipts { self.holders } else { RelaySet::default() };
+            context.rows.put(Table::Holders.numbered(topic, self.rows.start), &(holders, stamp));
         }
     }
 
