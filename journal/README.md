@@ -154,6 +154,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers of release 0.4.0.
 Those marked as open or partly open are among the [known issues](../README.md#known-issues).
 
+[What the fixes cost an edit](what-the-fixes-cost.md) has the timing of them all together.
+
 ### Saving, refused work and the device's store
 
 - **Open:** [`close()` rejects for a document that is wholly saved](bugs/fixboards-close-rejects-saved-document.md)
@@ -206,7 +208,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`invite join` counted the wait for the link against its timeout](bugs/reports-invite-paste-timeout.md)
 - [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
 - [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
-- [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
+- **Partly open:** [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
 
 ### Boards, snapshots and syncing
 
@@ -275,6 +277,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - **Open:** [A member cannot save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
+- **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
 - **Partly open:** [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)

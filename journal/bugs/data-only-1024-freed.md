@@ -11,3 +11,5 @@ A model tester of 6dba9c2 found it, while testing data and storage. After 1,033 
 **What remains.** One snapshot still frees at most 1,024, and the rest wait for later ones, which come only with more edits. The tester's script waits for one snapshot only. The list still grows by 16 bytes for each removal.
 
 **Cost.** One signature check and one sort for each notice read.
+
+**A second opinion.** A model tester judged the original case right, since the manual promises to free an attachment after the next snapshot. On real processes it also saw no further snapshot within 135 more edits and 90 s, in one run of two. So the bug is open.

@@ -1,0 +1,15 @@
+# What the fixes of 0.5.0 cost an edit
+
+We timed `tessellate-lab run workloads/steady.toml --seed 31` at 6dba9c2 and af0fa51 in turn, three runs each. Both were release builds, on a 32-core AMD EPYC virtual machine that ran nothing else.
+The workload has 10,371 devices and 21,000 edits a second. No run was void or had a violation.
+
+| | 6dba9c2 | af0fa51 |
+|---|---|---|
+| Saved, p99 beyond the links' delays, ms | 46.9, 42.5, 42.5 | 42.8, 44.8, 44.0 |
+| Seen, p99 beyond the links' delays, ms | 34.8, 30.7, 31.6 | 29.1, 35.6, 32.8 |
+| Relay CPU for each edit, µs | 177, 167, 164 | 172, 163, 171 |
+| Longest stall, ms | 360, 304, 242 | 416, 408, 350 |
+
+The first three differ by less than their spread. The longest stall was higher in each pair, which three runs do not settle, and we did not look for a cause. Relays made about 1.5% more signatures and checks.
+
+The workload has no faults and uses the Rust SDK, so it says nothing of the npm package or of the costs under faults that the changelog lists.
