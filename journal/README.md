@@ -237,7 +237,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Removal, revocation and consensus
 
 - **Open:** [A member that proposes two values makes an epoch wait for all five relays](bugs/member-proposes-twice.md)
-- **Open:** [Six of 3,000 fresh seeds fail around a removal](bugs/seeds-that-fail-at-a-removal.md)
+- **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - **Open:** [One lying relay can fork a group](bugs/one-liar-can-fork-a-group.md)
 - **Partly open:** [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)

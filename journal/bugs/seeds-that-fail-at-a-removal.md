@@ -1,10 +1,23 @@
-# Six of 3,000 fresh seeds fail around a removal
+# Six of 3,000 fresh seeds failed around a removal
 
-**Open.** A sweep of seeds 6,400,000 to 6,403,000 at 1d26e1b found them. Seeds 6,200,000 to 6,203,000 had all passed at 57f97db, before members entered a removal's epoch at once, and before the checks of removal ran with a liar. Neither kind has been traced to its end.
+**Found by** a sweep of seeds 6,400,000 to 6,403,000 at 1d26e1b. Seeds 6,200,000 to 6,203,000 had all passed at 57f97db, before members entered a removal's epoch at once, and before the checks of removal ran with a liar. There were two kinds.
 
-| Seeds | What fails | What is known |
-|---|---|---|
-| 6401917, 6402449, 6402788, 6402881 | A removed device shows an edit that was made after the honest relays enforced its removal. | Each has a relay that ignores removals, and this check used to be off with a liar. In 6402881 that relay handed over the last records, which were sealed in the epoch before the removal. So this is probably the leak through a liar that 0.4.0 had too. The check may also blame honest relays for it. |
-| 6401345, 6401897 | A device reports a removal's epoch, and did not report the one before. | In 6401897 there is no liar. The device reported epochs 3 and 5, after it was told that 5 was withheld. Events now wait for a removal's release, so one may be lost or overtaken, or the check may see them in the wrong order. This kind is probably new. |
+## A device seemed to skip the epoch before a removal (6401345, 6401897)
 
-**Tests.** `a_removed_device_is_handed_nothing_beside_a_relay_that_ignores_removals` and `a_device_reports_every_epoch_before_a_withheld_removal`, in `crates/sim/tests/seeds.rs`, play one seed each and are expected to fail. They should become scripts.
+**Wrong guess.** Events wait for a removal's release, so one might be lost or overtaken on its way to the app. No app ever saw the gap.
+
+**Cause.** In both seeds the device's store failed in the turn that brought the two epochs. A failed turn drops its events, but the device still listed the withheld one as due, and the simulator's checks read that list. A failed device gives no further events, so the list was wrong.
+
+**Fix.** A device that fails forgets what it was withholding.
+
+**Test.** `a_device_whose_store_fails_has_no_word_of_a_removal_left_to_give`, in `crates/sim/tests/edits/old_keys.rs`.
+
+## A removed device read edits beside a liar (6401917, 6402449, 6402788, 6402881)
+
+**Cause.** In all four the sender was at the lying relay, which had not passed the removal on. So the sender used the old key, and the liar handed the records to the removed device. No honest relay handed over anything. The edits were made from 60 ms to about 10 s after the honest relays knew.
+
+**The check was wrong.** It speaks of what honest relays hand over, but it blamed them for all that the removed device held. No design could pass it: a sender cannot know of a commit before the news has had time to reach it, and its own relay decides when that is. The check now leaves out only the edits that existed when a liar last served that device. At 6dba9c2 it was off in every run with a liar.
+
+**What is left is open.** The time for which a liar can keep a sender on the old key can be bounded, and is too long. A device seals nothing once a receipt or a witness names a newer epoch, which took 0.3 s in a script. If the liar also drops those, the device goes on until it leaves that relay, which took 5.3 s.
+
+**Tests.** `a_sender_whose_relay_ignores_the_removal_soon_gives_up_the_old_key` passes. `a_sender_whose_relay_hides_all_word_of_the_removal_soon_gives_up_the_old_key` is expected to fail.

@@ -83,6 +83,7 @@ impl<S: Store, D: Document> Device<S, D> {
             (self.has_failed, self.deadline) = (true, None);
             context.link.shut_down();
             context.events = [Event::Failed(error)].into();
+            self.withheld.clear();
         }
     }
 

@@ -123,8 +123,11 @@ impl Checks {
         self.see_forgery(packet);
     }
 
-    /// Votes and certificates count whoever sends them.
+    /// Votes, certificates and records count whoever sends them.
     pub fn see_forgery(&mut self, packet: &Packet) {
+        if packet.from.relay().is_some_and(|relay| self.liars.contains(relay)) {
+            self.removals.see_from_liar(packet, self.edits.made.len());
+        }
         match &packet.message {
             Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) => self.epochs.see_vote(vote),
             Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Epochs { epochs, .. }))

@@ -24,6 +24,8 @@ pub struct Removals {
     taken_in: Map<(LogId, Hash), u64>,
     /// The latest of those among the records that each device was handed.
     handed: BTreeMap<(Dev, GroupId), (u64, Hash)>,
+    /// How many edits had been made when a liar last handed the device records of the group.
+    served_by_liar: Map<(Dev, GroupId), usize>,
     /// The devices in each epoch, by a member's word.
     seats: Map<(GroupId, u64), Set<DeviceId>>,
     /// A thief's device, with the epoch from which it is out of each group that existed when it was revoked.
@@ -59,6 +61,19 @@ impl Removals {
             }
             _ => {}
         }
+    }
+
+    pub fn see_from_liar(&mut self, packet: &Packet, edits_made: usize) {
+        if let Message::ToDevice(ToDevice::Run { topic, .. } | ToDevice::Page { topic, .. }) = &packet.message
+            && let (Place::Device(device), Some(group)) = (packet.to, topic.group())
+        {
+            self.served_by_liar.insert((device, group), edits_made);
+        }
+    }
+
+    /// How many of the first edits the device may have had from a liar. Only honest relays can have brought the rest.
+    pub fn edits_open_to_liar(&self, device: Dev, group: GroupId) -> usize {
+        self.served_by_liar.get(&(device, group)).copied().unwrap_or(0)
     }
 
     /// The node may have lost what it held.

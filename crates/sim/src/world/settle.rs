@@ -278,9 +278,8 @@ impl World {
     fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
         let Some(document) = self.device(removed).document(group) else { return };
         let text = read_text(document);
-        for made in
-            self.checks.edits.made.iter().filter(|made| made.group == group && made.enforced_epoch >= removal)
-        {
+        let later = &self.checks.edits.made[self.checks.removals.edits_open_to_liar(removed, group)..];
+        for made in later.iter().filter(|made| made.group == group && made.enforced_epoch >= removal) {
             let id = self.device_id(removed);
             let is_leaked = made.id.author != id
                 && text.contains(&made.mark)
