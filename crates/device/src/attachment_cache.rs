@@ -4,10 +4,10 @@
 //! have signed for. Those of a group that the device has left stay, since relays would no longer hand them over.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{Set, Topic};
+use tessellate_wire::{BlobId, GroupId, Set, Topic};
 
 use crate::context::Core;
-use crate::rows::Table;
+use crate::rows::{Table, or_default};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{Store, StoreError, blob};
 
@@ -25,6 +25,12 @@ struct Listing {
     /// The date, and a count that orders the uses within one second.
     used_at: (u64, u64),
     bytes: u64,
+    /// The same of its first listing.
+    #[serde(deserialize_with = "or_default")]
+    listed_at: (u64, u64),
+    /// Relays have lost something since, and have yet to show that they hold this.
+    #[serde(deserialize_with = "or_default")]
+    is_doubted: bool,
 }
 
 impl<S: Store> Core<S> {
@@ -45,7 +51,8 @@ impl<S: Store> Core<S> {
     /// From now on it may be dropped.
     pub fn list_attachment(&mut self, topic: Topic) {
         let (context, key) = (&mut self.context, Table::Cached.of_topic(topic));
-        let earlier = context.rows.get(&key).map(|listing: Listing| listing.bytes);
+        let listing: Option<Listing> = context.rows.get(&key);
+        let earlier = listing.as_ref().map(|listing| listing.bytes);
         let bytes = earlier.unwrap_or_else(|| {
             let mut keys = context.rows.keys(&Table::Chunk.of_topic(topic));
             keys.retain(|key| blob::is_chunk_key(key));
@@ -62,10 +69,42 @@ impl<S: Store> Core<S> {
         let cache = &mut context.cache;
         cache.uses += 1;
         cache.bytes = cache.bytes.map(|total| total + bytes - earlier.unwrap_or(0));
-        context.rows.put(key, &Listing { used_at: (context.clock.unix_s, cache.uses), bytes });
+        let used_at = (context.clock.unix_s, cache.uses);
+        let (listed_at, is_doubted) = listing.map_or((used_at, false), |old| (old.listed_at, old.is_doubted));
+        context.rows.put(key, &Listing { used_at, bytes, listed_at, is_doubted });
         if cache.bytes.is_none_or(|total| total > context.config.attachment_cache_bytes) {
             self.drop_oldest_attachments(topic);
         }
+    }
+
+    /// Relays cannot supply it again for now.
+    pub fn unlist_attachment(&mut self, topic: Topic) {
+        self.context.rows.delete(Table::Cached.of_topic(topic));
+    }
+
+    pub fn last_uploaded_attachment(&self, group: GroupId) -> Option<Topic> {
+        let listed = self.listed_of(group).into_iter();
+        let own = listed.filter(|(topic, _)| blob::is_own_attachment(&self.context.rows, *topic));
+        own.max_by_key(|(_, listing)| listing.listed_at).map(|(topic, _)| topic)
+    }
+
+    pub fn doubted_attachments(&self, group: GroupId) -> Vec<Topic> {
+        let doubted = self.listed_of(group).into_iter().filter(|(_, listing)| listing.is_doubted);
+        doubted.map(|(topic, _)| topic).collect()
+    }
+
+    pub fn doubt_attachments(&mut self, group: GroupId) {
+        self.listed_of(group).into_iter().for_each(|(topic, _)| _ = self.set_doubted(topic, true));
+    }
+
+    /// Returns whether it was in doubt before.
+    pub fn set_doubted(&mut self, topic: Topic, is_doubted: bool) -> bool {
+        let (rows, key) = (&mut self.context.rows, Table::Cached.of_topic(topic));
+        let Some(listing) = rows.get::<Listing>(&key) else { return false };
+        if listing.is_doubted != is_doubted {
+            rows.put(key, &Listing { is_doubted, ..listing });
+        }
+        listing.is_doubted
     }
 
     pub fn keys_of_cached_attachments(&self) -> Vec<Vec<u8>> {
@@ -80,17 +119,25 @@ impl<S: Store> Core<S> {
         prefixes.flat_map(|prefix| self.context.rows.keys(&prefix)).collect()
     }
 
+    fn listed_of(&self, group: GroupId) -> Vec<(Topic, Listing)> {
+        let any = Table::Cached.of_topic(Topic::Blob(group, BlobId([0; 16])));
+        self.listed(&any[..any.len() - size_of::<BlobId>()])
+    }
+
+    fn listed(&self, prefix: &[u8]) -> Vec<(Topic, Listing)> {
+        let rows = &self.context.rows;
+        let keys = rows.keys(prefix).into_iter();
+        keys.filter_map(|key| Some((Topic::from_key(&key[1..])?, rows.get(&key)?))).collect()
+    }
+
     fn may_fetch_again(&self, topic: Topic) -> bool {
         topic.group().is_some_and(|group| self.epoch(group).is_some())
     }
 
     /// It makes a tenth of the room free, so that the list is not gone through for each new attachment.
     fn drop_oldest_attachments(&mut self, newest: Topic) {
-        let rows = &self.context.rows;
-        let listed = rows.keys(&Table::Cached.key()).into_iter();
-        let mut listed: Vec<(Topic, Listing)> =
-            listed.filter_map(|key| Some((Topic::from_key(&key[1..])?, rows.get(&key)?))).collect();
-        listed.retain(|(topic, _)| self.may_fetch_again(*topic));
+        let mut listed = self.listed(&Table::Cached.key());
+        listed.retain(|(topic, listing)| self.may_fetch_again(*topic) && !listing.is_doubted);
         listed.sort_by_key(|(_, listing)| listing.used_at);
         let context = &mut self.context;
         let (mut total, limit) =

@@ -10,10 +10,10 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{GroupId, Refusal, RelayId, RelaySet, Time, Topic, encode};
+use tessellate_wire::{GroupId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
-use crate::blob_name::proved_data;
+use crate::blob_name::{Name, proved_data};
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
 use crate::membership::{Authority, Host};
@@ -50,6 +50,12 @@ pub fn is_chunk_key(key: &[u8]) -> bool {
 /// A blob's own row, beside its numbered chunks, says that all of them are there, and since format 3 how many.
 pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
+}
+
+/// How many chunks a stored blob has, and its name. One from release 0.4 or earlier has none.
+pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Name)> {
+    let (count, name): (u64, Option<Name>) = decode(&rows.get_bytes(&Table::Chunk.of_topic(topic))?).ok()?;
+    Some((count, name?))
 }
 
 /// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
@@ -90,7 +96,7 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         }
         let rows = context.rows.scan_bytes(&key);
         let chunks: Vec<&[u8]> = rows.iter().filter(|row| row.0 != key).map(|(_, data)| &data[..]).collect();
-        if context.rows.left_out() == left_out && (count.is_empty() || count == encode(&chunks.len())) {
+        if context.rows.left_out() == left_out && (count.is_empty() || count.starts_with(&encode(&chunks.len()))) {
             return Availability::Stored(chunks.concat());
         }
         delete(&mut context.rows, topic);
@@ -107,10 +113,10 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
     Availability::Fetching
 }
 
-pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, content: &Bytes) {
+pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, name: Name, content: &Bytes) {
     chunks(content)
         .for_each(|(index, _, data)| rows.put_bytes(Table::Chunk.numbered(topic, index), data.into()));
-    rows.put(Table::Chunk.of_topic(topic), &chunks(content).count());
+    rows.put(Table::Chunk.of_topic(topic), &(chunks(content).count(), Some(name)));
 }
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
@@ -128,6 +134,7 @@ pub(crate) struct Download {
     held: BTreeSet<u64>,
     count: Option<u64>,
     is_bound: bool,
+    name: Option<Name>,
     failures: u32,
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
@@ -145,6 +152,8 @@ struct StoredDownload {
     count: Option<u64>,
     #[serde(deserialize_with = "or_default")]
     is_bound: bool,
+    #[serde(deserialize_with = "or_default")]
+    name: Option<Name>,
 }
 
 struct Page {
@@ -162,7 +171,7 @@ pub(crate) enum Progress {
 
 impl Download {
     pub fn resume<S: Store>(context: &Context<S>, topic: Topic) -> Download {
-        let StoredDownload { heads, held, count, is_bound } =
+        let StoredDownload { heads, held, count, is_bound, name } =
             context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
         Download {
             is_attachment: false,
@@ -171,6 +180,7 @@ impl Download {
             held,
             count,
             is_bound,
+            name,
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
@@ -245,7 +255,7 @@ impl Download {
         if self.is_deleted(&context.rows) {
             Progress::NotFound
         } else if self.count == Some(self.held.len() as u64) {
-            context.rows.put(Table::Chunk.of_topic(topic), &self.held.len());
+            context.rows.put(Table::Chunk.of_topic(topic), &(self.held.len(), self.name));
             Progress::Stored
         } else if self.is_overdue() && !self.is_awaited() {
             delete(&mut context.rows, topic);
@@ -283,7 +293,7 @@ impl Download {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
-        let progress = StoredDownload { heads, held, count: self.count, is_bound: self.is_bound };
+        let progress = StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name };
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
         has_helped
     }
@@ -331,13 +341,13 @@ impl Download {
         let Some(key) = core.content_key(group, header.epoch) else { return false };
         let is_bound = !header.is_of_unbound(blob);
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
-            true => proved_data(blob, &header, count, &plaintext).map(<[u8]>::to_vec),
-            false => Some(plaintext),
+            true => proved_data(blob, &header, count, &plaintext).map(|(name, data)| (Some(name), data.to_vec())),
+            false => Some((None, plaintext)),
         });
-        if let Some(data) = data {
+        if let Some((name, data)) = data {
             core.context.rows.put_bytes(Table::Chunk.numbered(topic, header.sequence), data);
             self.held.insert(header.sequence);
-            (self.count, self.is_bound) = (Some(count), is_bound);
+            (self.count, self.is_bound, self.name) = (Some(count), is_bound, name);
         }
         true
     }

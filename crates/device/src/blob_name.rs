@@ -10,44 +10,53 @@ use tessellate_wire::merkle::{Proof, Tree};
 use tessellate_wire::record::Header;
 use tessellate_wire::{BlobId, DeviceId, Hash, StreamId, encode};
 
-/// Relays see the id, and could otherwise test a guess at the content against it.
-pub(crate) type Salt = [u8; 16];
+/// All that a blob's id stands for, besides its content.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub author: DeviceId,
+    pub stream: StreamId,
+    /// Relays see the id, and could otherwise test a guess at the content against it.
+    pub salt: [u8; 16],
+}
 
-/// What comes before a chunk's data in its plaintext.
+/// What comes before a chunk's data in its plaintext. If another device sends it, the author's id comes before this.
 #[derive(Serialize, Deserialize)]
 struct Path {
-    salt: Salt,
+    salt: [u8; 16],
     siblings: Vec<Hash>,
 }
 
-/// The id of a blob with these chunks, and what to seal before each.
-pub(crate) fn name(
-    author: DeviceId,
-    stream: StreamId,
-    salt: Salt,
-    chunks: impl Iterator<Item = Bytes>,
-) -> (BlobId, Vec<Bytes>) {
-    let tree = Tree::new(chunks.map(|data| leaf(&data)).collect());
-    let path = |index| encode(&Path { salt, siblings: tree.prove(&[index]).siblings }).into();
-    (id(author, stream, salt, tree.root()), (0..tree.leaves().len() as u16).map(path).collect())
+impl Name {
+    /// The id of a blob with these chunks, and what `sender` seals before each.
+    pub fn bind(&self, sender: DeviceId, chunks: impl Iterator<Item = Bytes>) -> (BlobId, Vec<Bytes>) {
+        let tree = Tree::new(chunks.map(|data| leaf(&data)).collect());
+        let author = if sender == self.author { Vec::new() } else { encode(&self.author) };
+        let path = |index| encode(&Path { salt: self.salt, siblings: tree.prove(&[index]).siblings });
+        let prefixes = (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
+        (self.id(tree.root()), prefixes.collect())
+    }
+
+    fn id(&self, root: Hash) -> BlobId {
+        let hash = Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root));
+        BlobId(*hash.0.first_chunk().expect("32 bytes"))
+    }
 }
 
-/// The chunk's data, if it is what the blob's id stands for at that index.
+/// The blob's name and the chunk's data, if that is what the blob's id stands for at that index.
 pub(crate) fn proved_data<'a>(
     blob: BlobId,
     header: &Header,
     count: u64,
     plaintext: &'a [u8],
-) -> Option<&'a [u8]> {
-    let (Path { salt, siblings }, data) = decode_first(plaintext).ok()?;
-    let leaves = vec![(header.sequence.try_into().ok()?, leaf(data))];
-    let root = Proof { leaf_count: count.try_into().ok()?, leaves, siblings }.root()?;
-    (id(header.author, header.stream, salt, root) == blob).then_some(data)
-}
-
-fn id(author: DeviceId, stream: StreamId, salt: Salt, root: Hash) -> BlobId {
-    let hash = Hash::of("tessellate blob content", &(author, stream, salt, root));
-    BlobId(*hash.0.first_chunk().expect("32 bytes"))
+) -> Option<(Name, &'a [u8])> {
+    let prove = |(author, rest): (DeviceId, &'a [u8])| {
+        let (Path { salt, siblings }, data) = decode_first(rest).ok()?;
+        let leaves = vec![(header.sequence.try_into().ok()?, leaf(data))];
+        let root = Proof { leaf_count: count.try_into().ok()?, leaves, siblings }.root()?;
+        let name = Name { author, stream: header.stream, salt };
+        (name.id(root) == blob).then_some((name, data))
+    };
+    prove((header.author, plaintext)).or_else(|| prove(decode_first(plaintext).ok()?))
 }
 
 fn leaf(data: &[u8]) -> Hash {

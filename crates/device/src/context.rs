@@ -72,6 +72,8 @@ pub(crate) enum Errand {
     Discard(Topic),
     /// The board's document holds edits that were refused.
     Taint(GroupId),
+    /// Relays have lost records of the board, and so perhaps attachments too.
+    Doubt(GroupId),
     /// The edits and attachments that a change was waiting for are saved or refused.
     Sent(GroupId),
 }

@@ -9,7 +9,7 @@ use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, Unchecked, stream_of};
-use crate::context::{Core, Standing};
+use crate::context::{Core, Errand, Standing};
 use crate::document::add_all;
 use crate::membership::Authority;
 use crate::outbox::Outbox;
@@ -38,6 +38,7 @@ pub(super) struct Content<D> {
     pub is_caught_up: bool,
     /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
     has_broken_document: bool,
+    holds_lost_edits: bool,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -93,6 +94,7 @@ impl<D: Document> Content<D> {
             skipped: Cursor::default(),
             is_caught_up: false,
             has_broken_document: false,
+            holds_lost_edits: false,
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -437,12 +439,16 @@ impl<D: Document> Content<D> {
 
     /// Relays have lost records that a majority held. The device has them only merged, so it publishes the whole
     /// board. It then reads the logs afresh, since no other member's streams and heads will be the ones that it has.
-    pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        if core.standing(self.group) == Standing::Writer && !self.is_tainted {
+    /// A viewer does so as soon as it may write.
+    pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, is_loss: bool) {
+        self.holds_lost_edits |= is_loss;
+        if self.holds_lost_edits && core.standing(self.group) == Standing::Writer && !self.is_tainted {
             tracing::warn!(group = ?self.group, "relays have lost edits, which this device publishes again");
             self.apply(core);
             outbox.end_stream(self.group);
             self.publish(core, outbox, self.state.encode().into());
+            self.replica.pending.spent.iter().for_each(|blob| _ = outbox.push_release(core, self.group, *blob));
+            core.context.errands.push_back(Errand::Doubt(self.group));
             self.is_tainted = true;
         }
     }

@@ -294,11 +294,10 @@ impl<D: Document> Board<D> {
 
         let was_synced = self.witnesses.is_synced;
         let is_witnessed = self.witnesses.advance(core, &mut self.feed, is_complete);
-        if let Some(full) = &mut self.full
-            && (std::mem::take(&mut self.witnesses.have_lost_records)
-                || (is_witnessed && full.content.echoes.take_loss()))
-        {
-            full.content.resupply(core, outbox);
+        if let Some(full) = &mut self.full {
+            let is_loss = std::mem::take(&mut self.witnesses.have_lost_records)
+                || (is_witnessed && full.content.echoes.take_loss());
+            full.content.resupply(core, outbox, is_loss);
         }
         if is_witnessed {
             self.is_caught_up = true;

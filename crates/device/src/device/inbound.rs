@@ -126,7 +126,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.carrier.begin_session(&context.link);
         context.held.clear();
         self.closed_boards.restart();
-        self.shorthand = Default::default();
+        (self.shorthand, self.checks) = Default::default();
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -169,7 +169,8 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
-                let topic = witness.statement.topic;
+                self.handle_attachment_witness(&witness);
+                let (core, topic) = (&mut self.core, witness.statement.topic);
                 self.closed_boards.handle_witness(core, &witness);
                 if let Topic::Board(group) = topic
                     && let Some(board) = self.boards.get_mut(&group)
@@ -255,6 +256,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.emit(Event::Changed { group });
             }
         }
+        self.check_attachments(group);
     }
 
     fn handle_run(&mut self, topic: Topic, run: Run) {

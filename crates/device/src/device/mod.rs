@@ -6,6 +6,7 @@ mod boards;
 mod clearing;
 pub(crate) mod import;
 mod inbound;
+mod lost_attachments;
 mod refused;
 mod tokens;
 mod turn;
@@ -57,6 +58,7 @@ pub struct Device<S, D> {
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
+    checks: lost_attachments::Checks,
     withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
     reported: Connectivity,
@@ -217,6 +219,7 @@ impl<S: Store, D: Document> Device<S, D> {
             shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
+            checks: Default::default(),
             withheld: BTreeMap::new(),
             renewal: Default::default(),
             reported: Connectivity::Offline,

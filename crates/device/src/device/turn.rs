@@ -198,6 +198,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
+            Errand::Doubt(group) => self.doubt_attachments(group),
             Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(group) => {
                 context.agenda.touch(Topic::Board(group));
@@ -214,6 +215,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 permit = self.permit(group);
             }
             Topic::Blob(group, blob) => {
+                self.advance_check(topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::Board(group));
                 let download = self.downloads.get_mut(&topic);
                 let progress = download.map(|download| download.advance(&mut self.core, group));

@@ -20,7 +20,7 @@ use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
-use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
@@ -28,11 +28,12 @@ use self::queue::{Awaited, Clearance, Queue};
 pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
 use self::upload_window::UploadWindow;
+use crate::blob_name::Name;
 use crate::context::{Context, Core, Errand, Standing};
 use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{EditId, Edits, Event, Store, blob, blob_name};
+use crate::{EditId, Edits, Event, Store, blob};
 
 /// Unsaved bytes in flight for one topic.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -165,17 +166,24 @@ impl Outbox {
         content: &Bytes,
         home: ChunkHome,
     ) -> BlobId {
-        let chunks = blob::chunks(content).map(|(.., data)| data);
-        let (blob, paths) = blob_name::name(core.id, stream, core.context.rng.random(), chunks);
+        let name = Name { author: core.id, stream, salt: core.context.rng.random() };
+        let (blob, cargo) = chunk_cargo(core.id, name, content, home);
         let topic = Topic::Blob(group, blob);
         if home == ChunkHome::Blob {
-            blob::store(&mut core.context.rows, topic, content);
+            blob::store(&mut core.context.rows, topic, name, content);
         }
-        for ((index, count, data), path) in blob::chunks(content).zip(paths) {
-            let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
-            self.push(&mut core.context, topic, Cargo::Chunk { stream, index, count, data, path });
-        }
+        cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
         blob
+    }
+
+    /// Uploads a stored attachment that relays have lost, whoever added it.
+    pub fn push_attachment_again<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, name: Name, content: &Bytes) {
+        let (blob, cargo) = chunk_cargo(core.id, name, content, ChunkHome::Blob);
+        // Changed code may have cut it into other chunks.
+        if matches!(topic, Topic::Blob(_, id) if id == blob) && !self.uploads.contains_key(&topic) {
+            core.unlist_attachment(topic);
+            cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
+        }
     }
 
     pub fn withdraw<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, digest: Hash) {
@@ -209,7 +217,7 @@ impl Outbox {
     pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, group: GroupId) -> usize {
         let unsaved =
             self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
-        unsaved.filter(|(topic, _)| blob::is_own_attachment(&context.rows, **topic)).count()
+        unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
     }
 
     /// With repeats.
@@ -441,4 +449,13 @@ impl Outbox {
             core.context.errands.push_back(Errand::Sent(group));
         }
     }
+}
+
+fn chunk_cargo(sender: DeviceId, name: Name, content: &Bytes, home: ChunkHome) -> (BlobId, impl Iterator<Item = Cargo>) {
+    let (blob, paths) = name.bind(sender, blob::chunks(content).map(|(.., data)| data));
+    let cargo = blob::chunks(content).zip(paths).map(move |((index, count, data), path)| {
+        let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
+        Cargo::Chunk { stream: name.stream, index, count, data, path }
+    });
+    (blob, cargo)
 }

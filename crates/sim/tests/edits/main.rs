@@ -29,6 +29,7 @@ mod refused_work;
 mod refusing;
 mod removal;
 mod restarts;
+mod restored_relays;
 mod resuming;
 mod returning_relays;
 mod short_visits;

@@ -1,0 +1,133 @@
+//! All five relays are restored from backups, and devices supply the attachments that came later.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, World};
+use tessellate_wire::device::Request;
+use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
+
+use crate::{add_member, await_key, meter, request_from, team};
+
+/// Ann and Bob are writers, and the third a viewer. Afterwards all three are down.
+fn restore_after<T>(later: impl FnOnce(&mut World, [Dev; 3], GroupId) -> T) -> (World, [Dev; 3], GroupId, T) {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let devices = [ann, bob, add_member(&mut world, ann, group, 3, Role::Viewer)];
+    attach(&mut world, ann, group, 0);
+    world.settle();
+    let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    let made = later(&mut world, devices, group);
+    world.run_for(Duration::from_secs(40));
+    devices.into_iter().for_each(|device| world.kill(device));
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    (world, devices, group, made)
+}
+
+fn content(number: u8) -> Vec<u8> {
+    (0..30_000u32).map(|index| (index % 251) as u8 ^ number).collect()
+}
+
+fn attach(world: &mut World, device: Dev, group: GroupId, number: u8) -> BlobId {
+    world.act(device, |core| core.add_attachment(group, &content(number))).unwrap()
+}
+
+fn fetch(world: &mut World, device: Dev, group: GroupId, blob: BlobId) -> Option<Vec<u8>> {
+    let read = |world: &mut World| world.act(device, |core| core.attachment(group, blob)).unwrap();
+    world.run_within(Duration::from_secs(60), |world| read(world).is_some());
+    read(world)
+}
+
+/// Starts the writer, and counts the chunks that it submits of these blobs and of others.
+fn uploads_of(world: &mut World, writer: Dev, blobs: &[BlobId]) -> [usize; 2] {
+    let blobs = blobs.to_vec();
+    let count = meter(world, move |packet| match request_from(packet, writer) {
+        Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) if blobs.contains(blob) => 1,
+        Some(Request::Submit { topic: Topic::Blob(..), .. }) => 1 << 16,
+        _ => 0,
+    });
+    world.start(writer);
+    world.run_for(Duration::from_secs(60));
+    [count.get() % (1 << 16), count.get() >> 16]
+}
+
+#[test]
+fn an_author_uploads_again_the_attachments_that_are_lost_and_no_others() {
+    let (mut world, [ann, bob, viewer], group, blobs) =
+        restore_after(|world, [ann, ..], group| [1, 2, 3].map(|number| attach(world, ann, group, number)));
+    let [lost, others] = uploads_of(&mut world, ann, &blobs);
+    world.kill(ann);
+    [bob, viewer].into_iter().for_each(|device| world.start(device));
+    for (number, blob) in (1..).zip(blobs) {
+        assert!(fetch(&mut world, viewer, group, blob) == Some(content(number)), "an attachment is lost");
+    }
+    assert_eq!([lost, others], [3 * 4, 0]);
+    assert_eq!(uploads_of(&mut world, ann, &blobs), [0, 0]);
+}
+
+#[test]
+fn so_does_a_writer_that_has_only_read_one() {
+    let (mut world, [_, bob, viewer], group, blob) = restore_after(|world, [ann, bob, _], group| {
+        let blob = attach(world, ann, group, 1);
+        world.set(ann, group, "picture", &blob.to_string());
+        fetch(world, bob, group, blob).unwrap();
+        blob
+    });
+    uploads_of(&mut world, bob, &[]);
+    world.kill(bob);
+    world.start(viewer);
+    assert!(fetch(&mut world, viewer, group, blob) == Some(content(1)), "an attachment is lost");
+}
+
+#[test]
+fn an_attachment_that_was_removed_is_not_uploaded_again() {
+    let (mut world, [ann, bob, _], _, blob) = restore_after(|world, [ann, bob, _], group| {
+        let blob = attach(world, ann, group, 1);
+        fetch(world, bob, group, blob).unwrap();
+        world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
+        blob
+    });
+    [ann, bob].into_iter().for_each(|writer| assert_eq!(uploads_of(&mut world, writer, &[blob]), [0, 0]));
+}
+
+#[test]
+fn an_attachment_that_was_removed_after_the_backups_stays_removed() {
+    let (mut world, [ann, ..], group, blob) = restore_after(|world, [ann, ..], group| {
+        let blob = world.events(ann).iter().find_map(|event| match event {
+            Event::AttachmentSaved { blob, .. } => Some(*blob),
+            _ => None,
+        });
+        world.act(ann, |core| core.remove_attachment(group, blob.unwrap())).unwrap();
+        blob.unwrap()
+    });
+    uploads_of(&mut world, ann, &[]);
+    let newcomer = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.open(newcomer, group);
+    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    assert!(world.act(newcomer, |core| core.attachment(group, blob)).is_err(), "the attachment is back");
+}
+
+#[test]
+fn a_viewer_supplies_what_only_it_holds_once_it_is_made_an_editor() {
+    let (mut world, [ann, _, viewer], group, blob) = restore_after(|world, [ann, bob, viewer], group| {
+        world.kill(ann);
+        let blob = attach(world, bob, group, 1);
+        world.set(bob, group, "key", "1");
+        fetch(world, viewer, group, blob).unwrap();
+        blob
+    });
+    world.start(viewer);
+    world.run_for(Duration::from_secs(30));
+    world.restart(viewer);
+    world.run_for(Duration::from_secs(30));
+    world.close(ann, group);
+    world.start(ann);
+    world.commit(ann, group, Change::SetRole { user: world.user(viewer), role: Role::Editor });
+    world.run_for(Duration::from_secs(30));
+    world.open(ann, group);
+    await_key(&mut world, ann, group, "key");
+    assert!(fetch(&mut world, ann, group, blob) == Some(content(1)), "an attachment is lost");
+}
