@@ -96,7 +96,9 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         }
         let rows = context.rows.scan_bytes(&key);
         let chunks: Vec<&[u8]> = rows.iter().filter(|row| row.0 != key).map(|(_, data)| &data[..]).collect();
-        if context.rows.left_out() == left_out && (count.is_empty() || count.starts_with(&encode(&chunks.len()))) {
+        if context.rows.left_out() == left_out
+            && (count.is_empty() || count.starts_with(&encode(&chunks.len())))
+        {
             return Availability::Stored(chunks.concat());
         }
         delete(&mut context.rows, topic);
@@ -293,7 +295,8 @@ impl Download {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
-        let progress = StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name };
+        let progress =
+            StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name };
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
         has_helped
     }
@@ -341,7 +344,9 @@ impl Download {
         let Some(key) = core.content_key(group, header.epoch) else { return false };
         let is_bound = !header.is_of_unbound(blob);
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
-            true => proved_data(blob, &header, count, &plaintext).map(|(name, data)| (Some(name), data.to_vec())),
+            true => {
+                proved_data(blob, &header, count, &plaintext).map(|(name, data)| (Some(name), data.to_vec()))
+            }
             false => Some((None, plaintext)),
         });
         if let Some((name, data)) = data {

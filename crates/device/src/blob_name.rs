@@ -32,7 +32,8 @@ impl Name {
         let tree = Tree::new(chunks.map(|data| leaf(&data)).collect());
         let author = if sender == self.author { Vec::new() } else { encode(&self.author) };
         let path = |index| encode(&Path { salt: self.salt, siblings: tree.prove(&[index]).siblings });
-        let prefixes = (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
+        let prefixes =
+            (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
         (self.id(tree.root()), prefixes.collect())
     }
 

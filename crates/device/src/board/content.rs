@@ -447,7 +447,11 @@ impl<D: Document> Content<D> {
             self.apply(core);
             outbox.end_stream(self.group);
             self.publish(core, outbox, self.state.encode().into());
-            self.replica.pending.spent.iter().for_each(|blob| _ = outbox.push_release(core, self.group, *blob));
+            self.replica
+                .pending
+                .spent
+                .iter()
+                .for_each(|blob| _ = outbox.push_release(core, self.group, *blob));
             core.context.errands.push_back(Errand::Doubt(self.group));
             self.is_tainted = true;
         }

@@ -83,7 +83,8 @@ impl<S: Store, D: Document> Device<S, D> {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
             is_synced: board.is_some_and(Board::is_synced),
-            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group) + self.checks.count_doubted(group),
+            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group)
+                + self.checks.count_doubted(group),
             refused: self.outbox.refused_edits(group),
             refused_attachments: self.outbox.refused_attachments(group).count(),
             ..BoardStatus::default()

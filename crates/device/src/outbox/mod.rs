@@ -177,7 +177,13 @@ impl Outbox {
     }
 
     /// Uploads a stored attachment that relays have lost, whoever added it.
-    pub fn push_attachment_again<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, name: Name, content: &Bytes) {
+    pub fn push_attachment_again<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        topic: Topic,
+        name: Name,
+        content: &Bytes,
+    ) {
         let (blob, cargo) = chunk_cargo(core.id, name, content, ChunkHome::Blob);
         // Changed code may have cut it into other chunks.
         if matches!(topic, Topic::Blob(_, id) if id == blob) && !self.uploads.contains_key(&topic) {
@@ -451,7 +457,12 @@ impl Outbox {
     }
 }
 
-fn chunk_cargo(sender: DeviceId, name: Name, content: &Bytes, home: ChunkHome) -> (BlobId, impl Iterator<Item = Cargo>) {
+fn chunk_cargo(
+    sender: DeviceId,
+    name: Name,
+    content: &Bytes,
+    home: ChunkHome,
+) -> (BlobId, impl Iterator<Item = Cargo>) {
     let (blob, paths) = name.bind(sender, blob::chunks(content).map(|(.., data)| data));
     let cargo = blob::chunks(content).zip(paths).map(move |((index, count, data), path)| {
         let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
