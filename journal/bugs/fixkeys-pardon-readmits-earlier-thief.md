@@ -11,9 +11,20 @@ pardoned too few, which the tester showed as well.
 
 **Cost.** A user whose other devices a thief has revoked must name them.
 
-**Still open.** As in 0.4.0, the directory voids all the lost device's revocations. The phone is listed as in use again, and gets a seat in groups that the user enters later, unless it is revoked once more.
-The key should restate those revocations that it does not pardon. That changes what the manual has promised of `--with-recovery-key`, and has not been tried.
+## The directory trusted it too
+
+As in 0.4.0, the directory voided all the lost device's revocations. The phone was listed as in use again, and got a seat in groups that the user entered later. That needed no `--with-recovery-key`: a device that has just been recovered signs with the key anyway.
+
+**Fix.** The revoker first restates what its revocation would void, but for the pardoned (`crates/group/src/restating.rs`). It waits for a majority's list before it works that out. A restatement by the key voids the phone's own revocations in turn, so it repeats until nothing more comes back.
+If the app has restarted and lost the key, the device signs them itself. Relays take restatements past a spent quota.
+
+The neater rule would be for the directory to void only the revocations of pardoned devices. It would be atomic and need no lookup. But a thief can sign revocations without end, and voiding them all is what lets relays fold a swollen directory again.
+For the same reason only devices that the directory shows are restated, and 16 others. A directory that is too large to look up does not hold up the revocation that mends it.
+
+Working this through showed that a device which had fallen with its linker was never readmitted, since the roster wants a pardon for the linker. Pardons now name the linkers too, and a restatement keeps those out.
+
+**Cost.** One lookup. A device that the user forgets to name stays revoked, and has to be linked afresh.
 
 A pardoned device also cannot use an invite link to a group that its user has meanwhile left, since a join carries no pardon. An admin can add the user.
 
-**Tests.** `only_a_device_that_the_user_names_is_pardoned`. `a_device_stays_revoked_when_its_revoker_is_revoked_with_the_recovery_key` and `a_pardoned_device_joins_by_a_link` are expected to fail.
+**Tests.** `pardons.rs` in the simulator's membership scripts. `a_pardoned_device_joins_by_a_link` is expected to fail.

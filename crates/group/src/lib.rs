@@ -24,6 +24,7 @@ mod names;
 mod observer;
 mod package;
 mod premise;
+mod restating;
 mod revocation;
 mod roster;
 mod step;

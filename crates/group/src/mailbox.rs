@@ -54,7 +54,7 @@ pub enum InboxAccess {
 pub struct Directory {
     user: UserId,
     lists: BTreeMap<DeviceId, List>,
-    trust: Trust,
+    pub(crate) trust: Trust,
 }
 
 #[derive(Debug, Clone)]
@@ -117,11 +117,15 @@ impl Directory {
     }
 
     /// Takes a record that [may help to revoke](Mail::may_help_to_revoke), and says whether it does: it changes who
-    /// is trusted, or confirms a revocation. Only so many records can.
+    /// is trusted or whom a recovery key disowns, or confirms a revocation. Only so many records can.
     pub fn insert_to_revoke(&mut self, record: &[u8], is_genuine: impl Fn(&Endorsement) -> bool) -> bool {
         let summary = |directory: &Directory| {
             let trusted: Vec<_> = directory.trusted_lists().map(|(holder, _)| holder).collect();
-            (trusted, directory.trust.all().filter(|held| held.is_confirmed).count())
+            let by_user: Revoked =
+                directory.in_force().map(|(known, _)| known).filter(|known| known.is_by_user()).collect();
+            let disowned =
+                directory.holders().filter(|held| !by_user.trusts(&chain(&held.credential))).count();
+            (trusted, disowned, directory.trust.all().filter(|held| held.is_confirmed).count())
         };
         let (before, lists) = (summary(self), self.lists.len());
         self.insert([record], is_genuine);

@@ -161,6 +161,10 @@ impl Revoked {
         })
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (DeviceId, &[DeviceId])> {
+        self.0.iter().map(|(device, spared)| (*device, &spared[..]))
+    }
+
     pub fn devices(&self) -> Vec<DeviceId> {
         self.0.keys().copied().collect()
     }

@@ -121,7 +121,7 @@ export type Standing = 'active' | 'linking' | 'revoked' | 'code-used' | 'code-ex
 export interface Revoking {
   /** Devices that stay, as this one always does. With the recovery key, they get back seats that the revoked one took. */
   keep?: DeviceId[];
-  /** Also undoes the revocations that the revoked device made. */
+  /** Also undoes the revoked device's revocations of this one and of those in `keep`. */
   recoveryKey?: string;
 }
 

@@ -149,7 +149,7 @@ impl Account {
         }
     }
 
-    fn held_keys(&self) -> impl Iterator<Item = &Identity> {
+    pub fn held_keys(&self) -> impl Iterator<Item = &Identity> {
         self.recovery_key.iter().chain(&self.lent_key).map(|(key, _)| key)
     }
 

@@ -109,6 +109,11 @@ impl Membership {
         operation: Operation,
         refusal: Refusal,
     ) {
+        if (topic, operation) == (self.shared.account.keys_topic(), Operation::Lookup)
+            && matches!(refusal, Refusal::TooLarge { .. })
+        {
+            self.unsent.values_mut().for_each(|unsent| unsent.is_lookup_refused = true);
+        }
         // Whatever else was refused is asked again when its answer is late.
         if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) =
             (topic, operation, refusal)

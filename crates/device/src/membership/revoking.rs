@@ -1,12 +1,13 @@
 //! Revoking one of the user's devices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_group::{Action, Revocation};
 use tessellate_wire::DeviceId;
 use tessellate_wire::identity::{Credential, LinkKind};
 
+use super::account::Account;
 use super::changes::Part;
 use super::devices::check_spared;
 use super::group::{Goal, Group};
@@ -19,7 +20,7 @@ pub struct Revoking {
     /// Devices that stay, with those that they linked. With the recovery key, they also get back any seats that the
     /// lost device took from them.
     pub keep: Vec<DeviceId>,
-    /// Signs in this device's place, which also voids the revocations that the lost device signed.
+    /// Signs in this device's place, which also undoes the lost device's revocations of this one and of those kept.
     pub recovery_key: Option<RecoveryKey>,
 }
 
@@ -32,6 +33,9 @@ pub(super) struct Unsent {
     named: Vec<DeviceId>,
     #[serde(skip)]
     lookup: Option<Lookup>,
+    /// A relay has said that the directory is too large to look up, which only this revocation may mend.
+    #[serde(skip)]
+    pub is_lookup_refused: bool,
 }
 
 impl Unsent {
@@ -55,7 +59,12 @@ impl Membership {
         how: &Revoking,
     ) -> Result<ChangeId, Error> {
         let named = how.keep.iter().copied().chain([device]).collect();
-        let unsent = Unsent { revocation: self.revocation_of(device, how)?, named, lookup: None };
+        let unsent = Unsent {
+            revocation: self.revocation_of(device, how)?,
+            named,
+            lookup: None,
+            is_lookup_refused: false,
+        };
         let change = self.shared.changes.start(host, None, Asked::RevokeDevice { device });
         self.shared.changes.add_part(host, change);
         host.rows_mut().put(Table::Unsent.of(&change), &unsent);
@@ -82,9 +91,9 @@ impl Membership {
     /// Sends or refuses each unsent revocation that can be judged now.
     pub(super) fn advance_revoking(&mut self, host: &mut dyn Host) {
         for (change, mut unsent) in std::mem::take(&mut self.unsent) {
-            let part = match self.judge(&mut unsent) {
+            let part = match self.judge(host, &mut unsent) {
                 Some(Ok(())) => {
-                    self.send_revocation(host, change, unsent.revocation);
+                    self.send_revocation(host, change, unsent);
                     Part::Done
                 }
                 Some(Err(error)) => Part::Refused(Refused(error.to_string())),
@@ -99,7 +108,7 @@ impl Membership {
     }
 
     /// `None` while it must wait for the relays.
-    fn judge(&mut self, unsent: &mut Unsent) -> Option<Result<(), Error>> {
+    fn judge(&mut self, host: &dyn Host, unsent: &mut Unsent) -> Option<Result<(), Error>> {
         match self.standing() {
             _ if unsent.revocation.is_by_user() => {}
             DeviceStanding::Active => {}
@@ -107,32 +116,36 @@ impl Membership {
             _ => return Some(self.require_active()),
         }
         let account = &self.shared.account;
+        let user = account.identity().user();
+        // It would void revocations that this device has not heard of, and so could not restate.
+        if unsent.revocation.is_by_user() {
+            let lookup = unsent.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user));
+            let is_read = host.relay().is_some() && !self.shared.stale.contains(&account.keys_topic());
+            (is_read && (lookup.is_answered() || unsent.is_lookup_refused)).then_some(())?;
+        }
         let listed = account.known_holders().into_iter().filter_map(|(held, _)| held.claimed_device());
         // A new device counts itself in before every relay has heard that its code was accepted.
         let known: Vec<_> = listed.chain(account.directory.code_users()).collect();
         if unsent.named.iter().all(|named| known.contains(named)) {
             return Some(Ok(()));
         }
-        let (user, is_read) =
-            (account.identity().user(), !self.shared.unread.contains(&account.keys_topic()));
+        let is_read = !self.shared.unread.contains(&account.keys_topic());
         let lookup = unsent.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user));
         (is_read && lookup.is_answered()).then_some(Err(Error::UnknownDevice))
     }
 
-    fn send_revocation(&mut self, host: &mut dyn Host, change: ChangeId, revocation: Revocation) {
-        let context = &mut self.shared.with(host);
+    fn send_revocation(&mut self, host: &mut dyn Host, change: ChangeId, unsent: Unsent) {
+        let (Unsent { revocation, named, .. }, context) = (unsent, &mut self.shared.with(host));
         for group in self.groups.touch_where(Group::is_seated) {
             group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
         }
-        // Once confirmed, this voids the unconfirmed revocations of those whom it disowns. They may be genuine.
         let account = &mut *context.account;
-        let is_at_risk = |earlier: &Revocation| {
-            let is_confirmed = account.directory.revocation(&earlier.hash()).is_some_and(|(_, is)| is);
-            !revocation.is_by_user() && !is_confirmed && revocation.disowns(&earlier.signer)
-        };
-        let at_risk = account.directory.revocations().into_iter().filter(is_at_risk);
-        let restated: Vec<_> = at_risk.map(|earlier| earlier.restated_by(account.identity())).collect();
-        for revocation in restated.into_iter().chain([revocation]) {
+        let mut revocations = restatements(account, &revocation, named);
+        revocations.push(revocation);
+        // The restated ones go first, so that no device is trusted in between. But a device that has lost the key
+        // signs those itself, and may need its pardon for that.
+        revocations.sort_by_key(|revocation| !revocation.is_by_user());
+        for revocation in revocations {
             account.publish_revocation(context.host, context.changes, revocation, Some(change));
         }
         context.events.push_back(Event::Devices);
@@ -171,7 +184,30 @@ impl Membership {
         // Only the user knows which of the lost device's revocations were a thief's, so the others must be named.
         // This device may not have heard of its own revocation, unless the key has only just started it.
         let own = how.recovery_key.as_ref().map(|_| own.device());
-        let pardoned = own.into_iter().chain(how.keep.iter().copied());
-        Ok(Revocation::sign_with_pardons(signer, device, spared, pardoned))
+        let named: Vec<_> = own.into_iter().chain(how.keep.iter().copied()).collect();
+        // A device also falls with any that leads to it. Those stay out by the restatements, which spare it.
+        let holders = account.known_holders().into_iter().map(|(credential, _)| credential);
+        let chains = holders.filter(|held| held.claimed_device().is_some_and(|id| named.contains(&id)));
+        let linkers = chains.flat_map(|held| held.certifier().links).map(|(id, _)| id);
+        let linkers: BTreeSet<_> = linkers.filter(|id| !named.contains(id)).collect();
+        Ok(Revocation::sign_with_pardons(signer, device, spared, named.into_iter().chain(linkers)))
     }
+}
+
+/// Once it is confirmed, a revocation voids some of those that were signed by whom it disowns. They may be genuine.
+fn restatements(account: &Account, revocation: &Revocation, named: Vec<DeviceId>) -> Vec<Revocation> {
+    let (own, directory) = (account.identity(), &account.directory);
+    if revocation.is_by_user() {
+        let signer = account.held_keys().find(|key| key.credential == revocation.signer).unwrap_or(own);
+        let kept = named.into_iter().filter(|device| *device != revocation.device);
+        return directory.restatements(
+            revocation,
+            &Vec::from_iter([own.device()].into_iter().chain(kept)),
+            signer,
+        );
+    }
+    let at_risk = directory
+        .in_force()
+        .filter(|(earlier, is_confirmed)| !is_confirmed && revocation.disowns(&earlier.signer));
+    at_risk.map(|(earlier, _)| earlier.clone().restated_by(own)).collect()
 }

@@ -92,8 +92,8 @@ fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group
     // The recovery key ends it, and with it the invitations for what the lost device linked.
     let found = world.add_device(Enrolment::Recover(key.clone()));
     world.await_accounts(&[found]);
-    let change =
-        revoke_with(&mut world, found, rivals[1], &Revoking { keep: Vec::new(), recovery_key: Some(key) });
+    let keep = vec![world.device_id(rivals[0])];
+    let change = revoke_with(&mut world, found, rivals[1], &Revoking { keep, recovery_key: Some(key) });
     world.await_outcome(found, change).unwrap();
     world.run_for(seconds(2));
     assert!(world.group(rivals[0], during).is_some(), "a device that is trusted again reads on at once");

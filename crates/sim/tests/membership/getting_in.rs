@@ -3,15 +3,15 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tessellate_device::membership::{Change, Enrolment, RecoveryKey, Revoking, Role};
+use tessellate_device::membership::{Change, Enrolment, RecoveryKey, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, Refusal, Topic};
 
-use crate::devices::{make_code, revoke, revoke_with};
+use crate::devices::make_code;
 use crate::invites::{accept, invite};
 use crate::recovery_keys::replaced;
-use crate::revoking::{is_seated, linked, lose};
+use crate::revoking::is_seated;
 use crate::revoking_limits::use_up_quota;
 use crate::support::{Membership, seconds};
 
@@ -122,109 +122,6 @@ fn a_user_whose_devices_fill_more_than_a_record_gets_a_seat_for_each() {
     assert_eq!(world.await_outcome(bob, created).unwrap().left_out, []);
     assert!(devices.iter().all(|device| is_seated(&mut world, bob, own, *device)));
     assert_recovers_alone(&mut world, key, group);
-}
-
-#[test]
-fn a_device_whose_revocation_the_recovery_key_has_undone_gets_its_seats_back() {
-    let mut world = World::new(1);
-    let (laptop, key) = world.add_user();
-    let [bob] = world.add_users();
-    let (own, joined) = (world.group_of(laptop, &[]), world.group_of(bob, &[laptop]));
-    let stolen = linked(&mut world, laptop);
-    let theft = revoke(&mut world, stolen, laptop);
-    world.await_outcome(stolen, theft).unwrap();
-    world.run_for(seconds(3));
-    world.deafen(stolen);
-    let undoing =
-        revoke_with(&mut world, laptop, stolen, &Revoking { keep: Vec::new(), recovery_key: Some(key) });
-    world.await_outcome(laptop, undoing).unwrap();
-    world.kill(stolen);
-    for group in [own, joined] {
-        world.run_until("the laptop is back", |world| world.is_member(laptop, group));
-        world.save(laptop, group, "back");
-    }
-    let tablet = linked(&mut world, laptop);
-    for group in [own, joined] {
-        world.await_key(tablet, group, "back");
-        world.run_until("the thief is out", |world| !is_seated(world, laptop, group, stolen));
-    }
-}
-
-/// The laptop revokes the phone, and is then itself revoked with the recovery key.
-fn revoke_a_revoker(keeps_phone: bool) -> (World, [Dev; 3], GroupId) {
-    let mut world = World::new(1);
-    let (desktop, key) = world.add_user();
-    let [bob] = world.add_users();
-    let group = world.group_of(bob, &[desktop]);
-    let [laptop, phone] = [(); 2].map(|()| linked(&mut world, desktop));
-    let first = revoke(&mut world, laptop, phone);
-    world.await_outcome(laptop, first).unwrap();
-    world.destroy(laptop);
-    let keep = keeps_phone.then(|| world.device_id(phone)).into_iter().collect();
-    let second = revoke_with(&mut world, desktop, laptop, &Revoking { keep, recovery_key: Some(key) });
-    world.await_outcome(desktop, second).unwrap();
-    world.restart(phone);
-    world.run_for(seconds(60));
-    (world, [desktop, phone, bob], group)
-}
-
-#[test]
-fn only_a_device_that_the_user_names_is_pardoned() {
-    for is_named in [false, true] {
-        let (mut world, [_, phone, bob], group) = revoke_a_revoker(is_named);
-        assert_eq!(is_seated(&mut world, bob, group, phone), is_named);
-    }
-}
-
-/// A known issue: the directory cannot tell the laptop's genuine revocation from a thief's, and voids it.
-#[test]
-#[should_panic(expected = "the phone has a seat in a new group")]
-fn a_device_stays_revoked_when_its_revoker_is_revoked_with_the_recovery_key() {
-    let (mut world, [desktop, phone, bob], _) = revoke_a_revoker(false);
-    let later = world.group_of(bob, &[desktop]);
-    assert!(!is_seated(&mut world, bob, later, phone), "the phone has a seat in a new group");
-}
-
-/// A known issue: a join carries no pardon.
-#[test]
-#[should_panic(expected = "the join was refused")]
-fn a_pardoned_device_joins_by_a_link() {
-    let mut world = World::new(1);
-    let (laptop, key) = world.add_user();
-    let [bob] = world.add_users();
-    let group = world.group_of(bob, &[laptop]);
-    let stolen = linked(&mut world, laptop);
-    let theft = revoke(&mut world, stolen, laptop);
-    world.await_outcome(stolen, theft).unwrap();
-    world.destroy(stolen);
-    world.commit(bob, group, world.removing(laptop));
-    let undoing =
-        revoke_with(&mut world, laptop, stolen, &Revoking { keep: Vec::new(), recovery_key: Some(key) });
-    world.await_outcome(laptop, undoing).unwrap();
-    let link = crate::invites::invite(&mut world, bob, group, Role::Editor);
-    let join = crate::invites::accept(&mut world, laptop, &link);
-    world.await_outcome(laptop, join).expect("the join was refused");
-}
-
-#[test]
-fn a_pardon_is_of_no_use_after_a_later_revocation() {
-    let mut world = World::new(1);
-    let (laptop, key) = world.add_user();
-    let [bob] = world.add_users();
-    let group = world.group_of(bob, &[laptop]);
-    let [phone, lost] = [(); 2].map(|()| linked(&mut world, laptop));
-    let pardon =
-        revoke_with(&mut world, phone, lost, &Revoking { keep: Vec::new(), recovery_key: Some(key) });
-    world.await_outcome(phone, pardon).unwrap();
-    // The phone never hears that it is revoked, and so brings its pardon.
-    lose(&mut world, laptop, phone);
-    world.mark_stolen(phone);
-    world.run_for(seconds(3));
-    let epoch = world.epoch(bob, group);
-    world.act(phone, |core| core.with_membership(|membership, host| membership.sync(host, group)));
-    world.run_for(seconds(30));
-    assert!(world.epoch(bob, group) > epoch, "the request was never decided");
-    assert!(!is_seated(&mut world, bob, group, phone));
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod lookups;
 mod moves;
 mod narrow_lines;
 mod outcomes;
+mod pardons;
 mod recovery_keys;
 mod replacing;
 mod revoking;

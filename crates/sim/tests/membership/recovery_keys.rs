@@ -85,8 +85,8 @@ fn a_replaced_key_is_of_no_use_and_the_new_one_does_all_that_it_did() {
     [ann, phone, bob].into_iter().for_each(|device| world.kill(device));
     let found = world.add_device(Enrolment::Recover(third.clone()));
     world.await_key(found, own, "later");
-    let change =
-        revoke_with(&mut world, found, phone, &Revoking { keep: Vec::new(), recovery_key: Some(third) });
+    let keep = vec![world.device_id(ann)];
+    let change = revoke_with(&mut world, found, phone, &Revoking { keep, recovery_key: Some(third) });
     world.await_outcome(found, change).unwrap();
     world.stop_tampering();
     world.settle();

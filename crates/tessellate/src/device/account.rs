@@ -68,7 +68,7 @@ pub enum DeviceCommand {
         /// A device that stays, as this one always does. With the recovery key, it gets back seats that it had lost
         #[arg(long, value_name = "DEVICE")]
         keep: Vec<DeviceId>,
-        /// Read the recovery key from standard input, and also undo the revocations that the device made
+        /// Read the recovery key from standard input, and undo the device's revocations of this one and of those kept
         #[arg(long)]
         with_recovery_key: bool,
     },

@@ -1,0 +1,58 @@
+//! Keeping out the devices that a lost one had revoked.
+//!
+//! A recovery key's revocation voids all that the lost device signed, since a thief may have signed any amount.
+//! Nothing tells those revocations from the user's own, so each is made again unless the user pardons its device.
+
+use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, Set};
+
+use crate::revocation::{Revoked, chain};
+use crate::trust::{Held, Trust};
+use crate::{Directory, Identity, MAX_SPARED, Revocation};
+
+/// Of devices that the directory does not show. A thief can make up any number of those.
+const MAX_UNKNOWN: usize = 16;
+
+impl Directory {
+    /// What `signer` must revoke, in this order, so that `revocation` brings back no device but those `kept`.
+    pub fn restatements(
+        &self,
+        revocation: &Revocation,
+        kept: &[DeviceId],
+        signer: &Identity,
+    ) -> Vec<Revocation> {
+        let holders: Vec<&Credential> = self.holders().map(|package| &package.credential).collect();
+        let known: Set<DeviceId> = holders.iter().flat_map(|holder| chain(holder)).collect();
+        let (mut after, mut restated, mut unknown) = (self.trust.clone(), Vec::new(), 0);
+        let mut newest = vec![revocation.clone()];
+        // What a recovery key restates voids more in turn.
+        while !newest.is_empty() {
+            let voided = after.suppose_confirmed(&newest);
+            newest.clear();
+            for (device, spared) in voided.iter().filter(|(device, _)| !kept.contains(device)) {
+                let spared = kept.iter().chain(spared.iter().filter(|spared| known.contains(spared)));
+                let sign = || Revocation::sign(signer, device, spared.copied().take(MAX_SPARED).collect());
+                let is_back = |holder: &&Credential| after.trusts(holder) && chain(holder).contains(&device);
+                unknown += usize::from(!known.contains(&device));
+                if holders.iter().any(is_back) || !known.contains(&device) && unknown <= MAX_UNKNOWN {
+                    newest.push(sign());
+                }
+            }
+            restated.extend(newest.iter().cloned());
+        }
+        restated.reverse();
+        restated
+    }
+}
+
+impl Trust {
+    /// Returns what no longer stands.
+    fn suppose_confirmed(&mut self, revocations: &[Revocation]) -> Revoked {
+        let stood: Vec<_> = self.standing().map(|held| held.revocation.clone()).collect();
+        for revocation in revocations.iter().cloned() {
+            self.insert(Held { revocation, is_confirmed: true, record: Default::default() });
+        }
+        self.settle();
+        stood.iter().filter(|earlier| !self.revoked.covers(earlier)).collect()
+    }
+}
