@@ -314,7 +314,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Operators and disks
 
-- **Open:** [A node that gains shards after missing a map disowns all its votes](bugs/two-maps-at-once-disown-votes.md)
+- [A node that missed a map disowned or withheld its votes](bugs/two-maps-at-once-disown-votes.md)
 - **Open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
 - [A device with an old file could not connect once all five keys had changed](bugs/ops-all-keys-rotated-locks-out.md)
 - [A drain made the heir disown the votes of its own shards](bugs/ops-drain-discards-heirs-votes.md)

@@ -9,5 +9,3 @@
 **Fix.** The driver judges only the disk. The core notices a gain, recovers and repairs, and keeps the rest intact. `operator vouch` is the way back for a node that has already disowned its votes.
 
 **Test.** `a_node_that_gains_shards_keeps_the_votes_of_those_that_it_had` in the simulator.
-
-A node that gains shards in a map later than the next one that it would have seen still disowns all, since any of its shards may have been away meanwhile.

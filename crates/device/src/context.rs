@@ -20,9 +20,9 @@ use crate::calendar::Calendar;
 use crate::carrier::Carrier;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
-use crate::rows::{Rows, Table, Ticket};
+use crate::rows::{Rows, Ticket};
 use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
-use crate::{Config, Event, Store};
+use crate::{Config, Event, Store, learned_charter};
 
 /// The device, as the [`Host`] of its [`Membership`].
 pub struct Context<S> {
@@ -117,7 +117,7 @@ impl<S: Store> Context<S> {
     /// Takes from a relay's charter whatever it proves to be newer.
     pub(crate) fn follow_charter(&mut self, theirs: &Charter) {
         if let Some(Ok(Some(merged))) = self.config.charter.as_ref().map(|own| own.merge(theirs)) {
-            self.rows.put(Table::Charter.key(), &merged);
+            learned_charter::store(&mut self.rows, &merged);
             self.config.federation = Arc::new(merged.federation.clone());
             self.config.charter = Some(Arc::new(merged));
         }

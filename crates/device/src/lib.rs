@@ -19,6 +19,7 @@ mod device;
 mod document;
 mod error;
 mod event;
+mod learned_charter;
 mod link;
 pub mod membership;
 mod outbox;

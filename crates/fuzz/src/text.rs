@@ -31,6 +31,7 @@ pub fn charter() -> &'static Charter {
             name: format!("relay{}", seat.index()),
             keys: vec![key(seat.into()).public()],
             map_version: 0,
+            tenures: Vec::new(),
             nodes: vec![node(0), node(1)],
         });
         let federation = Federation { generation: 0, admission_key: key(9).public(), relays };

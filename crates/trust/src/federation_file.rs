@@ -7,6 +7,7 @@ use tessellate_wire::charter::{CharterError, Endorsed};
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::AdmissionToken;
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{Charter, Federation, Malformed, PublicKey, RelayId, Signature};
 use toml::Spanned;
 
@@ -45,8 +46,8 @@ impl FederationFile {
     pub fn to_toml(&self) -> String {
         let Charter { federation, map_signatures, amendments } = self.charter.clone();
         let relays = federation.relays.into_iter().zip(map_signatures).map(|(operator, map_signature)| {
-            let Operator { name, keys, map_version, nodes } = operator;
-            Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes })
+            let Operator { name, keys, map_version, nodes, tenures } = operator;
+            Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes, tenures })
         });
         let layout = Layout {
             version: VERSION,
@@ -74,8 +75,8 @@ impl FederationFile {
         })?;
         let map_signatures = seats.each_ref().map(|seat| seat.get_ref().map_signature);
         let relays = seats.map(|seat| {
-            let Seat { name, keys, map_version, nodes, .. } = seat.into_inner();
-            Operator { name, keys, map_version, nodes }
+            let Seat { name, keys, map_version, nodes, tenures, .. } = seat.into_inner();
+            Operator { name, keys, map_version, nodes, tenures }
         });
         let federation = Federation { generation: amendments.len() as u32, admission_key, relays };
         let charter = Charter { federation, map_signatures, amendments };
@@ -115,4 +116,6 @@ struct Seat {
     map_version: u64,
     map_signature: Signature,
     nodes: Vec<NodeInfo>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    tenures: Vec<Tenure>,
 }

@@ -28,6 +28,7 @@ fn founding() -> Charter {
             name: format!("relay{seat}"),
             keys: vec![key(seat as u8).public()],
             map_version: 1,
+            tenures: Vec::new(),
             nodes: vec![node],
         }
     });
@@ -102,6 +103,27 @@ fn the_file_reads_back_with_any_line_ends_and_a_byte_order_mark() {
         FederationFile { charter: amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]), token: None };
     let from_windows = format!("\u{feff}{}", file.to_toml().replace('\n', "\r\n"));
     assert_eq!(FederationFile::parse_signed(&from_windows), Ok(file));
+}
+
+#[test]
+fn a_map_says_since_when_each_shard_has_been_with_its_last_two_owners() {
+    let mut charter = founding();
+    let first = charter.federation.relays[0].nodes[0].clone();
+    for border in [1000, 500, 2000] {
+        let shards = [0..border, border..SHARDS];
+        let nodes = (0..).zip(shards).map(|(number, shards)| NodeInfo { number, shards, ..first.clone() });
+        charter.federation.relays[0].set_next_map(nodes.collect());
+    }
+    let tenures = charter.federation.relays[0].tenures_of(&(0..SHARDS)).into_iter();
+    assert_eq!(
+        tenures.map(|tenure| (tenure.shards, tenure.since, tenure.former_since)).collect::<Vec<_>>(),
+        [(0..500, 0, 0), (500..1000, 4, 3), (1000..2000, 4, 2), (2000..SHARDS, 2, 0)]
+    );
+
+    charter.sign_map(RelayId::ALL[0], &key(0));
+    let file = FederationFile { charter, token: None };
+    assert!(FederationFile::parse_signed(&file.to_toml().replace("since = 3", "since = 1")).is_err());
+    assert_eq!(FederationFile::parse_signed(&file.to_toml()), Ok(file));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
+use crate::tenure::Tenure;
 use crate::{Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
 
 /// In one operator's map. Every node and device holds all five maps.
@@ -37,6 +38,9 @@ pub struct ShardMap<'a> {
     pub name: &'a str,
     pub version: u64,
     pub nodes: &'a [NodeInfo],
+    /// Left out if there are none, so that the signatures of earlier releases hold.
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub tenures: &'a [Tenure],
 }
 
 impl Signable for ShardMap<'_> {
@@ -112,7 +116,7 @@ impl Charter {
         let is_rival = |seat: &RelayId| {
             let [mine, theirs] = [self, other].map(|charter| charter.federation.operator(*seat));
             (&mine.keys, mine.map_version) == (&theirs.keys, theirs.map_version)
-                && mine.nodes != theirs.nodes
+                && (&mine.nodes, &mine.tenures) != (&theirs.nodes, &theirs.tenures)
                 && other.check_map_signature(*seat).is_ok()
         };
         let problem =
@@ -217,7 +221,7 @@ impl Federation {
 
 impl Operator {
     pub fn map(&self) -> ShardMap<'_> {
-        ShardMap { name: &self.name, version: self.map_version, nodes: &self.nodes }
+        ShardMap { name: &self.name, version: self.map_version, nodes: &self.nodes, tenures: &self.tenures }
     }
 
     pub fn check_shape(&self) -> Result<(), String> {
@@ -244,7 +248,7 @@ impl Operator {
         if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {
             return Err(format!("the address {address:?} is not host:port"));
         }
-        self.check_shards()
+        self.check_shards().and_then(|()| self.check_tenures())
     }
 
     fn check_shards(&self) -> Result<(), String> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
+use crate::tenure::Tenure;
 use crate::{NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Signature};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Operator {
     pub map_version: u64,
     /// Their shard ranges cover every shard once.
     pub nodes: Vec<NodeInfo>,
+    /// Read them with [`Operator::tenures_of`], since a first map and those of earlier releases list none.
+    pub tenures: Vec<Tenure>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +43,7 @@ pub struct NodeInfo {
     pub trunk_address: String,
     /// Empty for a node that is only a gateway.
     pub shards: Range<u16>,
-    /// The map version in which the node last gained shards. It tells a node that missed some maps
-    /// whether another has voted in its place.
+    /// The map version in which the node last gained shards.
     pub gained_at: u64,
 }
 

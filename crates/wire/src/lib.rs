@@ -27,6 +27,7 @@ pub mod record;
 pub mod refusal;
 pub mod repair;
 pub mod shorthand;
+pub mod tenure;
 pub mod time;
 #[cfg(any(test, not(target_pointer_width = "64")))]
 mod wide_lengths;

@@ -93,11 +93,12 @@ pub enum PeerMessage {
 /// Shards that a node keeps for their new owner.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bequest {
+    /// From the first of them to the last.
     pub shards: Range<u16>,
     /// Of the operator's map that names that owner.
     pub map_version: u64,
-    /// The life in which the keeper last voted for them, if it has all that the relay had voted before they moved.
-    pub votes: Option<Incarnation>,
+    /// Those for which the keeper has all that the relay had voted before they moved, with the life of its last vote.
+    pub votes: Vec<(Range<u16>, Incarnation)>,
 }
 
 /// Between the owner of a group and the owner of a user's directory, within one relay.

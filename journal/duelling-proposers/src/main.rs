@@ -54,6 +54,7 @@ fn run(longest_backoff_ms: u64) {
         name: String::new(),
         keys: vec![signer.secret.public()],
         map_version: 0,
+        tenures: Vec::new(),
         nodes: vec![],
     };
     let federation = Federation {

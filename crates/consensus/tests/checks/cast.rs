@@ -27,6 +27,7 @@ impl Cast {
             name: String::new(),
             keys: vec![signer.secret.public()],
             map_version: 0,
+            tenures: Vec::new(),
             nodes: Vec::new(),
         };
         let federation = Federation {

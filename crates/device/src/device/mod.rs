@@ -33,7 +33,7 @@ use crate::reading::closed_boards::ClosedBoards;
 use crate::reading::mailbox::Mailbox;
 use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
-use crate::{Config, Connectivity, Document, Error, Store};
+use crate::{Config, Connectivity, Document, Error, Store, learned_charter};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
 const STORE_VERSION: u32 = 4;
@@ -204,7 +204,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.recall(context.rows.get(&Table::Distances.key()).unwrap_or_default());
         context.link.prefer(context.config.preferred_relay, context.clock.now);
         context.link.spread_by(id);
-        if let Some(learned) = context.rows.get(&Table::Charter.key()) {
+        if let Some(learned) = learned_charter::load(&context.rows) {
             context.follow_charter(&learned);
         }
         let outbox = Outbox::load(&mut context);

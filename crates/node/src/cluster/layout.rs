@@ -103,7 +103,7 @@ impl Layout {
                 }
             });
             let (name, keys) = (REGIONS[seat].into(), vec![keys[seat].public()]);
-            Operator { name, keys, map_version: 1, nodes: nodes.collect() }
+            Operator { name, keys, map_version: 1, nodes: nodes.collect(), tenures: Vec::new() }
         });
         Charter {
             map_signatures: std::array::from_fn(|seat| keys[seat].sign(&relays[seat].map())),

@@ -68,15 +68,21 @@ impl Custody {
         kept.votes.map(|_| kept.shards.end)
     }
 
-    /// For each heir, the shards that it gained last.
+    /// What each heir is offered. It gets all at once, since it may need every part before it can release one.
     pub fn bequests(&self, federation: &Federation, relay: RelayId) -> Vec<(NodeId, Bequest)> {
         let operator = federation.operator(relay);
         let bequests = operator.nodes.iter().filter_map(|heir| {
-            let common = |kept: &Kept| common_shards(&kept.shards, &heir.shards);
-            let kept = self.kept.iter().rfind(|kept| !common(kept).is_empty())?;
-            // After a longer gap, a third node may have voted in between.
-            let votes = kept.votes.filter(|_| heir.gained_at <= kept.owned_in.saturating_add(1));
-            let bequest = Bequest { shards: common(kept), map_version: operator.map_version, votes };
+            let parts = self.kept.iter().map(|kept| (kept, common_shards(&kept.shards, &heir.shards)));
+            let parts = parts.filter(|(_, shards)| !shards.is_empty());
+            let all = parts.clone().map(|(_, shards)| shards);
+            let shards = all.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+            let votes = parts.flat_map(|(kept, shards)| {
+                // Otherwise a third node has owned them in between, and may have voted.
+                let direct = operator.tenures_of(&shards).into_iter();
+                let direct = direct.filter(|tenure| tenure.former_since <= kept.owned_in);
+                direct.filter_map(|tenure| Some((tenure.shards, kept.votes?)))
+            });
+            let bequest = Bequest { shards, map_version: operator.map_version, votes: votes.collect() };
             Some((NodeId { relay, number: heir.number }, bequest))
         });
         bequests.collect()

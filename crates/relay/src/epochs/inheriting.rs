@@ -47,8 +47,11 @@ impl Epochs {
 
     /// Each offer takes the copying a step further, so it rests while the keeper is away.
     pub fn handle_bequest(&mut self, host: &mut impl Host, keeper: NodeId, bequest: &Bequest) {
-        let (shards, earlier) = (&bequest.shards, self.inheriting.remove(&keeper));
-        let Some(votes) = bequest.votes.filter(|votes| self.memory.wants_inheritance(shards, *votes)) else {
+        let earlier = self.inheriting.remove(&keeper);
+        let mut offered = bequest.votes.iter();
+        let Some(&(ref shards, votes)) =
+            offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes))
+        else {
             return;
         };
         let earlier = earlier.filter(|earlier| earlier.shards == *shards && earlier.votes == votes);

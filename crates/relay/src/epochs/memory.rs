@@ -318,18 +318,21 @@ impl Memory {
         self.custody.inherited.iter_mut().for_each(|shards| *shards = common_shards(shards, &owned));
         self.owned = owned;
         let federation = host.federation();
-        let gained_at = federation.node(host.id()).map_or(0, |node| node.gained_at);
-        // In maps that this node never saw, any of its shards may have been away and come back.
-        let may_have_been_away = gained_at > self.map_version.saturating_add(1);
-        if may_have_been_away {
-            self.intact = 0..0;
-            self.custody.inherited.clear();
-            self.custody.contested.clear();
-        }
+        // In maps that this node never saw, some of its shards may have been away and come back.
+        let mut returned = federation.operator(self.relay).tenures_of(&self.owned);
+        returned.retain(|tenure| tenure.since > self.map_version.saturating_add(1));
+        returned.iter().for_each(|tenure| self.set_aside(&tenure.shards));
         self.map_version = federation.operator(self.relay).map_version;
         let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
         self.unswept = unswept.filter(|unswept| self.owns(*unswept));
-        has_gained || may_have_been_away
+        has_gained || !returned.is_empty()
+    }
+
+    /// The disk no longer counts as intact for these shards.
+    fn set_aside(&mut self, shards: &Range<u16>) {
+        self.custody.inherited = runs(|shard| !shards.contains(&shard) && self.intact_end(shard).is_some());
+        self.custody.contested.retain(|part| common_shards(&part.shards, shards).is_empty());
+        self.intact = 0..0;
     }
 
     fn keep_all_but(&mut self, owned: &Range<u16>, federation: &Federation) {

@@ -107,6 +107,7 @@ impl<S: Disk> Rig<S> {
             name: format!("relay-{relay}"),
             keys: vec![keys[relay].public()],
             map_version: 1,
+            tenures: Vec::new(),
             nodes: (0..nodes[relay])
                 .map(|number| NodeInfo {
                     number: number as u16,

@@ -84,6 +84,7 @@ impl World {
                 name: seat.to_string(),
                 keys: vec![keys[seat].public()],
                 map_version: 0,
+                tenures: Vec::new(),
                 nodes: vec![info],
             }
         });

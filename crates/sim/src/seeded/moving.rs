@@ -17,7 +17,8 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(&plan, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
-    let (mut operators, wipe_at) = (Operators::default(), rng.random_range(0..STEPS));
+    let (mut operators, wipe_at) =
+        (Operators { skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
     for step in 0..STEPS {
         faults.step(&mut world, rng);
         operators.step(&mut world, rng);
@@ -40,6 +41,8 @@ struct Operators {
     /// When each node hears of the newest maps.
     tellings: Vec<(Time, NodeId)>,
     most_at_once: usize,
+    /// Each move comes behind a map that no node sees.
+    skips_maps: bool,
 }
 
 impl Operators {
@@ -54,6 +57,9 @@ impl Operators {
         }
         let movers = some(rng, &settled, 0.7);
         for relay in &movers {
+            if self.skips_maps {
+                world.sign_idle_map(*relay);
+            }
             world.move_shards(*relay, pick(rng, &[&[0][..], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]]));
         }
         self.most_at_once = self.most_at_once.max(movers.len());

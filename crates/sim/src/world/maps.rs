@@ -27,26 +27,31 @@ impl World {
         self.note(format_args!("FAULT the shards of {:?} move to {owners:?}", Place::from(relay)));
         let charter = Arc::make_mut(&mut self.charter);
         let operator = &mut charter.federation.relays[relay.index()];
-        operator.map_version += 1;
         let new: Vec<_> = owners
             .iter()
             .filter(|number| operator.nodes.iter().all(|node| node.number != **number))
             .collect();
-        operator.nodes.extend(new.iter().map(|number| gateway(**number)));
-        for node in &mut operator.nodes {
+        let mut nodes = operator.nodes.clone();
+        nodes.extend(new.iter().map(|number| gateway(**number)));
+        for node in &mut nodes {
             let place = owners.iter().position(|number| *number == node.number);
-            let shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
-            if !shards.is_empty() && !node.owns_all(&shards) {
-                node.gained_at = operator.map_version;
-            }
-            node.shards = shards;
+            node.shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
         }
+        operator.set_next_map(nodes);
         charter.sign_map(relay, &self.signers[relay.index()].secret);
         for node in new.into_iter().map(|number| NodeId { relay, number: *number }) {
             let machine = Machine::new(self.charter.clone(), Boot::Lost, &mut self.rng);
             self.machines.insert(node, machine);
             self.start(node);
         }
+    }
+
+    /// Signs a map that moves nothing, as one does that only changes a gateway.
+    pub fn sign_idle_map(&mut self, relay: RelayId) {
+        let charter = Arc::make_mut(&mut self.charter);
+        let operator = &mut charter.federation.relays[relay.index()];
+        operator.set_next_map(operator.nodes.clone());
+        charter.sign_map(relay, &self.signers[relay.index()].secret);
     }
 
     /// Gives the relay a new key, which three others endorse. No running node knows until [`World::tell_map`].

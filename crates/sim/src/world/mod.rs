@@ -142,6 +142,7 @@ impl World {
             name: format!("r{}", signer.relay.index()),
             keys: vec![signer.secret.public()],
             map_version: 0,
+            tenures: Vec::new(),
             nodes: maps::first_map(setup.owners[signer.relay.index()], setup.gateways[signer.relay.index()]),
         });
         let map_signatures =

@@ -158,9 +158,7 @@ fn keepers_that_hear_of_their_heirs_before_the_map_still_hand_over_their_votes()
     }
 }
 
-/// The map does not say where the node's shards were in between, so it cannot rule out that others voted for them.
 #[test]
-#[should_panic(expected = "cannot vote")]
 fn a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it_had() {
     let mut world = World::new(2);
     let [ann, bob] = world.add_users();
@@ -174,6 +172,64 @@ fn a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it
     }
     tell_all(&mut world);
     assert_whole(&mut world, bob, group);
+}
+
+/// The heir gains the group's half in the first map, and more in the second.
+#[test]
+fn a_node_that_gives_shards_up_after_missing_a_map_hands_over_their_votes() {
+    let mut world = World::new(8);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let halves = if group.shard().0 < SHARDS / 2 { [1, 0] } else { [0, 1] };
+    choose_unseen(&mut world, [ann, bob], group);
+    for owners in [&halves[..], &[1]] {
+        (0..5).for_each(|seat| world.move_shards(relay(seat), owners));
+    }
+    tell_all(&mut world);
+    world.settle();
+    world.commit(bob, group, Change::Rotate);
+}
+
+/// The keepers see both maps, and so keep two parts for heirs that start only then.
+#[test]
+fn an_heir_that_was_down_for_two_maps_gets_the_votes_of_both() {
+    let mut world = World::new(9);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    save_and_vanish(&mut world, [ann, bob], group);
+    for owners in [&[0, 1][..], &[1]] {
+        for seat in 0..5 {
+            world.move_shards(relay(seat), owners);
+            world.kill(node(seat, 1));
+        }
+        tell_all(&mut world);
+        world.run_for(seconds(2));
+    }
+    assert_whole(&mut world, bob, group);
+}
+
+/// The first node sleeps while the second votes, and the second then loses its disk, as does another voter.
+#[test]
+fn a_node_that_slept_through_another_owners_votes_does_not_offer_its_own() {
+    for last_owner in [0, 2] {
+        let mut world = World::new(5);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.kill(node(0, 0));
+        world.move_shards(relay(0), &[1]);
+        (1..5).for_each(|seat| world.tell_map(node(seat, 0)));
+        world.run_until("the second votes", |world| world.status(node(0, 1)).unwrap().is_repaired);
+        choose_unseen(&mut world, [ann, bob], group);
+        [node(0, 1), node(1, 0)].into_iter().for_each(|node| world.wipe(node));
+        world.move_shards(relay(0), &[last_owner]);
+        tell_all(&mut world);
+        [0, 1, 3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+        world.start(bob);
+        world.run_for(seconds(20));
+        assert!(!world.status(node(1, 0)).unwrap().can_vote);
+        world.settle();
+        world.commit(bob, group, Change::Rotate);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_trust::toml_file;
 use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{PublicKey, SecretKey, Signature};
 
 /// Of descriptions, proposals and ledgers.
@@ -20,14 +21,17 @@ pub struct Description {
     map_version: u64,
     pub map_signature: Signature,
     nodes: Vec<NodeInfo>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    tenures: Vec<Tenure>,
 }
 
 impl Description {
     /// Describes the operator as the holder of `key`.
     pub fn sign(operator: Operator, key: &SecretKey) -> anyhow::Result<Description> {
         let map_signature = key.sign(&operator.map());
-        let Operator { name, map_version, nodes, .. } = operator;
-        Description { version: VERSION, name, key: key.public(), map_version, map_signature, nodes }.checked()
+        let Operator { name, map_version, nodes, tenures, .. } = operator;
+        Description { version: VERSION, name, key: key.public(), map_version, map_signature, nodes, tenures }
+            .checked()
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Description> {
@@ -38,8 +42,8 @@ impl Description {
 
     /// The operator in a seat that has had no other key.
     pub fn operator(&self) -> Operator {
-        let Description { name, key, map_version, nodes, .. } = self.clone();
-        Operator { name, keys: vec![key], map_version, nodes }
+        let Description { name, key, map_version, nodes, tenures, .. } = self.clone();
+        Operator { name, keys: vec![key], map_version, nodes, tenures }
     }
 
     pub fn checked(self) -> anyhow::Result<Description> {

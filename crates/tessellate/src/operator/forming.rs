@@ -98,7 +98,8 @@ impl Command {
                 for (index, node) in nodes.iter_mut().enumerate() {
                     (node.number, node.shards) = (index.try_into()?, Federation::even_shards(index, count));
                 }
-                let operator = Operator { name, keys: Vec::new(), map_version: 1, nodes };
+                let operator =
+                    Operator { name, keys: Vec::new(), map_version: 1, nodes, tenures: Vec::new() };
                 print!("{}", toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?);
             }
             Command::Assemble { federation, admission_key, descriptions } => {

@@ -66,21 +66,15 @@ impl Seat {
     }
 
     /// Signs `nodes` as the next map, and writes the federation file.
-    pub fn publish(&mut self, mut nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
+    pub fn publish(&mut self, nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
         let mut ledger = self.current_ledger()?;
         let numbers = self.operator().nodes.iter().chain(&nodes).map(|node| node.number);
         ledger.highest_number = numbers.fold(ledger.highest_number, u16::max);
         ledger.signed_by = Some(self.signer.secret.public());
         let (charter, seat) = (&mut self.file.charter, self.signer.relay);
         let operator = &mut charter.federation.relays[seat.index()];
-        operator.map_version += 1;
-        for node in nodes.iter_mut().filter(|node| !node.shards.is_empty()) {
-            let before = operator.nodes.iter().find(|before| before.number == node.number);
-            if !before.is_some_and(|before| before.owns_all(&node.shards)) {
-                node.gained_at = operator.map_version;
-            }
-        }
-        (operator.nodes, ledger.map_version) = (nodes, operator.map_version);
+        operator.set_next_map(nodes);
+        ledger.map_version = operator.map_version;
         charter.check_shape()?;
         charter.sign_map(seat, &self.signer.secret);
         save_federation(&self.paths.federation, &self.file)?;
