@@ -236,10 +236,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Removal, revocation and consensus
 
-- **Open:** [A member that proposes two values makes an epoch wait for all five relays](bugs/member-proposes-twice.md)
+- [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
-- **Open:** [One lying relay can fork a group](bugs/one-liar-can-fork-a-group.md)
+- [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
 - **Partly open:** [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
 - [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)
 - [A proposal for a later slot stopped all of a group's changes](bugs/merge-future-slot-blocks-changes.md)

@@ -1,15 +1,17 @@
-//! One relay's promises and votes in one group.
+//! One relay's promises, assents and votes in one group.
 
-use serde::{Deserialize, Serialize};
-use tessellate_wire::epoch::{Accept, AcceptorState, Ballot, Claim, Incarnations, Promised, Proposal};
+use serde::Serialize;
+use tessellate_wire::epoch::{
+    Accept, AcceptorState, Ballot, Choice, Claim, Incarnations, PastVote, Promised,
+};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet, RelaySigned};
 
-use crate::{Verifier, phase1};
+use crate::{Verifier, assent, phase1};
 
-/// The caller checks signatures first, syncs every change before a promise or vote leaves, and signs
-/// neither until it has recovered the group.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The caller checks signatures first, syncs every change before a promise, assent or vote leaves, and signs
+/// none until it has recovered the group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Acceptor(AcceptorState);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,7 +24,13 @@ pub enum Rejection {
 
 impl Default for Acceptor {
     fn default() -> Acceptor {
-        Acceptor(AcceptorState { slot: 0, promised: Claim::ZERO, voted: Vec::new() })
+        Acceptor(AcceptorState { slot: 0, promised: Claim::ZERO, voted: Vec::new(), assented: None })
+    }
+}
+
+impl From<AcceptorState> for Acceptor {
+    fn from(stored: AcceptorState) -> Acceptor {
+        Acceptor(stored)
     }
 }
 
@@ -59,25 +67,26 @@ impl Acceptor {
         }
     }
 
-    pub fn may_vote(&self, proposal: &Proposal) -> Result<(), Rejection> {
-        let choice = proposal.choice;
+    /// Assents to a justified proposal, which may be of an invalid value. This binds no later ballot.
+    pub fn assent(&mut self, accept: &Accept) -> Result<(), Rejection> {
+        let choice = accept.proposal.choice;
+        let mut earlier = self.0.voted.iter().map(|vote| vote.choice).chain(self.0.assented);
         if choice.slot != self.slot() {
-            Err(Rejection::OtherSlot)
+            return Err(Rejection::OtherSlot);
         } else if choice.ballot < self.ballot() {
-            Err(Rejection::Outbid)
-        } else if self.0.voted.iter().any(|vote| vote.choice.ballot >= choice.ballot && vote.choice != choice)
-        {
-            Err(Rejection::SecondValue)
-        } else {
-            Ok(())
+            return Err(Rejection::Outbid);
+        } else if earlier.any(|earlier| earlier.ballot >= choice.ballot && earlier != choice) {
+            return Err(Rejection::SecondValue);
         }
+        self.0.promised = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
+        self.0.assented = Some(choice);
+        Ok(())
     }
 
-    /// Votes for a justified proposal of a valid value.
-    pub fn vote(&mut self, accept: &Accept) -> Result<(), Rejection> {
-        self.may_vote(&accept.proposal)?;
-        self.0.promised = Claim { ballot: accept.proposal.choice.ballot, backing: accept.backing.clone() };
-        self.0.voted = vec![accept.proposal.clone()];
+    /// Votes for a justified proposal of a valid value. `assents` are a [proof](crate::Assents::proof) for it.
+    pub fn vote(&mut self, accept: &Accept, assents: Vec<RelaySigned<RelaySet>>) -> Result<(), Rejection> {
+        self.assent(accept)?;
+        self.0.voted = vec![PastVote::new(&accept.proposal, assents)];
         Ok(())
     }
 
@@ -91,9 +100,10 @@ impl Acceptor {
         assert!(slot >= self.slot(), "an acceptor never goes back");
         self.0.slot = slot + 1;
         self.0.voted.clear();
+        self.0.assented = None;
     }
 
-    /// Takes on a peer's promise and vote, since this relay may have made them too and forgotten.
+    /// Takes on a peer's promise, assent and vote, since this relay may have made them too and forgotten.
     /// Returns false, changing nothing, if the state is forged or this acceptor must first catch up with it.
     #[must_use]
     pub fn merge(
@@ -103,30 +113,48 @@ impl Acceptor {
         peer: &AcceptorState,
         is_member: impl Fn(&DeviceId) -> bool,
     ) -> bool {
-        let votes: &[Proposal] = if peer.slot == self.slot() { &peer.voted } else { &[] };
+        let (votes, assented): (&[PastVote], _) =
+            if peer.slot == self.slot() { (&peer.voted, peer.assented) } else { (&[], None) };
+        let verifier = &mut Verifier::default();
         let is_sound = peer.slot <= self.slot()
             && (peer.promised.ballot <= self.ballot()
-                || phase1::is_valid_claim(federation, &mut Verifier::default(), group, &peer.promised))
-            && votes.iter().all(|vote| vote.choice.ballot <= peer.promised.ballot)
-            && phase1::are_genuine(votes, group, self.slot(), is_member);
+                || phase1::is_valid_claim(federation, verifier, group, &peer.promised))
+            && votes
+                .iter()
+                .map(|vote| vote.choice)
+                .chain(assented)
+                .all(|of| of.ballot <= peer.promised.ballot)
+            && phase1::are_genuine(votes, group, self.slot(), is_member)
+            && assent::are_genuine(federation, verifier, votes);
         if !is_sound {
             return false;
         }
         self.promise(&peer.promised);
+        assented.into_iter().for_each(|choice| self.merge_assent(choice));
         let voted = &mut self.0.voted;
         voted.extend_from_slice(votes);
-        voted.sort_by_key(|vote| std::cmp::Reverse((vote.choice.ballot, vote.choice.value)));
+        voted.sort_by_key(|vote| std::cmp::Reverse((vote.rank(), vote.choice.value)));
         voted.dedup_by_key(|vote| vote.choice);
-        let highest = voted.first().map(|vote| vote.choice.ballot);
-        voted.retain(|vote| Some(vote.choice.ballot) == highest);
+        let highest = voted.first().map(PastVote::rank);
+        voted.retain(|vote| Some(vote.rank()) == highest);
         voted.truncate(RELAYS);
         true
     }
 
+    fn merge_assent(&mut self, other: Choice) {
+        let own = self.0.assented.get_or_insert(other);
+        if own.ballot < other.ballot {
+            *own = other;
+        } else if own.ballot == other.ballot && *own != other {
+            // Either may have been this relay's, so it assents to nothing more under that ballot.
+            own.value = Hash::ZERO;
+        }
+    }
+
     /// Equal for two acceptors when merging one into the other would change nothing.
     pub fn fingerprint(&self) -> u128 {
-        let votes: Vec<_> = self.0.voted.iter().map(|vote| vote.choice).collect();
-        let hash = Hash::of("tessellate acceptor", &(self.slot(), self.ballot(), votes));
+        let votes: Vec<_> = self.0.voted.iter().map(|vote| (vote.choice, vote.rank())).collect();
+        let hash = Hash::of("tessellate acceptor", &(self.slot(), self.ballot(), votes, self.0.assented));
         u128::from_le_bytes(*hash.0.first_chunk().expect("32 bytes"))
     }
 }

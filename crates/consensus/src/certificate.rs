@@ -1,7 +1,7 @@
 //! Assembling and checking the proof that a value was chosen.
 
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, Vote, Voted};
-use tessellate_wire::{Federation, GroupId, RelayId, RelaySigned};
+use tessellate_wire::{Federation, GroupId, RelayId};
 
 use crate::quorum::{is_quorum, quorums};
 
@@ -21,7 +21,7 @@ pub fn is_valid_certificate(federation: &Federation, certificate: &Certificate) 
     (choice.slot > 0 || choice.value.0 == choice.group.0)
         && is_quorum(&signers)
         && votes.iter().all(|vote| {
-            restated(vote, Voted { choice: *choice, incarnations: vote.statement }).is_valid(federation)
+            vote.restated(Voted { choice: *choice, incarnations: vote.statement }).is_valid(federation)
         })
 }
 
@@ -77,11 +77,7 @@ impl Tally {
         let votes: Vec<&Vote> = self.votes.iter().filter(|vote| vote.statement.choice == choice).collect();
         let smallest =
             quorums(&votes, |vote| (vote.relay, &vote.statement.incarnations)).into_iter().next()?;
-        let votes = smallest.into_iter().map(|vote| restated(vote, vote.statement.incarnations)).collect();
+        let votes = smallest.into_iter().map(|vote| vote.restated(vote.statement.incarnations)).collect();
         Some(Certificate { choice, votes })
     }
-}
-
-fn restated<T, U>(signed: &RelaySigned<T>, statement: U) -> RelaySigned<U> {
-    RelaySigned { statement, relay: signed.relay, key: signed.key, signature: signed.signature }
 }

@@ -4,6 +4,7 @@
 //! certificate. Values are opaque hashes here. Nothing does I/O or reads a clock.
 
 mod acceptor;
+mod assent;
 mod certificate;
 mod offers;
 mod phase1;
@@ -13,6 +14,7 @@ mod recovery;
 mod verifier;
 
 pub use acceptor::{Acceptor, Rejection};
+pub use assent::Assents;
 pub use certificate::{Tally, is_certified, is_fork, is_valid_certificate};
 pub use offers::Offers;
 pub use phase1::{is_free_choice, is_justified, is_signed_prepare, is_signed_proposal, is_valid_claim};

@@ -1,12 +1,12 @@
 //! What promises allow. A proposer applies this rule to pick a value, and every acceptor checks it again.
 
 use serde::Serialize;
-use tessellate_wire::epoch::{Accept, Ballot, Claim, Prepare, Promise, Promised, Proposal};
+use tessellate_wire::epoch::{Accept, Ballot, Claim, PastVote, Prepare, Promise, Promised, Proposal};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, Signable};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet, Signable};
 
-use crate::Verifier;
-use crate::quorum::{Signer, is_quorum};
+use crate::quorum::{self, Signer, is_quorum};
+use crate::{Verifier, assent};
 
 /// Whether a majority has signed for the round before the claim's.
 #[must_use]
@@ -56,7 +56,7 @@ pub fn is_justified(
         && promises.iter().all(|promise| {
             (promise.statement.group, promise.statement.ballot) == (choice.group, choice.ballot)
                 && speaks_for(promise, choice.slot, &is_member)
-                && verifier.is_valid(federation, promise)
+                && is_genuine(federation, verifier, promise)
         })
         && match allowed(&promises, choice.slot) {
             Allowed::Any => true,
@@ -90,25 +90,26 @@ impl Signable for Prepares {
 pub(crate) enum Allowed {
     Any,
     Only(Hash),
-    /// A faulty member proposed two values under one ballot, and either may have been chosen.
+    /// Two values have votes under one ballot, and either may have been chosen. That takes a faulty member, and votes
+    /// from before assents or a relay that forgot its assent.
     Undecided,
+}
+
+pub(crate) fn is_genuine(federation: &Federation, verifier: &mut Verifier, promise: &Promise) -> bool {
+    verifier.is_valid(federation, promise)
+        && assent::are_genuine(federation, verifier, &promise.statement.voted)
 }
 
 pub(crate) fn signer(promise: &Promise) -> Signer<'_> {
     (promise.relay, &promise.statement.incarnations)
 }
 
-/// A quorum of three may share only a liar with the three that chose a value. So it counts only where the
-/// other two cannot be had: each of its signers says so itself, and says it in this very slot.
-pub(crate) fn outweighs_a_liar(quorum: &[&Promise], slot: u64) -> bool {
-    let signers: RelaySet = quorum.iter().map(|promise| promise.relay).collect();
-    let misses_the_rest = |promised: &Promised| {
-        promised.slot == slot
-            && RelayId::ALL
-                .into_iter()
-                .all(|relay| signers.contains(relay) || promised.silent.contains(relay))
-    };
-    quorum.len() > MAJORITY || quorum.iter().all(|promise| misses_the_rest(&promise.statement))
+/// Silence counts only in the slot in which it was named.
+pub(crate) fn outweighs_a_liar(promises: &[&Promise], slot: u64) -> bool {
+    let named =
+        |promised: &Promised| if promised.slot == slot { promised.silent } else { RelaySet::default() };
+    let signers = promises.iter().map(|promise| promise.relay).collect();
+    quorum::outweighs_a_liar(signers, promises.iter().map(|promise| named(&promise.statement)))
 }
 
 /// A promise from a later slot says nothing about this one, and one that reports an invented vote is a lie.
@@ -119,7 +120,7 @@ pub(crate) fn speaks_for(promise: &Promise, slot: u64, is_member: impl Fn(&Devic
 }
 
 pub(crate) fn are_genuine(
-    voted: &[Proposal],
+    voted: &[PastVote],
     group: GroupId,
     slot: u64,
     is_member: impl Fn(&DeviceId) -> bool,
@@ -128,18 +129,29 @@ pub(crate) fn are_genuine(
         && voted.iter().all(|vote| {
             (vote.choice.group, vote.choice.slot) == (group, slot)
                 && is_member(&vote.choice.ballot.device)
-                && is_signed_proposal(vote)
+                && is_signed_proposal(&vote.proposal())
         })
+}
+
+/// Whether only one relay reports a vote, and has no assents to show. A liar and a member can invent such a vote.
+pub(crate) fn has_lone_bare_vote(promises: &[&Promise], slot: u64) -> bool {
+    let in_slot = promises.iter().map(|promise| &promise.statement).filter(|promised| promised.slot == slot);
+    let reports: Vec<_> = in_slot.map(|promised| &promised.voted).filter(|voted| !voted.is_empty()).collect();
+    matches!(reports[..], [voted] if voted.iter().all(|vote| vote.assents.is_empty()))
 }
 
 /// `promises` are a quorum, and each [`speaks_for`] the slot.
 pub(crate) fn allowed(promises: &[&Promise], slot: u64) -> Allowed {
+    // Even with a vote that a liar hides, it has too few.
+    if promises.len() == RELAYS && has_lone_bare_vote(promises, slot) {
+        return Allowed::Any;
+    }
     let in_slot = || promises.iter().filter(|promise| promise.statement.slot == slot);
-    let votes = || in_slot().flat_map(|promise| &promise.statement.voted).map(|vote| vote.choice);
-    let Some(highest) = votes().max_by_key(|choice| (choice.ballot, choice.value)) else {
+    let votes = || in_slot().flat_map(|promise| &promise.statement.voted);
+    let Some(highest) = votes().max_by_key(|vote| (vote.rank(), vote.choice.value)) else {
         return Allowed::Any;
     };
-    let rivals = || votes().filter(|choice| choice.ballot == highest.ballot);
+    let rivals = || votes().filter(|vote| vote.rank() == highest.rank()).map(|vote| vote.choice);
     let unheard = RELAYS - promises.len();
     let mut possible = rivals().filter(|rival| {
         let voters =
@@ -147,7 +159,7 @@ pub(crate) fn allowed(promises: &[&Promise], slot: u64) -> Allowed {
         voters.count() + unheard >= MAJORITY
     });
     match possible.next() {
-        None => Allowed::Only(highest.value),
+        None => Allowed::Only(highest.choice.value),
         Some(first) if possible.all(|other| other == first) => Allowed::Only(first.value),
         Some(_) => Allowed::Undecided,
     }

@@ -108,7 +108,10 @@ impl Proposer {
         }
         let is_known = self.promises.get(&promise.relay) == Some(&promise)
             || ballot > self.claim.ballot && Some(ballot) <= self.to_beat;
-        if ballot < self.claim.ballot || is_known || !promise.is_valid(federation) {
+        if ballot < self.claim.ballot
+            || is_known
+            || !phase1::is_genuine(federation, &mut Verifier::default(), &promise)
+        {
             return;
         }
         if ballot == self.claim.ballot {
@@ -151,7 +154,7 @@ impl Proposer {
             None if turn.free_by.is_some() => None,
             // With no timer running, promises kept from an earlier slot have turned out not to suffice.
             None => self
-                .settle(now, is_member)
+                .settle(now, is_late, is_member)
                 .or_else(|| (is_late || self.deadline().is_none()).then(|| self.prepare(now))),
         }
     }
@@ -227,7 +230,7 @@ impl Proposer {
     }
 
     /// Ends phase 1 for the slot, if the promises suffice.
-    fn settle(&mut self, now: Time, is_member: impl Fn(&DeviceId) -> bool) -> Option<Step> {
+    fn settle(&mut self, now: Time, is_late: bool, is_member: impl Fn(&DeviceId) -> bool) -> Option<Step> {
         let turn = self.turn.as_mut()?;
         let usable =
             self.promises.values().filter(|promise| phase1::speaks_for(promise, turn.slot, &is_member));
@@ -235,12 +238,15 @@ impl Proposer {
             .into_iter()
             .rfind(|quorum| phase1::outweighs_a_liar(quorum, turn.slot))?;
         let allowed = phase1::allowed(&largest, turn.slot);
+        let is_doubtful = phase1::has_lone_bare_vote(&largest, turn.slot);
         let promises = largest.into_iter().cloned().collect();
         match allowed {
             Allowed::Any => {
                 (turn.free_by, turn.retry_at) = (Some(promises), None);
                 Some(Step::Choose)
             }
+            // The last promise may yet show that it was never chosen.
+            Allowed::Only(_) if is_doubtful && !is_late => None,
             Allowed::Only(value) => self.accept(now, value, promises).map(Step::Accept),
             Allowed::Undecided => None,
         }

@@ -1,8 +1,8 @@
 //! Which signers may count together.
 
-use tessellate_wire::RelayId;
 use tessellate_wire::epoch::Incarnations;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{RelayId, RelaySet};
 
 pub type Signer<'a> = (RelayId, &'a Incarnations);
 
@@ -15,6 +15,15 @@ pub fn is_quorum(signers: &[Signer]) -> bool {
     let pairs = || (0..signers.len()).flat_map(|a| (0..signers.len()).map(move |b| (a, b)));
     (MAJORITY..=RELAYS).contains(&signers.len())
         && pairs().all(|(a, b)| a == b || agree(&signers[a], &signers[b]))
+}
+
+/// Three relays may share only a liar with another three. So they count only where the other two cannot be had, and
+/// each of them says so itself. `silent` is what each has said.
+pub fn outweighs_a_liar(signers: RelaySet, mut silent: impl Iterator<Item = RelaySet>) -> bool {
+    let names_the_rest = |named: RelaySet| {
+        RelayId::ALL.into_iter().all(|relay| signers.contains(relay) || named.contains(relay))
+    };
+    signers.len() > MAJORITY || signers.len() == MAJORITY && silent.all(names_the_rest)
 }
 
 /// Every quorum among `messages`, which has at most one for each relay. Smaller ones come first.

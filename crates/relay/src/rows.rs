@@ -11,6 +11,7 @@ use tessellate_wire::{decode, encode};
 pub enum Table {
     // The acceptor's, which `epochs::rows` describes.
     Acceptors = b'A',
+    Assents = b'B',
     Certificates = b'C',
     Standing = b'E',
     Forks = b'F',

@@ -4,7 +4,9 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_group::EpochValue;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
+use tessellate_wire::epoch::{
+    Accept, Assented, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest,
+};
 use tessellate_wire::epoch::{Incarnations, Promise, Promised, Trimmed, Value, Voted};
 use tessellate_wire::listing::{Listed, Listing};
 use tessellate_wire::log::{LogId, Records, Run};
@@ -36,7 +38,7 @@ pub enum Lie {
     SwapKeyPackages,
     /// Hears of no new epoch, and so goes on taking a removed device's edits and signing for them.
     IgnoreRemovals,
-    /// Hides its votes from proposers, calls every relay silent, and votes for every proposal.
+    /// Hides its votes from proposers, calls every relay silent, and assents to and votes for every proposal.
     Equivocate,
     /// Keeps from its own devices the promises of two relays, and any that report a vote.
     DropPromises,
@@ -127,7 +129,11 @@ impl Liar {
                 let vote = self
                     .signer
                     .sign(Voted { choice: accept.proposal.choice, incarnations: self.incarnations });
-                Fate::Replace(vec![reply(Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))))])
+                let silent = RelayId::ALL.into_iter().collect();
+                let assents = vec![self.signer.sign(Assented { choice: accept.proposal.choice, silent })];
+                let group = accept.proposal.choice.group;
+                let lies = [EpochPeerMessage::Assents { group, assents }, EpochPeerMessage::Vote(vote)];
+                Fate::Replace(lies.map(|lie| reply(Message::Peer(PeerMessage::Epoch(lie)))).into())
             }
             Message::Peer(PeerMessage::Epoch(_)) if is_deaf => Fate::Drop,
             _ => Fate::Deliver,

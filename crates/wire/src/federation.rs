@@ -96,6 +96,13 @@ pub struct RelaySigned<T> {
     pub signature: Signature,
 }
 
+impl<T> RelaySigned<T> {
+    /// The same signature beside another form of its statement, such as one that leaves out a shared part.
+    pub fn restated<U>(&self, statement: U) -> RelaySigned<U> {
+        RelaySigned { statement, relay: self.relay, key: self.key, signature: self.signature }
+    }
+}
+
 impl<T: Signable> RelaySigned<T> {
     /// For statements that last, such as votes and fences: any key that the seat has had will do.
     #[must_use]

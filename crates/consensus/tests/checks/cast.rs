@@ -1,7 +1,9 @@
 //! Five relays' keys, and signed statements about one group.
 
 use tessellate_wire::crypto::Seed;
-use tessellate_wire::epoch::{Accept, Ballot, Choice, Promise, Promised, Proposal, Reached, RoundMark};
+use tessellate_wire::epoch::{
+    Accept, Assent, Assented, Ballot, Choice, PastVote, Promise, Promised, Proposal, Reached, RoundMark,
+};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::{
     DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, RelaySigner, SecretKey, StreamId,
@@ -54,8 +56,26 @@ impl Cast {
         Proposal { choice, signature: self.devices[device].sign(&choice) }
     }
 
+    pub fn assent(&self, seat: usize, choice: Choice, silent: RelaySet) -> Assent {
+        self.relays[seat].sign(Assented { choice, silent })
+    }
+
+    /// With the assents of the first four relays.
+    pub fn vote(&self, device: usize, value: u8) -> PastVote {
+        let (proposal, silent) = (self.proposal(device, value), RelaySet::default());
+        PastVote::new(
+            &proposal,
+            (0..4).map(|seat| self.assent(seat, proposal.choice, silent).restated(silent)).collect(),
+        )
+    }
+
+    /// As releases before 0.5 stored one, or as a liar would invent it.
+    pub fn bare_vote(&self, device: usize, value: u8) -> PastVote {
+        PastVote::new(&self.proposal(device, value), Vec::new())
+    }
+
     /// It names every relay as silent, so that three are enough.
-    pub fn promise(&self, seat: usize, ballot: Ballot, voted: Vec<Proposal>) -> Promise {
+    pub fn promise(&self, seat: usize, ballot: Ballot, voted: Vec<PastVote>) -> Promise {
         self.promise_naming(RelayId::ALL.into_iter().collect(), seat, ballot, voted)
     }
 
@@ -64,7 +84,7 @@ impl Cast {
         silent: RelaySet,
         seat: usize,
         ballot: Ballot,
-        voted: Vec<Proposal>,
+        voted: Vec<PastVote>,
     ) -> Promise {
         self.relays[seat].sign(Promised {
             group: GROUP,

@@ -3,9 +3,12 @@
 //! A message stays deliverable forever once sent, and need never arrive, which covers loss, delay,
 //! repetition and reordering. A proposer may send whatever acceptors would take as justified. Relays
 //! that suffer no fault are interchangeable, so states that differ only in their order count as one.
+//!
+//! Assents are played out only for a proposer that signs two values. Any other's proposal counts as having them at
+//! once, which allows all that real relays could do, and more.
 
-use tessellate_consensus::{Tally, Verifier, is_justified, is_valid_certificate};
-use tessellate_wire::epoch::{Promised, Proposal, Voted};
+use tessellate_consensus::{Assents, Tally, Verifier, is_justified, is_valid_certificate};
+use tessellate_wire::epoch::{PastVote, Promised, Proposal, Voted};
 use tessellate_wire::{Map, RelayId, encode};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
@@ -21,6 +24,11 @@ pub enum Step {
     },
     Propose {
         device: usize,
+        value: u8,
+    },
+    /// To the first device's proposal.
+    Assent {
+        seat: usize,
         value: u8,
     },
     Accept {
@@ -61,17 +69,21 @@ impl State {
 
 const VALUES: [u8; 2] = [0, 1];
 const LIAR: usize = 0;
+/// A member with the highest ballot, whose signature a liar can have on anything.
+const COLLUDER: usize = 2;
 
 pub struct Model<'a> {
     cast: Cast,
     scenario: &'a Scenario,
     proposals: Vec<[Proposal; 2]>,
+    votes: Vec<[PastVote; 2]>,
     nodes: Vec<Node>,
     indexes: Map<Vec<u8>, NodeIndex>,
     // Signatures are slow, so the production code answers each distinct question once.
     steps: Map<(Step, [NodeIndex; 2]), Option<[NodeIndex; 2]>>,
     justified: Map<Vec<u8>, bool>,
     justifiable: Map<Vec<u8>, bool>,
+    assented: Map<Vec<u8>, bool>,
     certified: Map<Vec<u8>, bool>,
     chosen: Map<Vec<u8>, usize>,
 }
@@ -79,7 +91,9 @@ pub struct Model<'a> {
 impl Model<'_> {
     pub fn new(scenario: &Scenario) -> Model<'_> {
         let cast = Cast::new();
+        let vote = if scenario.has_assents { Cast::vote } else { Cast::bare_vote };
         Model {
+            votes: (0..=STRANGER).map(|device| VALUES.map(|value| vote(&cast, device, value))).collect(),
             proposals: (0..=STRANGER)
                 .map(|device| VALUES.map(|value| cast.proposal(device, value)))
                 .collect(),
@@ -90,6 +104,7 @@ impl Model<'_> {
             steps: Map::default(),
             justified: Map::default(),
             justifiable: Map::default(),
+            assented: Map::default(),
             certified: Map::default(),
             chosen: Map::default(),
         }
@@ -104,6 +119,7 @@ impl Model<'_> {
         let options = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
         let (proposed, unproposed): (Vec<_>, Vec<_>) =
             options.partition(|(device, value)| state.proposed[*device] >> value & 1 == 1);
+        let votable = self.votable(state);
         for seat in usize::from(self.scenario.has_liar)..5 {
             let node = self.node(state, seat);
             if self.scenario.fault(seat, node.faults_suffered).is_some() {
@@ -113,7 +129,9 @@ impl Model<'_> {
                 steps.extend((0..5).filter(|peer| *peer != seat).map(|peer| Step::Recover { seat, peer }));
             } else {
                 steps.extend((0..self.scenario.proposers).map(|device| Step::Prepare { seat, device }));
-                steps.extend(proposed.iter().map(|&(device, value)| Step::Accept { seat, device, value }));
+                let awaiting = proposed.iter().filter(|(device, _)| self.awaits_assents(*device));
+                steps.extend(awaiting.map(|&(_, value)| Step::Assent { seat, value }));
+                steps.extend(votable.iter().map(|&(device, value)| Step::Accept { seat, device, value }));
             }
         }
         for (device, value) in unproposed {
@@ -145,6 +163,7 @@ impl Model<'_> {
         let (seat, peer) = match step {
             Step::Recover { seat, peer } => (seat, peer),
             Step::Prepare { seat, .. }
+            | Step::Assent { seat, .. }
             | Step::Accept { seat, .. }
             | Step::Fault { seat }
             | Step::Prune { seat, .. } => (seat, seat),
@@ -167,8 +186,11 @@ impl Model<'_> {
         let (cast, scenario) = (&self.cast, self.scenario);
         match step {
             Step::Prepare { seat, device } => node.prepare(cast, scenario, seat, device),
+            Step::Assent { seat, value } => {
+                node.assent(scenario, seat, self.proposals[0][value as usize].clone())
+            }
             Step::Accept { seat, device, value } => {
-                node.accept(scenario, seat, self.proposals[device][value as usize].clone())
+                node.accept(scenario, seat, self.votes[device][value as usize].clone())
             }
             Step::Fault { seat } => {
                 let fault = scenario.fault(seat, node.faults_suffered).expect("the step was on offer");
@@ -184,6 +206,56 @@ impl Model<'_> {
         true
     }
 
+    fn awaits_assents(&self, device: usize) -> bool {
+        self.scenario.has_assents && self.scenario.has_equivocator && device == 0
+    }
+
+    /// The proposals that have been made, and have enough assents.
+    fn votable(&mut self, state: &State) -> Vec<(usize, u8)> {
+        let mut issued = self.issued(state);
+        issued.retain(|&(device, value)| !self.awaits_assents(device) || self.is_assented(state, value));
+        issued
+    }
+
+    fn is_assented(&mut self, state: &State, value: u8) -> bool {
+        let (cast, choice) = (&self.cast, self.proposals[0][value as usize].choice);
+        let said = self.said(state, |node| &node.assents, |assented| assented.choice == choice);
+        *self.assented.entry(encode(&(value, &said))).or_insert_with(|| {
+            let mut assents = Assents::default();
+            for (seat, said) in said.iter().enumerate() {
+                said.iter().for_each(|assented| assents.add(cast.assent(seat, choice, assented.silent)));
+            }
+            if self.scenario.has_liar {
+                assents.add(cast.assent(LIAR, choice, RelayId::ALL.into_iter().collect()));
+            }
+            assents.proof(choice).is_some()
+        })
+    }
+
+    /// Whether honest relays have voted for both values under one ballot.
+    pub fn has_split_votes(&self, state: &State) -> bool {
+        let is_voted = |proposal: &Proposal| {
+            (0..5).any(|seat| self.node(state, seat).votes.iter().any(|vote| vote.choice == proposal.choice))
+        };
+        self.proposals[0].iter().all(is_voted)
+    }
+
+    /// The votes that a liar can claim as its own.
+    fn claims(&mut self, state: &State) -> Vec<PastVote> {
+        let mut invented = self.issued(state);
+        invented.extend(VALUES.map(|value| (STRANGER, value)));
+        invented.extend(
+            VALUES.map(|value| (COLLUDER, value)).into_iter().filter(|_| self.scenario.has_equivocator),
+        );
+        let mut backed = self.votable(state);
+        if !self.scenario.keeps(Rule::ProveReportedVotes) {
+            backed.clone_from(&invented);
+        }
+        let vote = |(device, value): (usize, u8)| self.votes[device][value as usize].clone();
+        let bare = invented.into_iter().map(vote).map(|vote| PastVote { assents: Vec::new(), ..vote });
+        bare.chain(backed.into_iter().map(vote).filter(|_| self.scenario.has_assents)).collect()
+    }
+
     fn may_propose(&self, state: &State, device: usize) -> bool {
         let allowance = if self.scenario.has_equivocator && device == 0 { 2 } else { 1 };
         state.proposed[device].count_ones() < allowance
@@ -194,9 +266,7 @@ impl Model<'_> {
         let ballot = proposal.choice.ballot;
         let mut promises = self.said(state, |node| &node.promises, |promised| promised.ballot == ballot);
         if self.scenario.has_liar {
-            let invented = self.proposals[STRANGER].iter().cloned();
-            let reports =
-                self.issued(state).into_iter().chain(invented).map(|vote| vec![vote]).chain([Vec::new()]);
+            let reports = self.claims(state).into_iter().map(|vote| vec![vote]).chain([Vec::new()]);
             let lie = |voted| Promised {
                 group: GROUP,
                 ballot,
@@ -243,8 +313,8 @@ impl Model<'_> {
     pub fn chosen_values(&mut self, state: &State) -> usize {
         let mut votes = self.said(state, |node| &node.votes, |_| true);
         if self.scenario.has_liar {
-            let lie =
-                |proposal: Proposal| Voted { choice: proposal.choice, incarnations: Default::default() };
+            let choice = |(device, value): (usize, u8)| self.proposals[device][value as usize].choice;
+            let lie = |proposal| Voted { choice: choice(proposal), incarnations: Default::default() };
             votes[LIAR] = self.issued(state).into_iter().map(lie).collect();
         }
         let key = encode(&votes);
@@ -283,10 +353,9 @@ impl Model<'_> {
         })
     }
 
-    fn issued(&self, state: &State) -> Vec<Proposal> {
+    fn issued(&self, state: &State) -> Vec<(usize, u8)> {
         let all = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
-        let issued = all.filter(|(device, value)| state.proposed[*device] >> value & 1 == 1);
-        issued.map(|(device, value)| self.proposals[device][value as usize].clone()).collect()
+        all.filter(|(device, value)| state.proposed[*device] >> value & 1 == 1).collect()
     }
 
     fn said<T: Clone>(

@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 use tessellate_consensus::{Acceptor, Ledger};
-use tessellate_wire::epoch::{Claim, Findings, Incarnations, Promised, Proposal, Report, Voted};
+use tessellate_wire::epoch::{
+    Assented, Claim, Findings, Incarnations, PastVote, Promised, Proposal, Report, Voted,
+};
 use tessellate_wire::{RelayId, encode};
 
 use crate::cast::{Cast, GROUP, accept};
@@ -18,6 +20,7 @@ pub struct Node {
     pub faults_suffered: usize,
     attempts: u64,
     pub promises: Vec<Promised>,
+    pub assents: Vec<Assented>,
     pub votes: Vec<Voted>,
 }
 
@@ -31,6 +34,7 @@ impl Node {
             faults_suffered: 0,
             attempts: 0,
             promises: Vec::new(),
+            assents: Vec::new(),
             votes: Vec::new(),
         }
     }
@@ -49,9 +53,18 @@ impl Node {
         }
     }
 
-    pub fn accept(&mut self, scenario: &Scenario, seat: usize, proposal: Proposal) {
-        let choice = proposal.choice;
-        if self.acceptor.vote(&accept(proposal, Vec::new())).is_ok() || !scenario.keeps(Rule::KeepPromises) {
+    pub fn assent(&mut self, scenario: &Scenario, seat: usize, proposal: Proposal) {
+        let assented = Assented { choice: proposal.choice, silent: scenario.silent_to(seat) };
+        if self.acceptor.assent(&accept(proposal, Vec::new())).is_ok() {
+            insert(&mut self.assents, assented);
+        }
+    }
+
+    pub fn accept(&mut self, scenario: &Scenario, seat: usize, vote: PastVote) {
+        let choice = vote.choice;
+        if self.acceptor.vote(&accept(vote.proposal(), Vec::new()), vote.assents).is_ok()
+            || !scenario.keeps(Rule::KeepPromises)
+        {
             let voted = Voted { choice, incarnations: self.incarnations(scenario, seat) };
             insert(&mut self.votes, voted);
         }

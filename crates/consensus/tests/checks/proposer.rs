@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step, Verifier, is_justified};
-use tessellate_wire::epoch::{Accept, Ballot, Claim, Proposal};
+use tessellate_wire::epoch::{Accept, Ballot, Claim, PastVote};
 use tessellate_wire::{Hash, RelayId, StreamId, Time};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER};
@@ -63,7 +63,7 @@ fn a_reported_vote_is_finished_unless_it_is_invented() {
     for (voter, is_finished) in [(0, true), (STRANGER, false)] {
         let mut script = Script::prepared();
         script.promises(0..4, None);
-        script.promises(4..5, Some(script.cast.proposal(voter, 9)));
+        script.promises(4..5, Some(script.cast.vote(voter, 9)));
         let finishes = matches!(script.poll(SLOT), Some(Step::Accept(accept)) if accept.proposal.choice.value == Hash([9; 32]));
         assert_eq!(finishes, is_finished);
     }
@@ -72,22 +72,51 @@ fn a_reported_vote_is_finished_unless_it_is_invented() {
 #[test]
 fn two_values_under_one_ballot_wait_until_only_one_could_be_chosen() {
     let mut script = Script::prepared();
-    script.promises(0..2, Some(script.cast.proposal(0, 8)));
-    script.promises(2..4, Some(script.cast.proposal(0, 9)));
+    script.promises(0..2, Some(script.cast.bare_vote(0, 8)));
+    script.promises(2..4, Some(script.cast.bare_vote(0, 9)));
     assert_eq!(script.poll(SLOT), None);
-    script.promises(4..5, Some(script.cast.proposal(0, 8)));
+    script.promises(4..5, Some(script.cast.bare_vote(0, 8)));
     assert!(
         matches!(script.poll(SLOT), Some(Step::Accept(accept)) if accept.proposal.choice.value == Hash([8; 32]))
     );
 }
 
 #[test]
-#[should_panic(expected = "the epoch waits for the fifth relay")]
-fn a_member_that_proposes_twice_cannot_stop_four_relays() {
-    let mut script = Script::prepared();
-    script.promises(0..2, Some(script.cast.proposal(0, 8)));
-    script.promises(2..4, Some(script.cast.proposal(0, 9)));
-    assert!(script.poll(SLOT).is_some(), "the epoch waits for the fifth relay");
+fn a_vote_with_assents_outranks_any_without_and_one_with_false_assents_voids_its_promise() {
+    let spoilers: [fn(&mut PastVote); 4] = [
+        |vote| vote.assents.clear(),
+        |vote| vote.assents.truncate(3),
+        |vote| vote.assents[3] = vote.assents[0].clone(),
+        |vote| vote.assents[3].relay = RelayId::ALL[4],
+    ];
+    for spoil in spoilers {
+        let mut script = Script::prepared();
+        let mut invented = script.cast.vote(2, 9);
+        spoil(&mut invented);
+        script.promises(0..1, Some(invented));
+        script.promises(1..2, Some(script.cast.vote(0, 8)));
+        script.promises(2..5, None);
+        let Some(Step::Accept(accept)) = script.poll(SLOT) else { panic!("no vote was finished") };
+        assert_eq!(accept.proposal.choice.value, Hash([8; 32]));
+    }
+}
+
+#[test]
+fn a_lone_vote_without_assents_is_finished_only_if_a_relay_stays_unheard() {
+    for is_fifth_heard in [true, false] {
+        let mut script = Script::prepared();
+        script.promises(0..1, Some(script.cast.bare_vote(0, 9)));
+        script.promises(1..4, None);
+        assert_eq!(script.poll(SLOT), None);
+        if is_fifth_heard {
+            script.promises(4..5, None);
+            assert_eq!(script.poll(SLOT), Some(Step::Choose));
+            script.propose(SLOT, 1);
+        } else {
+            script.now = script.proposer.deadline().unwrap();
+            assert!(matches!(script.poll(SLOT), Some(Step::Accept(_))));
+        }
+    }
 }
 
 #[test]
@@ -122,11 +151,11 @@ impl Script {
         script
     }
 
-    fn promises(&mut self, seats: std::ops::Range<usize>, voted: Option<Proposal>) {
+    fn promises(&mut self, seats: std::ops::Range<usize>, voted: Option<PastVote>) {
         self.promises_to(self.cast.ballot(1), seats, voted);
     }
 
-    fn promises_to(&mut self, ballot: Ballot, seats: std::ops::Range<usize>, voted: Option<Proposal>) {
+    fn promises_to(&mut self, ballot: Ballot, seats: std::ops::Range<usize>, voted: Option<PastVote>) {
         for seat in seats {
             let promise = self.cast.promise(seat, ballot, voted.iter().cloned().collect());
             self.proposer.handle_promise(&self.cast.federation, promise, self.cast.mark(seat, ballot.round));

@@ -3,7 +3,7 @@
 use tessellate_consensus::{
     Acceptor, Ledger, Tally, Verifier, is_fork, is_justified, is_valid_certificate, is_valid_claim,
 };
-use tessellate_wire::epoch::{AcceptorState, Ballot, Certificate, Claim, Promised, Voted};
+use tessellate_wire::epoch::{AcceptorState, Ballot, Certificate, Claim, PastVote, Promised, Voted};
 use tessellate_wire::{Hash, NodeId, RelayId, RelaySigner, Shard};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
@@ -88,7 +88,8 @@ fn a_recovering_acceptor_takes_nothing_that_a_peer_could_have_made_up() {
     let genuine = AcceptorState {
         slot: SLOT,
         promised: claim(cast.ballot(STRANGER)),
-        voted: vec![cast.proposal(0, 1)],
+        voted: vec![cast.vote(0, 1)],
+        assented: Some(cast.proposal(0, 1).choice),
     };
     let merges = |state: &AcceptorState| {
         let mut acceptor = Acceptor::default();
@@ -97,11 +98,35 @@ fn a_recovering_acceptor_takes_nothing_that_a_peer_could_have_made_up() {
     };
     assert!(merges(&genuine));
     assert!(!merges(&AcceptorState { slot: SLOT + 1, ..genuine.clone() }));
-    assert!(!merges(&AcceptorState { voted: vec![cast.proposal(STRANGER, 1)], ..genuine.clone() }));
+    assert!(!merges(&AcceptorState { voted: vec![cast.vote(STRANGER, 1)], ..genuine.clone() }));
+    let borrowed = PastVote { assents: cast.vote(0, 2).assents, ..cast.vote(0, 1) };
+    assert!(!merges(&AcceptorState { voted: vec![borrowed], ..genuine.clone() }));
     assert!(!merges(&AcceptorState {
         promised: claim(Ballot { round: u64::MAX, ..cast.ballot(0) }),
         ..genuine
     }));
+}
+
+#[test]
+fn an_acceptor_keeps_an_assent_that_it_has_taken_over() {
+    let cast = Cast::new();
+    let assents_after = |reported: &[u8], value| {
+        let mut acceptor = Acceptor::default();
+        acceptor.advance();
+        for value in reported {
+            let (promised, assented) = (
+                Claim { ballot: cast.ballot(0), backing: Vec::new() },
+                Some(cast.proposal(0, *value).choice),
+            );
+            let state = AcceptorState { slot: SLOT, promised, voted: Vec::new(), assented };
+            assert!(acceptor.merge(&cast.federation, GROUP, &state, |device| cast.is_member(device)));
+        }
+        let is_taken = acceptor.assent(&accept(cast.proposal(0, value), Vec::new())).is_ok();
+        assert_eq!(acceptor.assent(&accept(cast.proposal(1, value), Vec::new())), Ok(()));
+        is_taken
+    };
+    assert!(assents_after(&[1], 1) && !assents_after(&[1], 2));
+    assert!(!assents_after(&[1, 2], 1) && !assents_after(&[1, 2], 2));
 }
 
 #[test]

@@ -13,8 +13,10 @@ pub struct Scenario {
     pub faults: &'static [&'static [Fault]],
     /// The first relay signs anything.
     pub has_liar: bool,
-    /// The first proposer may sign both values under its one ballot.
+    /// The first proposer may sign both values under its one ballot, and signs whatever a liar wants.
     pub has_equivocator: bool,
+    /// Votes wait for assents. Those that releases before 0.5 stored did not, and a slot may still hold some.
+    pub has_assents: bool,
     /// Each honest relay names as silent the seats below its entry here.
     pub silent_below: [usize; 5],
     pub without: Option<Rule>,
@@ -36,6 +38,7 @@ pub enum Rule {
     JustifyProposals,
     CountRivalValues,
     SignReportedVotes,
+    ProveReportedVotes,
     RecoverBeforeVoting,
     MergeThreePeers,
     MergeVotes,
@@ -50,6 +53,7 @@ const PLAIN: Scenario = Scenario {
     faults: &[],
     has_liar: false,
     has_equivocator: false,
+    has_assents: true,
     silent_below: [5; 5],
     without: None,
 };
@@ -86,11 +90,12 @@ impl Scenario {
         if faults <= 1 { check(self) } else { sample(self, walks) }
     }
 
-    fn assert_safe(self) {
+    fn assert_safe(self) -> Verdict {
         let verdict = self.search();
         println!("{self:?}: {} states", verdict.states);
         assert_eq!(verdict.fork, None);
         assert!(verdict.decided_states > 0);
+        verdict
     }
 
     fn assert_forks(self) {
@@ -113,14 +118,18 @@ fn three_proposers() {
 
 #[test]
 fn a_member_that_proposes_two_values() {
-    EQUIVOCATOR.assert_safe();
-    EQUIVOCATOR.assert_needs(Rule::CountRivalValues);
+    assert!(!EQUIVOCATOR.assert_safe().has_split_votes);
+    let earlier = Scenario { has_assents: false, ..EQUIVOCATOR };
+    assert!(earlier.assert_safe().has_split_votes);
+    earlier.assert_needs(Rule::CountRivalValues);
 }
 
 #[test]
 fn a_lying_relay() {
     Scenario { proposers: 3, ..LIAR }.assert_safe();
-    LIAR.assert_needs(Rule::SignReportedVotes);
+    let earlier = Scenario { has_assents: false, ..LIAR };
+    earlier.assert_safe();
+    earlier.assert_needs(Rule::SignReportedVotes);
 }
 
 #[test]
@@ -148,14 +157,11 @@ fn each_step_of_recovery_is_needed() {
 }
 
 #[test]
-#[should_panic(expected = "the group has forked")]
 fn a_lying_relay_and_a_member_together_cannot_fork() {
-    assert!(Scenario { has_equivocator: true, ..LIAR }.search().fork.is_none(), "the group has forked");
-}
-
-#[test]
-fn a_lying_relay_and_a_member_together_can_fork() {
-    Scenario { has_equivocator: true, ..LIAR }.assert_forks();
+    let together = Scenario { has_equivocator: true, ..LIAR };
+    assert!(!together.assert_safe().has_split_votes);
+    together.assert_needs(Rule::ProveReportedVotes);
+    Scenario { has_assents: false, ..together }.assert_forks();
 }
 
 #[test]

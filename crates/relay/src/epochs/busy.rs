@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use tessellate_consensus::Acceptor;
+use tessellate_consensus::{Acceptor, Assents};
 use tessellate_group::Roster;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
 
+use super::acceptor_row::AcceptorRow;
 use super::clearance::Clearance;
 use super::inquiry::Inquiry;
 use super::learning::Learner;
@@ -17,7 +18,7 @@ use super::memory::Memory;
 use super::merging::Merging;
 use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
-use super::rows::{self, AcceptorRow};
+use super::rows;
 use super::serving::Audience;
 use super::timers::LINGER;
 use super::turns::Turns;
@@ -31,6 +32,7 @@ pub struct Busy {
     /// Read on first use. It is that of the epoch before the acceptor's slot.
     pub roster: Option<Arc<Roster>>,
     pub voter: Voter,
+    pub assents: Assents,
     pub clearance: Clearance,
     pub inquiry: Inquiry,
     pub learner: Learner,
@@ -62,13 +64,14 @@ impl Busy {
     pub fn load(host: &mut impl Host, id: GroupId) -> Busy {
         let now = host.clock().now;
         let store = host.store();
-        let row = rows::ACCEPTORS.get(store, id, &()).unwrap_or_default();
+        let row = AcceptorRow::read(store, id);
         let needs_attention = rows::ATTENTION.get(store, id, &()).is_some();
         let pool = if needs_attention { Pool::load(store, id, now) } else { Pool::default() };
         Busy {
             is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
             roster: None,
             voter: Voter::new(&row.acceptor),
+            assents: Assents::behind(&row.acceptor.state().voted),
             clearance: Clearance::default(),
             inquiry: Inquiry::default(),
             learner: Learner::default(),
@@ -156,7 +159,7 @@ impl<H: Host> Group<'_, H> {
                 rows::delete_value(store, self.id, &vote.value);
             }
         }
-        rows::ACCEPTORS.put(store, self.id, &(), &self.busy.row);
+        self.busy.row.write(store, self.id, &old);
     }
 
     /// The other relays' owners of this group.

@@ -7,10 +7,11 @@ use tessellate_wire::epoch::{EpochPeerMessage, Findings, Incarnation, Subject};
 use tessellate_wire::peer::Bequest;
 use tessellate_wire::{GroupId, NodeId, Time};
 
+use super::acceptor_row::AcceptorRow;
 use super::custody::Custody;
 use super::memory::{Memory, first_id, successor};
 use super::timers::ASK_AGAIN_AFTER;
-use super::{Epochs, Host, rows};
+use super::{Epochs, Host};
 
 /// Groups that are being copied at once.
 const WINDOW_GROUPS: usize = 256;
@@ -115,7 +116,7 @@ impl Inheriting {
             return;
         }
         for (group, fingerprint) in groups.into_iter().filter(|(id, _)| self.shards.contains(&id.shard().0)) {
-            let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+            let row = AcceptorRow::read(host.store(), group);
             if row.acceptor.fingerprint() != fingerprint && !memory.has_recovered(group, &row) {
                 self.differing.insert(group);
             }

@@ -1,11 +1,12 @@
-//! Finding out, without the proposer's relay, why a ballot gets no further than phase 1.
+//! Finding out, without the proposer's relay, why a ballot gets no further.
 //!
-//! Three promises are enough only if each names the other two relays as silent. So an acceptor that sees no
-//! proposal asks its peers itself. It passes their promises on, and names those that keep not answering.
+//! Three promises, or three assents, are enough only if each names the other two relays as silent. So an acceptor that
+//! sees no proposal, or too few assents, asks its peers itself. It passes on what they say, and names those that keep
+//! not answering.
 
-use tessellate_wire::epoch::{EpochPeerMessage, Prepare, Promise, Proposal};
+use tessellate_wire::epoch::{Accept, Ballot, EpochPeerMessage, Prepare, Promise};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{NodeId, RelaySet, Time};
+use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
@@ -25,19 +26,35 @@ pub struct Inquiry {
 }
 
 struct Open {
-    proposers_relay: NodeId,
-    prepare: Prepare,
-    /// Relays that have promised this ballot or a higher one.
-    settled: RelaySet,
-    /// Those named as silent in the last promise sent.
-    named: RelaySet,
+    awaited: Awaited,
     asks_left: u8,
 }
 
+enum Awaited {
+    Proposal {
+        proposers_relay: NodeId,
+        prepare: Prepare,
+        /// Relays that have promised this ballot or a higher one.
+        settled: RelaySet,
+        /// Those named as silent in the last promise sent.
+        named: RelaySet,
+    },
+    Assents(Accept),
+}
+
+impl Awaited {
+    fn ballot(&self) -> Ballot {
+        match self {
+            Awaited::Proposal { prepare, .. } => prepare.claim.ballot,
+            Awaited::Assents(accept) => accept.proposal.choice.ballot,
+        }
+    }
+}
+
 impl Inquiry {
-    /// A proposal shows that phase 1 is over.
-    pub fn note_proposal(&mut self, proposal: &Proposal) {
-        self.open.take_if(|open| open.prepare.claim.ballot <= proposal.choice.ballot);
+    pub fn note_heard(&mut self, relay: RelayId) {
+        self.unanswered[relay.index()] = 0;
+        self.asked.remove(relay);
     }
 }
 
@@ -52,23 +69,38 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// This node has just promised the ballot, in the open slot.
-    pub fn open_inquiry(&mut self, proposers_relay: NodeId, prepare: Prepare) {
+    pub fn await_proposal(&mut self, proposers_relay: NodeId, prepare: Prepare) {
         let (named, settled) = (self.silent_relays(), RelaySet::default());
+        self.open_inquiry(Awaited::Proposal { proposers_relay, prepare, settled, named });
+    }
+
+    /// A justified proposal has come, in the open slot.
+    pub fn await_assents(&mut self, accept: &Accept) {
+        if self
+            .inquiry
+            .open
+            .as_ref()
+            .is_none_or(|open| open.awaited.ballot() <= accept.proposal.choice.ballot)
+        {
+            self.open_inquiry(Awaited::Assents(accept.clone()));
+        }
+    }
+
+    fn open_inquiry(&mut self, awaited: Awaited) {
         let inquiry = &mut self.busy.inquiry;
-        inquiry.open =
-            Some(Open { proposers_relay, prepare, settled, named, asks_left: 2 * SILENT_AFTER_ASKS });
+        inquiry.open = Some(Open { awaited, asks_left: 2 * SILENT_AFTER_ASKS });
         inquiry.next_at.get_or_insert(self.now + ASK_AGAIN_AFTER);
     }
 
     /// Takes a promise that came straight from its signer. Returns the node to pass it on to, if any.
     pub fn note_answer(&mut self, promise: &Promise) -> Option<NodeId> {
-        let inquiry = &mut self.busy.inquiry;
-        inquiry.unanswered[promise.relay.index()] = 0;
-        inquiry.asked.remove(promise.relay);
-        let open =
-            inquiry.open.as_mut().filter(|open| open.prepare.claim.ballot <= promise.statement.ballot)?;
-        let is_news = open.settled.insert(promise.relay);
-        Some(open.proposers_relay).filter(|to| is_news && *to != self.host.id())
+        self.inquiry.note_heard(promise.relay);
+        let open = self.busy.inquiry.open.as_mut()?;
+        let Awaited::Proposal { proposers_relay, prepare, settled, .. } = &mut open.awaited else {
+            return None;
+        };
+        let is_news = prepare.claim.ballot <= promise.statement.ballot && settled.insert(promise.relay);
+        Some(*proposers_relay).filter(|to| is_news && *to != self.host.id())
     }
 
     pub fn tend_inquiry(&mut self) {
@@ -81,19 +113,34 @@ impl<H: Host> Group<'_, H> {
             inquiry.unanswered[relay.index()] = inquiry.unanswered[relay.index()].saturating_add(1);
         }
         let Some(mut open) = inquiry.open.take().filter(|open| open.asks_left > 0) else { return };
-        let silent = self.silent_relays();
-        if std::mem::replace(&mut open.named, silent) != silent {
-            self.send_promise(open.proposers_relay);
-        }
+        let Some((question, settled)) = self.review_awaited(&mut open.awaited) else { return };
         for peer in self.peers() {
-            if !open.settled.contains(peer.relay) {
+            if !settled.contains(peer.relay) {
                 self.inquiry.asked.insert(peer.relay);
-                self.host
-                    .send(peer, EpochPeerMessage::Inquire { group: self.id, prepare: open.prepare.clone() });
+                self.host.send(peer, question.clone());
             }
         }
         open.asks_left -= 1;
         (self.inquiry.open, self.inquiry.next_at) = (Some(open), Some(self.now + ASK_AGAIN_AFTER));
         self.wake_by(self.now + ASK_AGAIN_AFTER);
+    }
+
+    /// Names the relays that have fallen silent. Returns what is still to be asked, and who need not be.
+    fn review_awaited(&mut self, awaited: &mut Awaited) -> Option<(EpochPeerMessage, RelaySet)> {
+        match awaited {
+            Awaited::Proposal { proposers_relay, prepare, settled, named } => {
+                let silent = self.silent_relays();
+                if std::mem::replace(named, silent) != silent {
+                    self.send_promise(*proposers_relay);
+                }
+                Some((EpochPeerMessage::Inquire { group: self.id, prepare: prepare.clone() }, *settled))
+            }
+            // Any peer may hold an assent that cannot come here directly.
+            Awaited::Assents(accept) => {
+                let is_wanted =
+                    self.assents.proof(accept.proposal.choice).is_none() && self.assent(accept).is_ok();
+                is_wanted.then(|| (EpochPeerMessage::AskAssents(accept.clone()), RelaySet::default()))
+            }
+        }
     }
 }

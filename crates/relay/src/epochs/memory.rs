@@ -12,6 +12,7 @@ use tessellate_wire::epoch::{
 use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
 use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, encode};
 
+use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept, runs};
 use super::{Host, rows};
 use crate::Boot;
@@ -148,7 +149,7 @@ impl Memory {
         self.ledger.own().map(|own| own.statement.nonce)
     }
 
-    pub fn has_recovered(&self, group: GroupId, row: &rows::AcceptorRow) -> bool {
+    pub fn has_recovered(&self, group: GroupId, row: &AcceptorRow) -> bool {
         self.owns(group)
             && (self.unswept.is_none_or(|unswept| group < unswept) || row.recovered_in == self.attempt())
     }
@@ -286,7 +287,7 @@ impl Memory {
     }
 
     fn find_group(&self, host: &mut impl Host, group: GroupId) -> Findings {
-        let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+        let row = AcceptorRow::read(host.store(), group);
         if !self.is_intact(group) && !self.has_recovered(group, &row) {
             return Findings::Nothing;
         }
@@ -392,13 +393,13 @@ impl Memory {
 }
 
 fn group_findings(host: &mut impl Host, group: GroupId) -> Findings {
-    let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+    let row = AcceptorRow::read(host.store(), group);
     let values = rows::voted_values(host.store(), group, &row.acceptor);
     Findings::Group { group, state: row.acceptor.state().clone(), values }
 }
 
 fn page_findings(host: &mut impl Host, from: GroupId, end_shard: u16) -> Findings {
-    let rows = rows::ACCEPTORS.across_groups(host.store(), &from.0, PAGE_GROUPS);
+    let rows = AcceptorRow::read_from(host.store(), from, PAGE_GROUPS);
     let last = last_id(end_shard - 1);
     let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
     let rows = rows.iter().take_while(|(group, _)| *group <= through);

@@ -2,6 +2,8 @@
 //!
 //! An idle group is only [`rows`]. Anything that happens to a group makes it [`busy`] for a few seconds.
 
+mod acceptor_row;
+mod assenting;
 mod briefing;
 mod busy;
 mod chapters;
@@ -29,6 +31,7 @@ mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use acceptor_row::AcceptorRow;
 use briefing::Briefing;
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
@@ -141,7 +144,7 @@ impl Epochs {
         if self.memory.is_whole() {
             return true;
         }
-        let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+        let row = AcceptorRow::read(host.store(), group);
         let has_room = self.busy.len() < MAX_PROBED_GROUPS || self.busy.contains_key(&group);
         self.memory.has_recovered(group, &row)
             || has_room
@@ -212,6 +215,12 @@ impl Epochs {
                 self.visit(host, accept.proposal.choice.group, |group| {
                     group.handle_accept(from, accept, value)
                 });
+            }
+            Message::Assents { group, assents } => {
+                self.visit(host, group, |group| group.handle_assents(from, assents))
+            }
+            Message::AskAssents(accept) => {
+                self.visit(host, accept.proposal.choice.group, |group| group.handle_ask_assents(from, accept))
             }
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))

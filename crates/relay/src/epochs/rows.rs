@@ -17,7 +17,6 @@ use super::horizon::Horizon;
 use super::{Epochs, Host, Standing};
 use crate::rows::{Table, parse};
 
-pub const ACCEPTORS: GroupTable<(), AcceptorRow> = GroupTable::new(Table::Acceptors);
 pub const CERTIFICATES: GroupTable<u64, Certificate> = GroupTable::new(Table::Certificates);
 /// By their hashes. They are never dropped.
 pub const CHAPTERS: GroupTable<Hash, Bytes> = GroupTable::new(Table::Chapters);
@@ -43,13 +42,6 @@ pub const RESETS: GroupTable<DeviceId, u64> = GroupTable::new(Table::Resets);
 /// Each with its header.
 const BODIES: GroupTable<Hash, (Bytes, Bytes)> = GroupTable::new(Table::Bodies);
 pub const WELCOMES: GroupTable<Hash, Bytes> = GroupTable::new(Table::Welcomes);
-
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct AcceptorRow {
-    pub acceptor: Acceptor,
-    /// The nonce of the announcement under which this group was recovered ahead of the sweep.
-    pub recovered_in: Option<u64>,
-}
 
 /// Kept after a removal, so that the device can fetch the proof of it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -77,7 +69,7 @@ impl Epochs {
 pub struct GroupTable<K, V>(Table, PhantomData<(K, V)>);
 
 impl<K: Serialize, V: Serialize + DeserializeOwned> GroupTable<K, V> {
-    const fn new(table: Table) -> Self {
+    pub const fn new(table: Table) -> Self {
         GroupTable(table, PhantomData)
     }
 

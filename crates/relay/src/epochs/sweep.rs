@@ -11,9 +11,10 @@ use tessellate_wire::epoch::Subject;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, NodeId, RelayId, Time};
 
+use super::Host;
+use super::acceptor_row::AcceptorRow;
 use super::memory::Memory;
 use super::timers::{ASK_AGAIN_AFTER, LINGER};
-use super::{Host, rows};
 
 /// Groups that are being merged at once, and how many of them start in one turn of the node.
 const WINDOW_GROUPS: usize = 1024;
@@ -134,7 +135,7 @@ impl Sweep {
         let listed: BTreeSet<(GroupId, u128)> = pages.into_iter().flat_map(|(_, groups)| groups).collect();
         for (group, fingerprint) in listed {
             if (from..=through).contains(&group) && memory.owns(group) {
-                let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+                let row = AcceptorRow::read(host.store(), group);
                 if row.acceptor.fingerprint() != fingerprint && !memory.has_recovered(group, &row) {
                     self.differing.insert(group);
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_consensus::{
-    Acceptor, Rejection, Verifier, is_free_choice, is_justified, is_signed_prepare, is_valid_claim,
+    Acceptor, Rejection, Verifier, is_free_choice, is_signed_prepare, is_valid_claim,
 };
 use tessellate_group::{EpochValue, RULES_VERSION};
 use tessellate_wire::epoch::{
@@ -361,7 +361,7 @@ impl<H: Host> Group<'_, H> {
         if via == Via::Proposer
             && (prepare.slot, prepare.claim.ballot) == (self.slot(), self.row.acceptor.ballot())
         {
-            self.open_inquiry(pending.from, prepare.clone());
+            self.await_proposal(pending.from, prepare.clone());
         }
         true
     }
@@ -376,9 +376,7 @@ impl<H: Host> Group<'_, H> {
             return choice.slot < self.slot();
         }
         if !pending.is_checked {
-            let members = self.members();
-            pending.is_checked =
-                is_justified(self.host.federation(), &mut self.busy.voter.verifier, accept, members);
+            pending.is_checked = self.is_justified(accept);
             if !pending.is_checked {
                 return true;
             }
@@ -387,14 +385,15 @@ impl<H: Host> Group<'_, H> {
                     self.deny_value(session, choice.slot, reason);
                     self.fail_turn();
                 }
+                // This node's date may be the wrong one, and then the others must not wait for its assent.
+                _ = self.assent(accept);
                 return true;
             }
             let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
             self.note_ballot(pending.from, &claim, Phase::Two);
-            self.inquiry.note_proposal(&accept.proposal);
+            self.await_assents(accept);
         }
-        let mut acceptor = self.row.acceptor.clone();
-        if let Err(rejection) = acceptor.vote(accept) {
+        if let Err(rejection) = self.assent(accept) {
             if rejection == Rejection::Outbid && self.is_recovered() {
                 self.send_promise(pending.from);
             }
@@ -416,6 +415,9 @@ impl<H: Host> Group<'_, H> {
             // The vote cannot wait for this. A directory that now denies a seat has it taken away again.
             self.start_check(choice.value);
         }
+        let Some(assents) = self.assents.proof(choice) else { return false };
+        let mut acceptor = self.row.acceptor.clone();
+        acceptor.vote(accept, assents).expect("it has just assented");
         self.set_acceptor(acceptor);
         self.cast(choice);
         true

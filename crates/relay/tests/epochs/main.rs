@@ -1,5 +1,6 @@
 //! The acceptor's rules, each by name, with real MLS and real signatures.
 
+mod assenting;
 mod committing;
 mod device;
 mod recovering;

@@ -113,6 +113,13 @@ impl Epochs {
         }
     }
 
+    pub fn see_own_assent(&self, node: NodeId, choice: Choice) {
+        // It may be passing on one that another node of its relay signed.
+        let mut nodes = self.acceptors.iter().filter(|(signer, _)| signer.relay == node.relay);
+        let is_durable = nodes.any(|(_, acceptor)| acceptor.has_synced(&choice.value.0));
+        assert!(is_durable, "{:?} assented before syncing {choice:?}", Place::from(node));
+    }
+
     pub fn see_own_promise(&mut self, node: NodeId, promise: &Promise) {
         let (promise, place) = (&promise.statement, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();

@@ -99,6 +99,10 @@ impl Checks {
                 EpochPeerMessage::Vote(vote) if vote.relay == node.relay => {
                     self.epochs.see_own_vote(node, vote)
                 }
+                EpochPeerMessage::Assents { assents, .. } => {
+                    let own = assents.iter().filter(|assent| assent.relay == node.relay);
+                    own.for_each(|assent| self.epochs.see_own_assent(node, assent.statement.choice))
+                }
                 EpochPeerMessage::Promise { promise, .. } if promise.relay == node.relay => {
                     self.epochs.see_own_promise(node, promise);
                 }

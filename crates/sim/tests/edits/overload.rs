@@ -137,8 +137,8 @@ fn batches_to(world: &mut World, seat: usize) -> Rc<Cell<usize>> {
     })
 }
 
-fn step_aside_until(relieve: fn(&mut World)) {
-    let mut world = World::new(5);
+fn step_aside_until(seed: u64, relieve: fn(&mut World)) {
+    let mut world = World::new(seed);
     let ([ann, bob, cat], group) = team(&mut world);
     move_to(&mut world, bob, relay(4));
     pin(&mut world, bob, relay(4));
@@ -163,14 +163,16 @@ fn step_aside_until(relieve: fn(&mut World)) {
 
 #[test]
 fn a_starved_node_leaves_live_work_to_the_others_until_it_has_its_processor_back() {
-    step_aside_until(|world| world.stop_starving(relay(4)));
+    step_aside_until(5, |world| world.stop_starving(relay(4)));
 }
 
-/// A known issue: the batches that waited swamp it.
+/// A known issue: the batches that waited swamp it, in most runs.
 #[test]
 #[should_panic(expected = "the last edit took over 2 s to save")]
 fn a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay() {
-    step_aside_until(|world| (1..4).for_each(|seat| world.kill(relay(seat))));
+    for seed in 5..13 {
+        step_aside_until(seed, |world| (1..4).for_each(|seat| world.kill(relay(seat))));
+    }
 }
 
 #[test]

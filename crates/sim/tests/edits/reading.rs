@@ -226,7 +226,9 @@ fn a_reader_is_not_synced_while_it_fetches_the_epoch_of_a_saved_edit() {
     pin(&mut world, ann, relay(0));
     world.tamper(|packet| match &packet.message {
         Message::Peer(PeerMessage::Epoch(
-            EpochPeerMessage::Prepare { .. } | EpochPeerMessage::Accept { .. },
+            EpochPeerMessage::Prepare { .. }
+            | EpochPeerMessage::Accept { .. }
+            | EpochPeerMessage::Assents { .. },
         )) => Fate::Deliver,
         Message::Peer(PeerMessage::Epoch(_)) if packet.to.relay() != Some(relay(4)) => Fate::Drop,
         _ => Fate::Deliver,

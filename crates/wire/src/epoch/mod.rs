@@ -9,6 +9,7 @@
 //!   Prepare               ->    Prepare                ->
 //!                         <-  Promise, from each relay <-  Promise       once for each committer
 //!   Accept                ->    Accept                 ->
+//!                               Assents               <->  Assents       all to all
 //!                               Vote                  <->  Vote          all to all
 //!                               Holds                 <->  Holds
 //!                         <-  Epochs (with certificate)                  to every subscriber
@@ -19,8 +20,8 @@ mod peer;
 
 use bytes::Bytes;
 pub use paxos::{
-    Accept, Ballot, Certificate, Choice, Claim, Incarnation, Incarnations, Prepare, Promise, Promised,
-    Proposal, Reached, RoundMark, Vote, Voted,
+    Accept, Assent, Assented, Ballot, Certificate, Choice, Claim, Incarnation, Incarnations, PastVote,
+    Prepare, Promise, Promised, Proposal, Reached, RoundMark, Vote, Voted,
 };
 pub use peer::{AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Report, Subject};
 use serde::{Deserialize, Serialize};

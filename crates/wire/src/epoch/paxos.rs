@@ -57,11 +57,47 @@ pub struct Choice {
     pub value: Hash,
 }
 
-/// Signed by the ballot's device, so that a relay can hide a vote but not invent one.
+/// Signed by the ballot's device.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub choice: Choice,
     pub signature: Signature,
+}
+
+/// "Under this ballot I assent to no other value in this slot."
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assented {
+    pub choice: Choice,
+    /// As in [`Promised`].
+    pub silent: RelaySet,
+}
+
+pub type Assent = RelaySigned<Assented>;
+
+/// A vote as its relay keeps and reports it. With these signatures, a relay can hide a vote but not invent one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastVote {
+    pub choice: Choice,
+    /// That of the [`Proposal`].
+    pub signature: Signature,
+    /// [`Assent`]s, less the choice that they share.
+    pub assents: Vec<RelaySigned<RelaySet>>,
+}
+
+impl PastVote {
+    pub fn new(proposal: &Proposal, assents: Vec<RelaySigned<RelaySet>>) -> PastVote {
+        PastVote { choice: proposal.choice, signature: proposal.signature, assents }
+    }
+
+    pub fn proposal(&self) -> Proposal {
+        Proposal { choice: self.choice, signature: self.signature }
+    }
+
+    /// The highest counts. One without assents was stored by an earlier release, or is invented, so it is never later
+    /// than one with them.
+    pub fn rank(&self) -> (bool, Ballot) {
+        (!self.assents.is_empty(), self.choice.ballot)
+    }
 }
 
 /// One life of a relay's memory of some shards. No two nodes, and no two keys of a seat, can share one.
@@ -83,7 +119,7 @@ pub struct Promised {
     /// The signer holds certificates below this slot and has not voted above it.
     pub slot: u64,
     /// Its last vote in `slot`. After a recovery it may have several candidates, all of one ballot.
-    pub voted: Vec<Proposal>,
+    pub voted: Vec<PastVote>,
     /// The relays that have not answered the signer for seconds.
     pub silent: RelaySet,
     pub incarnations: Incarnations,
@@ -122,6 +158,10 @@ impl Signable for Reached {
 
 impl Signable for Choice {
     const PURPOSE: &'static str = "tessellate proposal";
+}
+
+impl Signable for Assented {
+    const PURPOSE: &'static str = "tessellate assent";
 }
 
 impl Signable for Promised {

@@ -5,8 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
-use super::{Trimmed, Value, Vote};
+use super::{
+    Accept, Assent, Ballot, Certificate, Choice, Claim, Epoch, Incarnation, PastVote, Prepare, Promise,
+};
+use super::{RoundMark, Trimmed, Value, Vote};
 use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Signable};
 
 /// Between the owners of a shard.
@@ -102,6 +104,13 @@ pub enum EpochPeerMessage {
         known: Vec<Announcement>,
         findings: Findings,
     },
+    /// The sender's own assent, or in an answer all that it holds to the proposal.
+    Assents {
+        group: GroupId,
+        assents: Vec<Assent>,
+    },
+    /// A proposal that lacks assents, passed on by an acceptor. Always answered by `Assents`.
+    AskAssents(Accept),
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.
@@ -160,5 +169,7 @@ pub struct AcceptorState {
     pub slot: u64,
     pub promised: Claim,
     /// See [`super::Promised::voted`].
-    pub voted: Vec<Proposal>,
+    pub voted: Vec<PastVote>,
+    /// Its last assent in `slot`.
+    pub assented: Option<Choice>,
 }
