@@ -208,7 +208,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`invite join` counted the wait for the link against its timeout](bugs/reports-invite-paste-timeout.md)
 - [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
 - [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
-- **Partly open:** [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
+- [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
 
 ### Boards, snapshots and syncing
 

@@ -177,6 +177,8 @@ pub struct BoardStatus {
     pub is_open: bool,
     /// The document holds all that the own relay held at the last sync, with or without a majority.
     pub is_caught_up: bool,
+    /// It also holds all that the other relays which answered held then, with or without a majority.
+    pub has_all_in_reach: bool,
     /// See [`Event::Synced`].
     pub is_synced: bool,
     /// Own edits that are on their way to being saved.

@@ -118,6 +118,10 @@ impl<D: Document> Board<D> {
         self.is_caught_up
     }
 
+    pub fn has_all_in_reach(&self) -> bool {
+        self.is_synced || (self.is_caught_up && self.witnesses.has_all_in_reach)
+    }
+
     /// Goes with a new subscription.
     pub fn resync(&mut self) {
         self.feed.restart();

@@ -82,6 +82,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut status = BoardStatus {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
+            has_all_in_reach: board.is_some_and(Board::has_all_in_reach),
             is_synced: board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group)
                 + self.checks.count_doubted(group),

@@ -27,6 +27,8 @@ const FAILURES_AMONG_BUSY: u32 = 3;
 #[derive(Default)]
 pub(crate) struct Witnesses {
     pub is_synced: bool,
+    /// Since the last sync began, the device has read all that the relays which answer hold, however few they are.
+    pub has_all_in_reach: bool,
     /// The newest that each relay was in when all that it held was read.
     epochs: [Option<u64>; RELAYS],
     /// No witness of a sync holds some record that a majority once did.
@@ -55,6 +57,8 @@ struct Round {
     confirmed: Heads,
     answers: Vec<Witness>,
     began: Time,
+    /// When as many relays had answered as save an edit.
+    signers_at: Option<Time>,
     majority_at: Option<Time>,
     expiry: Time,
 }
@@ -122,6 +126,9 @@ impl Witnesses {
             core.hear_of_epoch(group, epoch);
         }
         round.answers.push(witness);
+        if round.answers.len() == SAVED_RELAYS {
+            round.signers_at = Some(core.context.now());
+        }
         if round.answers.len() == MAJORITY {
             round.majority_at = Some(core.context.now());
         }
@@ -192,6 +199,7 @@ impl Witnesses {
             confirmed,
             answers,
             began,
+            signers_at: None,
             majority_at: None,
             expiry,
         }));
@@ -249,8 +257,15 @@ impl Witnesses {
             let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));
             self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);
         }
+        let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);
+        if !self.has_all_in_reach && uncovered == 0 && is_complete && !awaits_epoch && feed.is_caught_up() {
+            let storing = context.link.storing_relays();
+            self.has_all_in_reach = is_expired
+                || round.signers_at.is_some_and(|at| {
+                    storing.iter().all(has_answered) || context.is_due(topic, at + STRAGGLERS_WITHIN)
+                });
+        }
         if covered.len() >= MAJORITY && round.answers.len() - uncovered >= needed && is_complete {
-            let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);
             let has_all = round.asked.iter().all(|relay| has_answered(relay) || !reachable.contains(relay));
             let has_waited =
                 has_all || round.majority_at.is_some_and(|at| context.is_due(topic, at + STRAGGLERS_WITHIN));

@@ -150,23 +150,26 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
         Err(error) if error.is::<NotConfirmed>() => return postpone(error),
         Err(error) => return Err(error),
     };
+    let mut is_synced = is_read && board.status()?.is_synced;
     let mut made = board.edit(|transaction| edit.apply(transaction))?;
     session.postponed.forget(group, std::slice::from_ref(&edit))?;
-    // On an old copy a new value need not replace one that is unread. Only a majority shows that there is none to delete.
-    let read = match made {
-        Some(_) if is_read => Ok(()),
-        Some(_) => session.confirm(session.read(&board)).await,
-        None if board.status()?.is_synced => Ok(()),
-        None => session.confirm(board.sync()).await,
-    };
-    match read.map_err(as_unconfirmed) {
-        Err(error) if made.is_none() && error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
-        read => read?,
+    // Only a majority shows that there is nothing to delete.
+    if made.is_none() && !is_synced {
+        match session.confirm(board.sync()).await.map_err(as_unconfirmed) {
+            Err(error) if error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
+            synced => synced?,
+        }
+        (made, is_synced) = (board.edit(|transaction| edit.apply(transaction))?, true);
     }
-    if (!is_read || made.is_none()) && !edit.is_shown(&board)? {
-        made = board.edit(|transaction| edit.apply(transaction))?;
+    confirm_saved(session, &board, made).await?;
+    if !is_synced {
+        // The edit need not replace a value that was unread, and the relays that have just saved it may hold one.
+        session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
+        if !edit.is_shown(&board)? {
+            save(session, &board, |transaction| edit.apply(transaction)).await?;
+        }
     }
-    confirm_saved(session, &board, made).await
+    Ok(())
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {

@@ -1,14 +1,13 @@
 //! Waits and exit codes tell the truth about work that is not saved, and the device keeps that work.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use tessellate_sdk::yrs::Map;
-use tessellate_sdk::yrs::WriteTxn;
 use tessellate_sdk::yrs::undo::UndoManager;
+use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, WriteTxn};
 use tessellate_sdk::{Error, Role};
 
 use crate::harness::{Home, Outcome, Relays, contents, eventually, operator, set, soon, team};
@@ -100,6 +99,30 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
     bob.set(&group, "unseen", "later");
     relays.restart(2..5);
     assert_eq!(bob.board(&group)["unseen"], "later");
+}
+
+#[test]
+fn an_edit_replaces_an_older_value_that_only_the_relays_which_save_it_hold() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    (2..5).for_each(|node| relays.set_disk_full(node, true));
+    // Of two values that are set without knowledge of each other, the one with the higher client id stays.
+    let winner = Doc::with_client_id(u32::MAX.into());
+    winner.get_or_insert_map("board").insert(&mut winner.transact_mut(), "a", "old");
+    let file = relays.path("old.yjs");
+    std::fs::write(&file, winner.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
+    alice.ok(&["board", "import", &group, file.to_str().unwrap()]);
+
+    relays.kill(0..3);
+    let mut set = bob.command(&["board", "set", &group, "a", "new"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(set.stderr.take().unwrap()).lines();
+    assert!(notes.next().unwrap().unwrap().starts_with("waiting"));
+    relays.restart(0..2);
+    assert!(set.wait().unwrap().success());
+    (3..5).for_each(|node| relays.set_disk_full(node, false));
+    assert_eq!(alice.board(&group), json!({ "a": "new" }));
 }
 
 #[test]

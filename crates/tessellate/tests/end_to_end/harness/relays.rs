@@ -189,8 +189,29 @@ fn await_release(config: &NodeFile) {
     eventually(|| !is_bound("tcp", LISTENING, &tcp) && !is_bound("udp", UNCONNECTED, &[listen.trunks]));
 }
 
+/// A log does not tell a node that is paused or hung from one that something else has killed.
+fn describe(node: &ClusterNode, process: &mut Child) -> String {
+    if let Ok(Some(status)) = process.try_wait() {
+        return format!("gone, with {status}");
+    }
+    let threads = std::fs::read_dir(format!("/proc/{}/task", process.id())).into_iter().flatten().flatten();
+    let threads = threads.map(|thread| {
+        let read = |name| std::fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+        // Its id, name and state come first.
+        let stat = read("stat").split_whitespace().take(3).collect::<Vec<_>>().join(" ");
+        format!("{stat} in {}", read("wchan"))
+    });
+    format!("there, with threads {:?} and the report {:?}", threads.collect::<Vec<_>>(), node.report())
+}
+
 impl Drop for Relays {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (node, process) in self.cluster.nodes.iter().zip(&mut self.processes) {
+                let state = process.as_mut().map_or("ended by the test".into(), |it| describe(node, it));
+                eprintln!("--- {} is {state}", node.name);
+            }
+        }
         self.kill(0..self.processes.len());
         self.cluster.forget_proofs().unwrap();
         for node in 0..self.processes.len() {
