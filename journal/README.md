@@ -218,6 +218,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - **Partly open:** [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
 - **Partly open:** [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
+- [No board synced while two relays each had one node down](bugs/record-no-sync-two-nodes-down.md)
 - [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
 - **Partly open:** [An editor could swap a snapshot after it was checked](bugs/merge-snapshot-swapped-after-check.md)
 - **Partly open:** [Fourteen bytes made `board show` run for ever](bugs/merge-k22-text-in-array-hangs.md)

@@ -124,6 +124,12 @@ impl Peers {
         RelayId::ALL.into_iter().filter(is_reachable).collect()
     }
 
+    /// Whether the peer is in reach and not turning records away, by the same rule.
+    pub fn is_storing(&self, node: NodeId, uptime: Duration) -> bool {
+        let peer = self.get(node).filter(|peer| peer.is_up);
+        peer.map_or(uptime < FIRST_CONTACT, |peer| peer.health.can_store)
+    }
+
     /// Whether the relay has nodes that answer, and all of them have only just come back.
     pub fn is_catching_up(&self, relay: RelayId) -> bool {
         self.all_answering(relay, |peer| peer.is_catching_up)

@@ -240,6 +240,12 @@ pub enum ToDevice {
         topic: Topic,
         held: Vec<Hash>,
     },
+    /// Fewer than four can answer this `AskWitnesses`, since the topic's other owners are out of reach or turning
+    /// records away. Their relays may have other nodes that are well.
+    FewWitnesses {
+        topic: Topic,
+        nonce: u64,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

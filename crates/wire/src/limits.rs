@@ -27,6 +27,8 @@ pub const MAX_CREDENTIAL_LINKS: usize = 16;
 
 /// Relays that must have synced an edit before it counts as saved.
 pub const SAVED_RELAYS: usize = 2;
+/// Of this many relays, one has signed for any edit that is saved.
+pub const WITH_ONE_SIGNER: usize = crate::ids::RELAYS - SAVED_RELAYS + 1;
 /// Relays that must have synced an edit before its author forgets it.
 pub const SETTLED_RELAYS: usize = 3;
 

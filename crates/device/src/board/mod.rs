@@ -263,6 +263,10 @@ impl<D: Document> Board<D> {
         }
     }
 
+    pub fn handle_few_witnesses(&mut self, nonce: u64) {
+        self.witnesses.handle_few(nonce);
+    }
+
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.witnesses.handle_refused(context, refusal);
     }

@@ -183,6 +183,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
                 core.context.agenda.touch(topic);
             }
+            ToDevice::FewWitnesses { topic, nonce } => {
+                let board = topic.group().and_then(|group| self.boards.get_mut(&group));
+                board.into_iter().for_each(|board| board.handle_few_witnesses(nonce));
+                core.context.agenda.touch(topic);
+            }
             ToDevice::Presence { group, records } => {
                 self.boards
                     .get_mut(&group)

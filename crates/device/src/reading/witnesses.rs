@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::limits::{SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
@@ -19,8 +19,6 @@ use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
 use crate::refusals::PutOff;
 
-/// Of this many relays, one has signed for any edit that is saved.
-pub(crate) const WITH_ONE_SIGNER: usize = RELAYS - SAVED_RELAYS + 1;
 /// Rounds that may fail while too few relays are ready, before the own relay is doubted for saying so.
 const FAILURES_AMONG_BUSY: u32 = 3;
 
@@ -51,6 +49,10 @@ pub(crate) struct Witnesses {
 struct Round {
     nonce: u64,
     asked: RelaySet,
+    /// It is for a board's sync, and the board's owner has not said that fewer than four can answer.
+    needs_four: bool,
+    /// How many relays were storing when it last asked.
+    storing: usize,
     /// The device's, when it asked.
     epoch: Option<u64>,
     /// What was confirmed then, if the round is for a sync and has yet to be compared with that.
@@ -134,6 +136,11 @@ impl Witnesses {
         }
     }
 
+    /// A relay that turns records away bears no witness to them, and one that is out of reach cannot.
+    pub fn handle_few(&mut self, nonce: u64) {
+        self.round.iter_mut().for_each(|round| round.needs_four &= round.nonce != nonce);
+    }
+
     /// The own relay will not ask for now.
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.round = None;
@@ -195,6 +202,8 @@ impl Witnesses {
         self.round = Some(Box::new(Round {
             nonce,
             asked,
+            needs_four: !will_any_do,
+            storing: context.link.storing_relays().len(),
             epoch,
             confirmed,
             answers,
@@ -248,11 +257,14 @@ impl Witnesses {
         };
         let is_expired = context.is_due(topic, expiry);
         let reachable = context.link.reachable();
-        // A relay that turns records away bears no witness to them, and one that is out of reach cannot.
-        let has_four = !self.is_synced
-            && topic.group().is_some()
-            && context.link.storing_relays().len() >= WITH_ONE_SIGNER;
-        let needed = if has_four { WITH_ONE_SIGNER } else { MAJORITY };
+        let storing = context.link.storing_relays().len();
+        if round.needs_four && storing < round.storing.min(WITH_ONE_SIGNER) {
+            // The board's owner may no longer expect a fourth answer.
+            round.storing = storing;
+            let (nonce, relays) = (round.nonce, round.asked);
+            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
+        }
+        let needed = if round.needs_four { WITH_ONE_SIGNER } else { MAJORITY };
         if round.answers.len() >= needed {
             let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));
             self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);

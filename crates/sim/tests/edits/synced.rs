@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, RelayId};
 
@@ -206,4 +206,22 @@ fn an_author_notices_a_lost_edit_although_a_later_one_comes_back() {
     world.open(viewer, group);
     assert_eq!(has_when_synced(&mut world, viewer, group, 60), Some(true), "a saved edit is hidden");
     assert_eq!(world.board(viewer, group), world.board(ann, group));
+}
+
+/// Both relays have another node that answers, so they are in reach. Three owners are all that the board has.
+#[test]
+fn a_board_syncs_while_two_relays_each_have_its_owner_down_or_full() {
+    for is_full in [false, true] {
+        let mut world = World::with(Setup { owners: [1, 1, 1, 2, 2], ..Setup::new(9) });
+        let ([ann, bob], group) = team(&mut world);
+        for owner in [3, 4].map(|seat| world.federation().owner(relay(seat), group.shard())) {
+            match is_full {
+                true => world.feed_node(owner, |core| core.set_disk_nearly_full(true)),
+                false => world.kill(owner),
+            }
+        }
+        world.set(ann, group, "key", "1");
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(has_when_synced(&mut world, bob, group, 2), Some(true), "it waits for a fourth");
+    }
 }

@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::record::{Authored, Record};
 use tessellate_wire::{BlobId, GroupId, Hash, RelaySet, Topic};
 
@@ -18,7 +19,6 @@ use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
-use crate::reading::witnesses::WITH_ONE_SIGNER;
 use crate::sealing::parse_authored;
 use crate::{Edits, Store};
 

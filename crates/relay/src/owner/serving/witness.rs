@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
@@ -76,7 +77,15 @@ impl<S: Store> Owner<S> {
                 cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
             }
         }
-        if owners.contains(&cx.id) {
+        let is_storing = |owner: &&NodeId| match **owner == cx.id {
+            true => cx.health.can_store,
+            false => cx.peers.is_storing(**owner, cx.now() - cx.started),
+        };
+        let is_asked = owners.contains(&cx.id);
+        if owners.len() == RELAYS && owners.iter().filter(is_storing).count() < WITH_ONE_SIGNER {
+            self.shared.audiences.links.reply(session, asker.pace, &ToDevice::FewWitnesses { topic, nonce });
+        }
+        if is_asked {
             self.bear_witness(self.shared.cx.id, asker, topic, nonce);
         }
     }
