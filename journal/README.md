@@ -241,7 +241,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
-- **Partly open:** [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
+- [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
 - [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)
 - [A proposal for a later slot stopped all of a group's changes](bugs/merge-future-slot-blocks-changes.md)
 - [A relay that came back from a cut handed edits to a removed device](bugs/removal-meets-a-heal.md)
@@ -256,9 +256,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - **Open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
 - **Open:** [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
-- **Partly open:** [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
+- [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
 - **Partly open:** [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
-- **Partly open:** [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
+- [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
 - [A backup showed an old title as up to date](bugs/member-old-title-exits-0.md)
 - [A change behind a waiting leave made every sync time out](bugs/record-change-behind-leave-blocks-sync.md)
 - [A dead invite link shut a member out of its group](bugs/member-dead-link-blocks-member.md)

@@ -25,6 +25,8 @@ Working this through showed that a device which had fallen with its linker was n
 
 **Cost.** One lookup. A device that the user forgets to name stays revoked, and has to be linked afresh.
 
-A pardoned device also cannot use an invite link to a group that its user has meanwhile left, since a join carries no pardon. An admin can add the user.
+## A pardoned device could not use an invite link
 
-**Tests.** `pardons.rs` in the simulator's membership scripts. `a_pardoned_device_joins_by_a_link` is expected to fail.
+A join carried no pardon, so a group that the user had meanwhile left refused it. `JoinPardoned` brings one, under the same rule as `Readmit`. A new intent needs no new version of the rules.
+
+**Tests.** `pardons.rs` in the simulator's membership scripts.

@@ -17,5 +17,6 @@ The same mistake was in link codes: a code got seats only in the groups that its
 
 **Cost.** Nothing for a device that is online already. One that has just started waits for its directory, beside the creation.
 
-**What is left.** An app that creates a group before `client.sync()`, after a *recovered* device that it never heard of has replaced the key, is still refused. Its edits can be exported.
-`a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced` shows it, and is expected to fail.
+**A recovered device.** An app that created a group before `client.sync()` was still refused if a *recovered* device that it had never heard of had replaced the key. Nothing in its own copy hints at that.
+So a founder that has not read its directory in this session now acts as though it had siblings, which costs it a lookup and an epoch.
+`a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced` shows it.

@@ -20,6 +20,24 @@ Letting both new keys work was considered. It would never take a key away, but a
 
 **Cost.** One more lookup for each replacement.
 
-**What is left.** If the later replacement also gathers its endorsements before the first is published, and is itself cut off until the first has ended, the later key wins in the end although the first was reported as committed.
-Groups that took the first then refuse the later key's devices. Closing that needs an order of the directory's records. `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` shows it, and is expected to fail.
-Relays could refuse a confirmation once they hold a rival's. That was not built: one relay may hold it already, and its device would then report a refusal for the key that wins.
+## The later key undid one that had committed
+
+If the later replacement also gathered its endorsements before the first was published, and was itself cut off until the first had ended, it won in the end. Groups that had taken the first key refused its devices.
+
+The cause is that endorsements are a certificate which a device can hold back, and a directory has no order. These were argued through and dropped:
+
+| Idea | Why not |
+|---|---|
+| A second round of signatures | Its certificate can be held back just the same. It needs real Paxos, in which the later attempt adopts the earlier key. |
+| The first device waits while it sees a rival | Relays and other devices carry a confirmed handover to groups at once, whatever that device does. |
+| Rosters switch to the later key | A key that was reported as committed would still stop working. |
+| Nothing supersedes an attempt until its device gives it up | A lost device would block every replacement. |
+| Relays refuse the later confirmation | One may hold it already. |
+
+**Fix.** A relay that holds a superseding handover takes no confirmation of the earlier one, and a superseding handover needs the endorsements of all five. So either some relay took the first confirmation, and the second never gets five, or none did and none will.
+The first device cannot take two refusals for an answer, since a third relay may have taken an earlier copy. It waits until a confirmation shows, or until all five sign that its handover is *barred*.
+A relay judges the confirmation in a job, so it checks afterwards that the directory has not grown, and it takes none while it is being refilled.
+
+**Tests.** `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` and `a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded`.
+
+**Cost.** A replacement that follows an unfinished one waits while any relay is down. The old key works meanwhile.

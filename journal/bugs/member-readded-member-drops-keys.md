@@ -13,7 +13,20 @@ Skipping to a checkpoint kept earlier keys, and joining again did not.
 
 **Cost.** A device that joins again loads its old state, which it already did for its roots.
 
-**What is left.** A holder that is removed and *not* added again cannot share, since only members may. The key is then in the seats of admins' recovery keys, and giving one of those to a member mends the group.
-Two other ways were argued through and not built. Putting off the removal would let a reset protect a member from an admin. Letting former members share would let them add an epoch every ten seconds for good,
+## A holder that was not added again
+
+Only members may share keys, so the edits stayed unreadable if every holder left or was removed before it was next online.
+
+Two ways were argued through and not built. Putting off the removal until the key is shared would let a reset protect a member from an admin. Letting former members share would let them add an epoch every ten seconds for good,
 since relays cannot tell a sound link from a false one.
-`a_removed_device_shares_the_skipped_keys_that_no_member_has` shows it, and is expected to fail. Mail to the members' inboxes, sealed to their key packages, is the next thing to try.
+
+**Fix.** The former member mails its key links to the remaining users' inboxes (`parting_keys.rs`). The plan was to seal them to key packages, which is not needed: it followed the reset, so it holds a key that all members have.
+A receiver checks each key against its hash and shares it as usual. It stores links that it cannot open yet, and passes the keys on if it has lost its own seat.
+
+That missed the likeliest case. A leave that waits at the relays was committed by the reset itself, so the leaver never got a key in common with the backup. Sealing to the backup's standby package would last only until its next rotation,
+and sealing to a last-resort package would open the key to a thief whom a rotation had shut out. So a backup's reset now leaves the removals of users to the next epoch, which follows at once.
+A member cannot bring that about, since only a copy of a store rejoins afresh.
+
+**Tests.** `a_removed_device_shares_the_skipped_keys_that_no_member_has`, `a_member_whose_leave_waited_for_the_backup_hands_back_the_skipped_keys` and `mailed_keys_wait_for_a_device_that_has_yet_to_join`.
+
+**Cost.** Up to 32 small records, once, from a device that is removed while it holds a skipped key.

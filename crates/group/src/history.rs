@@ -132,12 +132,24 @@ impl Keys {
         (0..epochs).rev().find_map(|epoch| Some(KeyLink::new((epochs, next), (epoch, &self.get(epoch)?))))
     }
 
-    /// Links from the newest epoch to the keys that are held here and unreachable for others.
+    /// Links from the newest key that is held here to those that are unreachable for others.
     pub fn missing_links(&self) -> Vec<KeyLink> {
-        let newest = (self.by_epoch.len() as u64).saturating_sub(1);
-        let link =
-            |epoch: &u64| Some(KeyLink::new((newest, &self.get(newest)?), (*epoch, &self.get(*epoch)?)));
-        self.unlinked.range(..newest).filter_map(link).take(MAX_SHARED_LINKS).collect()
+        let held = self.unlinked();
+        let Some(((from, newest), older)) = held.split_last() else { return Vec::new() };
+        let links = older.iter().map(|(to, key)| KeyLink::new((*from, newest), (*to, key)));
+        links.take(MAX_SHARED_LINKS).collect()
+    }
+
+    /// Follows links from outside the history, and keeps only those that may be of use later. Says whether any gave a key.
+    pub fn open_links(&mut self, links: &mut Vec<KeyLink>) -> bool {
+        let mut has_learnt = false;
+        while let Some(place) = links.iter().position(|link| self.get(link.from).is_some()) {
+            let link = links.remove(place);
+            let opened = self.get(link.from).map(|newer| (link.to, link.open(&newer)));
+            has_learnt |= self.learn(opened.as_slice());
+        }
+        links.retain(|link| self.get(link.to).is_none());
+        has_learnt
     }
 
     /// Tries the links from `first` on, and all of them again whenever that turns up a key.

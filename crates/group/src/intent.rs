@@ -74,6 +74,8 @@ pub enum Action {
     /// Like `AddDevice` for the author, which the roster may hold revoked. The recovery key's revocation of a thief
     /// has pardoned it. Made by [`crate::Directory::request_seat`].
     Readmit { package: KeyPackage, pardon: Box<Revocation> },
+    /// `Join` with such a pardon. Made by [`crate::Directory::request_join`].
+    JoinPardoned { pass: LeafProof, package: KeyPackage, pardon: Box<Revocation> },
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

@@ -35,6 +35,7 @@ mod value;
 pub use chapter::{CHAPTER_EPOCHS, Chapter, Chapters};
 pub use content::{ContentKey, KeyLink, SealStamp};
 pub use error::Error;
+pub use history::MAX_SHARED_LINKS;
 pub use identity::Identity;
 pub use intent::{Action, FreshRejoin, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
 pub use invite::InviteLink;

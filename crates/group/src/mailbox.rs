@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::listing::Endorsement;
@@ -13,7 +14,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Rng, Topic, UserId, dec
 
 use crate::revocation::{Revoked, chain, recovery_name};
 use crate::trust::{Held, Trust};
-use crate::{Action, Identity, KeyPackage, PackageKind, Revocation, Role};
+use crate::{Action, Identity, KeyLink, KeyPackage, PackageKind, Revocation, Role};
 
 /// What an add carries of a user's revocations, so that it fits a record. The user's devices bring the rest.
 const MAX_CARRIED_BYTES: usize = 24 << 10;
@@ -37,6 +38,8 @@ pub enum Mail {
     Confirmed(Revocation, Vec<Endorsement>),
     /// Inbox, which other users cannot read: what the author is called. The highest `revision` counts.
     Label { credential: Credential, revision: u64, name: String, added_unix_s: Option<u64> },
+    /// Inbox: from a former member of the group, which holds keys that a reset has skipped.
+    SkippedKeys(GroupId, Vec<KeyLink>),
 }
 
 /// Which of its user's invitations a device may read.
@@ -203,6 +206,25 @@ impl Directory {
             || handover.replaces_recovery_key() && self.device_lists().any(is_left_out)
     }
 
+    /// Whether a later handover is to take this one's place. A relay then takes no confirmation of it from a device.
+    pub fn is_barred(&self, handover: &Revocation) -> bool {
+        handover.replaces_recovery_key()
+            && !self.revocation(&handover.hash()).is_some_and(|(_, is_confirmed)| is_confirmed)
+            && self.handovers_of(handover.device).any(|later| later.revocation.supersedes(handover))
+    }
+
+    /// How many relays must endorse it. Any one may hold the confirmation of a handover that it supersedes, and
+    /// groups would follow that. Once all have endorsed it, none does or ever will.
+    pub fn endorsers_needed(&self, revocation: &Revocation) -> usize {
+        let supersedes = |earlier: &Held| revocation.supersedes(&earlier.revocation);
+        if self.handovers_of(revocation.device).any(supersedes) { RELAYS } else { MAJORITY }
+    }
+
+    /// Whether another handover of the same key is confirmed.
+    pub fn has_lost(&self, handover: &Revocation) -> bool {
+        self.handovers_of(handover.device).any(|rival| rival.is_confirmed && rival.revocation != *handover)
+    }
+
     /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.
     /// It supersedes earlier attempts, which would otherwise block every later one.
     pub fn replacement(&self, old: &Identity, new: &Identity, mut kept: Vec<DeviceId>) -> Revocation {
@@ -216,7 +238,8 @@ impl Directory {
         self.trust.all().filter(move |held| held.revocation.device == key && held.revocation.is_handover())
     }
 
-    /// The unconfirmed revocations that a relay with this directory and this date endorses.
+    /// The unconfirmed revocations that a relay with this directory and this date endorses, and the
+    /// [bars](Revocation::bar) of those that no other has beaten yet.
     pub fn endorsable(&self, unix_s: u64) -> Vec<Hash> {
         let is_sound = |revocation: &&Revocation| match revocation.signer.code() {
             _ if !revocation.is_handover() => self.trusts(&revocation.signer),
@@ -232,8 +255,9 @@ impl Directory {
                     && revocation.spared == Vec::from_iter(revocation.signer.claimed_device())
             }
         };
-        let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
-        unconfirmed.filter(is_sound).map(Revocation::hash).collect()
+        let unconfirmed = || self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
+        let barred = unconfirmed().filter(|known| self.is_barred(known) && !self.has_lost(known));
+        unconfirmed().filter(is_sound).map(Revocation::hash).chain(barred.map(Revocation::bar)).collect()
     }
 
     pub fn code_package(&self, code: DeviceId) -> Option<&KeyPackage> {
@@ -262,10 +286,12 @@ impl Directory {
         plain.collect::<Revoked>().devices()
     }
 
-    /// Forgets a revocation that relays have refused, by its record's digest.
-    pub fn withdraw(&mut self, digest: Hash) {
-        let topic = Topic::Keys(self.user);
-        self.trust.retain(|held| Record::digest(&topic, &held.record) != digest);
+    /// Forgets a revocation that relays have refused, by its record's digest. Returns it if that was its confirmation.
+    pub fn withdraw(&mut self, digest: Hash) -> Option<Revocation> {
+        let is_refused = |held: &Held| Record::digest(&Topic::Keys(self.user), &held.record) == digest;
+        let confirmed = self.trust.all().find(|held| held.is_confirmed && is_refused(held)).cloned();
+        self.trust.retain(|held| !is_refused(held));
+        confirmed.map(|held| held.revocation)
     }
 
     /// Those that stand. The ones that used up link codes matter least, and come last.
@@ -303,6 +329,14 @@ impl Directory {
         match self.pardon_of(&package.credential) {
             Some(pardon) => Action::Readmit { package, pardon: Box::new(pardon.clone()) },
             None => Action::AddDevice(package),
+        }
+    }
+
+    /// The same for the holder of an invite link.
+    pub fn request_join(&self, pass: LeafProof, package: KeyPackage) -> Action {
+        match self.pardon_of(&package.credential) {
+            Some(pardon) => Action::JoinPardoned { pass, package, pardon: Box::new(pardon.clone()) },
+            None => Action::Join { pass, package },
         }
     }
 

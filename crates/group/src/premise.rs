@@ -57,7 +57,7 @@ impl Roster {
                 packages.iter().map(Premise::of_package).collect()
             }
             Action::AddDevice(package) | Action::Join { package, .. } => vec![Premise::of_package(package)],
-            Action::Readmit { package, pardon } => {
+            Action::Readmit { package, pardon } | Action::JoinPardoned { package, pardon, .. } => {
                 vec![Premise::of_package(package), Premise::Revocation((**pardon).clone())]
             }
             Action::Revoke(revocation) if self.is_hearsay(intent) => {

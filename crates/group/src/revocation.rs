@@ -74,6 +74,11 @@ impl Revocation {
         Hash::of("tessellate revocation", self)
     }
 
+    /// What a relay endorses to say that it has no confirmation of this handover, and will take none.
+    pub fn bar(&self) -> Hash {
+        Hash::of("tessellate barred handover", self)
+    }
+
     pub fn user(&self) -> UserId {
         self.signer.user
     }
@@ -97,7 +102,7 @@ impl Revocation {
     }
 
     /// Whether it is a later handover of the same key, made to take the other's place.
-    pub(crate) fn supersedes(&self, earlier: &Revocation) -> bool {
+    pub fn supersedes(&self, earlier: &Revocation) -> bool {
         self.device == earlier.device && self.spared.contains(&earlier.tag())
     }
 

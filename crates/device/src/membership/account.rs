@@ -175,7 +175,11 @@ impl Account {
 
     /// Relays have refused a record of this device's. If it is a revocation, it will never be confirmed.
     pub fn withdraw(&mut self, host: &mut dyn Host, digest: Hash) {
-        self.directory.withdraw(digest);
+        // They still hold the handover itself, and one of them may have taken its confirmation earlier.
+        if let Some(handover) = self.directory.withdraw(digest).filter(Revocation::replaces_recovery_key) {
+            let record = sign_mail(host, self.identity(), self.keys_topic(), &Mail::Revocation(handover));
+            self.directory.insert([record], |_| true);
+        }
         host.rows_mut().put(Table::Directory.key(), &self.directory.all_records());
     }
 

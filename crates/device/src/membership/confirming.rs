@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Request;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::listing::{Breadth, Endorsement};
-use tessellate_wire::{Hash, Time, UserId};
+use tessellate_wire::{Hash, RelaySet, Time, UserId};
 
 use super::lookups::{Lookup, Lookups};
 use super::retry::Retry;
@@ -22,6 +22,8 @@ pub(super) struct Confirming {
     /// By the revocation's hash. Each is a part of its change, if it has one.
     awaited: BTreeMap<Hash, Option<ChangeId>>,
     endorsements: BTreeMap<Hash, Vec<Endorsement>>,
+    /// The relays that have barred each awaited handover.
+    barred_by: BTreeMap<Hash, RelaySet>,
     retry: Retry,
     /// Asked once the confirmation of a new recovery key is saved.
     check: Option<Lookup>,
@@ -42,6 +44,10 @@ impl Confirming {
         self.awaited.is_empty()
     }
 
+    pub fn is_barred(&self) -> bool {
+        !self.barred_by.is_empty()
+    }
+
     /// Returns false if it is awaited already.
     pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) -> bool {
         let hash = revocation.hash();
@@ -54,7 +60,7 @@ impl Confirming {
         is_new
     }
 
-    /// The mail that confirms a revocation, if this endorsement completes a majority. Other devices'
+    /// The mail that confirms a revocation, if this endorsement is the last that it needs. Other devices'
     /// revocations are confirmed on the way, but not their handovers, which they may have given up.
     pub fn handle_endorsement(
         &mut self,
@@ -63,19 +69,30 @@ impl Confirming {
         by: Endorsement,
     ) -> Option<Mail> {
         let hash = by.statement.0;
+        let is_bar_of =
+            |awaited: &&Hash| directory.revocation(awaited).is_some_and(|(own, _)| own.bar() == hash);
+        if let Some(barred) = self.awaited.keys().find(is_bar_of).filter(|_| by.is_current(host.federation()))
+        {
+            self.barred_by.entry(*barred).or_default().insert(by.relay);
+        }
         let (revocation, is_confirmed) = directory.revocation(&hash)?;
         let is_wanted = !is_confirmed && (self.awaited.contains_key(&hash) || !revocation.is_handover());
         let gathered = is_wanted.then(|| self.endorsements.entry(hash).or_default())?;
         if gathered.iter().all(|known| known.relay != by.relay) && by.is_current(host.federation()) {
             gathered.push(by);
         }
-        let is_majority = gathered.len() >= MAJORITY;
-        Some(Mail::Confirmed(revocation.clone(), is_majority.then(|| self.endorsements.remove(&hash))??))
+        let is_enough = gathered.len() >= directory.endorsers_needed(revocation);
+        Some(Mail::Confirmed(revocation.clone(), is_enough.then(|| self.endorsements.remove(&hash))??))
     }
 
-    /// The change that a revocation is awaited for.
-    pub fn change_of(&self, revocation: &Hash) -> Option<ChangeId> {
-        *self.awaited.get(revocation)?
+    /// The change that its confirmation is a part of. A replacement of the recovery key may outlast a refusal of that.
+    pub fn change_of(&self, confirmation: &Mail) -> Option<ChangeId> {
+        match confirmation {
+            Mail::Confirmed(revocation, _) if !revocation.replaces_recovery_key() => {
+                *self.awaited.get(&revocation.hash())?
+            }
+            _ => None,
+        }
     }
 
     /// Whether a replacement of the recovery key is confirmed, but may have been superseded while its endorsements
@@ -100,6 +117,10 @@ impl Confirming {
             }
             Some((revocation, true)) if revocation.replaces_recovery_key() && !is_checked => None,
             Some((revocation, true)) => Some(Ending::Confirmed(revocation.clone())),
+            // Its confirmation may have left, and then counts if any one relay has taken it.
+            Some((revocation, _)) if directory.is_barred(revocation) && !directory.has_lost(revocation) => {
+                self.barred_by.get(hash).filter(|relays| relays.len() == RELAYS).map(|_| Ending::Overtaken)
+            }
             Some((revocation, _)) if revocation.is_handover() && directory.is_contested(revocation) => {
                 Some(Ending::Overtaken)
             }
@@ -108,6 +129,7 @@ impl Confirming {
         };
         let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;
         host.rows_mut().delete(Table::Awaited.of(&hash));
+        self.barred_by.remove(&hash);
         let change = self.awaited.remove(&hash)?;
         if !self.is_in_doubt(directory) {
             self.check = None;
@@ -125,7 +147,10 @@ impl Confirming {
             if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 host.report_stuck();
             }
-            let breadth = Breadth::All { records_from: Default::default() };
+            // The device may have passed over a confirmation of its own that other relays then refused.
+            let breadth = Breadth::All {
+                records_from: host.relay().into_iter().filter(|_| self.is_barred()).collect(),
+            };
             host.send(Request::Lookup { user, nonce: 0, breadth });
         }
         (!self.is_idle()).then(|| self.retry.at())

@@ -53,9 +53,9 @@ impl Membership {
     }
 
     pub(super) fn handle_endorsement(&mut self, host: &mut dyn Host, endorsement: Endorsement) {
-        let (account, hash) = (&mut self.shared.account, endorsement.statement.0);
+        let account = &mut self.shared.account;
         if let Some(mail) = account.confirming.handle_endorsement(host, &account.directory, endorsement) {
-            let change = account.confirming.change_of(&hash);
+            let change = account.confirming.change_of(&mail);
             self.watch_directory(|shared| {
                 shared.account.publish(host, &mut shared.changes, &mail, change);
                 true

@@ -29,6 +29,12 @@ impl Membership {
         for endorsement in std::mem::take(&mut listing.endorsements) {
             self.handle_endorsement(host, endorsement);
         }
+        if user == self.identity().user() && self.shared.account.confirming.is_barred() {
+            listing
+                .records
+                .iter()
+                .for_each(|record| self.watch_directory(|shared| shared.account.learn(host, record)));
+        }
         let Some((groups, directory)) = self.shared.lookups.handle_listing(host, &listing) else { return };
         for group in groups {
             let (Some(group), context) = (self.groups.touch(group), &mut self.shared.with(host)) else {
@@ -53,6 +59,12 @@ impl Membership {
             self.watch_directory(|shared| shared.account.learn(host, record));
         } else if let Some(group) = Mail::in_record(record).and_then(|mail| mail.invites(&[])) {
             self.handle_invitation(host, group);
+        } else if let Some(Mail::SkippedKeys(group, links)) = Mail::in_record(record) {
+            // A new device may read this before the invitation.
+            if self.groups.get(group).is_none() {
+                self.handle_invitation(host, group);
+            }
+            self.groups.touch_or_add(group).handle_skipped_keys(&mut self.shared.with(host), links);
         } else if self.shared.account.labels.learn(host, user, record) {
             self.shared.events.push_back(Event::Devices);
         }

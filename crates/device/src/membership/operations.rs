@@ -44,7 +44,7 @@ impl Membership {
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
         let user = context.account.identity().user();
-        if context.account.may_have_siblings() {
+        if context.may_have_siblings() {
             // The add of the user's other devices invites them.
             group.wish(context, Goal::Add { user, role: Role::Admin }, Some(change));
         } else {

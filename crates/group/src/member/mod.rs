@@ -17,7 +17,7 @@ use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Leaves, Public};
 use crate::roster::Decision;
-use crate::{Action, ContentKey, Error, Identity, MAX_TITLE_BYTES, Roster, stored};
+use crate::{Action, ContentKey, Error, Identity, KeyLink, MAX_TITLE_BYTES, Roster, stored};
 
 const TITLE_CONTEXT: &[u8] = b"tessellate title";
 
@@ -93,8 +93,18 @@ impl Member {
 
     /// After a reset: shares the keys that this device holds and that newcomers could not reach.
     pub fn missing_links(&self) -> Option<Action> {
-        let links = self.keys.missing_links();
-        (!links.is_empty()).then_some(Action::ShareKeys(links))
+        let links = self.key(self.epoch()).map(|_| self.skipped_links());
+        links.filter(|links| !links.is_empty()).map(Action::ShareKeys)
+    }
+
+    /// The same for a device that has lost its seat. They start from the last key that it was given.
+    pub fn skipped_links(&self) -> Vec<KeyLink> {
+        self.keys.missing_links()
+    }
+
+    /// Takes a former member's links, leaves those that it cannot open yet, and says whether any gave a key.
+    pub fn open_links(&mut self, links: &mut Vec<KeyLink>) -> bool {
+        self.keys.open_links(links)
     }
 
     /// The few keys from which links lead to all that it holds. Whoever replaces a member passes these on.

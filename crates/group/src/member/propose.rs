@@ -76,7 +76,20 @@ impl Member {
         });
         let packages = seated.collect::<std::collections::BTreeMap<_, _>>().into_values().collect();
         let basis = Basis::Reset { group_info: mls.group_info(true)?, packages };
-        let built = self.build(&mls, basis, intents, unix_s, nonce)?;
+        // A backup skips keys. A user who is on its way out may be their only holder, and can hand them back only
+        // under a key that it shares with those who stay. So it goes in the next epoch.
+        let is_by_backup = intents.iter().any(|intent| {
+            intent.author() == self.identity.device() && matches!(intent.action(), Action::RejoinAfresh(_))
+        });
+        let removes_user = |intent: &Intent| {
+            matches!(
+                intent.action(),
+                Action::Leave | Action::RemoveUser(_) | Action::RemoveUserKeepingLinks(_)
+            )
+        };
+        let intents: Vec<_> =
+            intents.iter().filter(|intent| !(is_by_backup && removes_user(intent))).cloned().collect();
+        let built = self.build(&mls, basis, &intents, unix_s, nonce)?;
         Ok(self.offer(built))
     }
 

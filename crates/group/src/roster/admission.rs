@@ -123,11 +123,16 @@ impl Draft<'_> {
         author: DeviceId,
         pass: &LeafProof,
         package: &KeyPackage,
+        pardon: Option<&Revocation>,
     ) -> Result<(), Reason> {
         let link = self.before.invites.get(&pass.leaf).zip(self.before.seat(pass.leaf));
         let (invite, link) =
             link.filter(|_| pass.is_valid(self.before.group, author)).ok_or(Reason::BadInvite)?;
-        let joined = self.seat_guest(author, (pass.leaf, invite, link), package);
+        let seat = |draft: &mut Self| draft.seat_guest(author, (pass.leaf, invite, link), package);
+        let joined = match pardon {
+            Some(pardon) => self.with_pardon(author, package, pardon, seat),
+            None => seat(self),
+        };
         if joined.is_err() && self.before.seat(author).is_none() {
             self.charge_refused_join(link.user);
         }

@@ -48,10 +48,12 @@ impl Roster {
             (Some(seat), _) => Some(seat.user),
             // Nobody must be able to spend another's allowance.
             _ if !self.admits(intent) => None,
-            (_, Action::Join { pass, .. }) => match self.seat(pass.leaf) {
-                Some(link) => return Payer { user: link.user, asks_in_bulk: true },
-                None => None,
-            },
+            (_, Action::Join { pass, .. } | Action::JoinPardoned { pass, .. }) => {
+                match self.seat(pass.leaf) {
+                    Some(link) => return Payer { user: link.user, asks_in_bulk: true },
+                    None => None,
+                }
+            }
             (_, Action::AddDevice(package)) => Some(package.credential.user),
             // Its author may have been revoked again since the pardon.
             (_, Action::Readmit { package: KeyPackage { credential, .. }, .. }) => {

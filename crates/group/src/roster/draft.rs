@@ -158,8 +158,10 @@ impl<'a> Draft<'a> {
             "too many intents",
         )?;
         // A path would replace keys that every holder of the link must be able to derive.
-        let only_seats =
-            matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_) | Action::Readmit { .. });
+        let only_seats = matches!(
+            intent.action(),
+            Action::Join { .. } | Action::JoinPardoned { .. } | Action::AddDevice(_) | Action::Readmit { .. }
+        );
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
         // Its premises are read off the epoch before. Unlisted, a false one could never be turned away.
         let may_add = |roster: &Roster| roster.authorise(intent.author(), Role::Admin).is_ok();
@@ -272,7 +274,10 @@ impl<'a> Draft<'a> {
                 self.add_device(author, package)?
             }
             Action::Readmit { package, pardon } => self.readmit(author, package, pardon)?,
-            Action::Join { pass, package } => self.join(author, pass, package)?,
+            Action::Join { pass, package } => self.join(author, pass, package, None)?,
+            Action::JoinPardoned { pass, package, pardon } => {
+                self.join(author, pass, package, Some(pardon))?
+            }
             Action::CreateInvite { package, role, expires_unix_s } => {
                 self.create_invite(author, package, *role, *expires_unix_s)?
             }

@@ -281,8 +281,11 @@ impl Roster {
                     && self.trusts(credential.user, &chain(credential))
                     && credential.verify() == Some(author)
             }
-            Action::Readmit { package, pardon } => self.pardoned(author, package, pardon).is_some(),
-            Action::Join { pass, .. } => {
+            Action::Readmit { package, pardon } => {
+                self.users.contains_key(&package.credential.user)
+                    && self.pardoned(author, package, pardon).is_some()
+            }
+            Action::Join { pass, .. } | Action::JoinPardoned { pass, .. } => {
                 self.invites.contains_key(&pass.leaf) && pass.is_valid(self.group, author)
             }
             Action::Revoke(_) => self.intended_removal(intent).is_some(),

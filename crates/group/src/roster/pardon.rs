@@ -20,8 +20,7 @@ impl Roster {
         let credential = &package.credential;
         let mut revoked = self.revoked.get(&credential.user).cloned().unwrap_or_default();
         let disowners: Vec<_> = revoked.disowners(&chain(credential)).collect();
-        let is_sound = self.users.contains_key(&credential.user)
-            && pardon.user() == credential.user
+        let is_sound = pardon.user() == credential.user
             && disowners.iter().all(|device| pardon.pardons(*device))
             && !pardon.disowns(credential)
             && credential.verify() == Some(author)
@@ -38,12 +37,23 @@ impl Draft<'_> {
         package: &KeyPackage,
         pardon: &Revocation,
     ) -> Result<(), Reason> {
+        self.roster.role(package.credential.user).ok_or(Reason::NotMember)?;
+        self.with_pardon(author, package, pardon, |draft| draft.add_device(author, package))
+    }
+
+    /// Lets `seat` pass over the revocations that the pardon undoes, and drops those if it succeeds.
+    pub(super) fn with_pardon(
+        &mut self,
+        author: DeviceId,
+        package: &KeyPackage,
+        pardon: &Revocation,
+        seat: impl FnOnce(&mut Self) -> Result<(), Reason>,
+    ) -> Result<(), Reason> {
         let user = package.credential.user;
-        self.roster.role(user).ok_or(Reason::NotMember)?;
         let pardoned = self.roster.pardoned(author, package, pardon).ok_or(Reason::Revoked)?;
         self.check_room_for_device(package)?;
         let held = self.roster.revoked.remove(&user);
-        let seated = self.add_device(author, package);
+        let seated = seat(self);
         self.roster.revoked.extend(held.map(|held| (user, held)));
         seated?;
         *self.revoked_mut(user) = pardoned;

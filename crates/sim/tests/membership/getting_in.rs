@@ -82,9 +82,7 @@ fn a_new_group_is_not_refused_for_a_key_that_a_linked_device_has_replaced() {
     create_unawares(true, |world, phone, key| _ = replaced(world, phone, key));
 }
 
-/// An open bug: nothing in the founder's own copy of the directory hints at the other device.
 #[test]
-#[should_panic(expected = "has been revoked since the group was made")]
 fn a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced() {
     create_unawares(false, |world, phone, key| _ = replaced(world, phone, key));
 }

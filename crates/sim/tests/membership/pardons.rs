@@ -83,9 +83,7 @@ fn a_device_stays_revoked_when_its_revoker_is_revoked_with_the_recovery_key() {
     assert!(!is_seated(&mut world, bob, later, phone), "the phone has a seat in a new group");
 }
 
-/// A known issue: a join carries no pardon.
 #[test]
-#[should_panic(expected = "the join was refused")]
 fn a_pardoned_device_joins_by_a_link() {
     let mut world = World::new(1);
     let (laptop, key) = world.add_user();

@@ -3,9 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::{DeviceStanding, Enrolment, RecoveryKey};
+use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, RecoveryKey};
 use tessellate_group::Mail;
-use tessellate_sim::{Dev, Fate, Message, World};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::{Request, ToRelay};
 
@@ -100,7 +100,7 @@ fn a_replacement_that_is_confirmed_late_gives_way_to_the_one_that_superseded_it(
     let unknown_to_the_phone = world.group_of(laptop, &[]);
     world.save(laptop, unknown_to_the_phone, "diary");
     let (_, first) = replace(&mut world, laptop, &key).unwrap();
-    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Confirmed(..))));
+    kill_at(&mut world, laptop, is_confirmation);
     world.start(phone);
     let second = replaced(&mut world, phone, &key);
     world.start(laptop);
@@ -146,20 +146,59 @@ fn both_keys_together_open_a_board_whose_device_was_lost_halfway_through_the_rep
     assert_opens(&mut world, new, group);
 }
 
-/// An open bug: both devices are cut off just as they have their endorsements, and the first comes back first.
-#[test]
-#[should_panic(expected = "reads diary")]
-fn a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later() {
+/// Each device is cut off just as it has its endorsements.
+fn replace_twice_unpublished() -> (World, GroupId, [(Dev, RecoveryKey, ChangeId); 2]) {
     let (mut world, laptop, group, key) = with_a_diary();
     let phone = linked(&mut world, laptop);
-    let [(first, change), _] = [laptop, phone].map(|device| {
-        let asked = replace(&mut world, device, &key).unwrap();
-        kill_at(&mut world, device, |request| submits(request, |mail| matches!(mail, Mail::Confirmed(..))));
-        asked
+    let asked = [laptop, phone].map(|device| {
+        let (new, change) = replace(&mut world, device, &key).unwrap();
+        kill_at(&mut world, device, is_confirmation);
+        (device, new, change)
     });
+    (world, group, asked)
+}
+
+fn is_confirmation(request: &Request) -> bool {
+    submits(request, |mail| matches!(mail, Mail::Confirmed(..)))
+}
+
+#[test]
+fn a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later() {
+    for order in [[0, 1], [1, 0]] {
+        let (mut world, group, asked) = replace_twice_unpublished();
+        let committed = order.map(|place| {
+            let (device, new, change) = asked[place].clone();
+            world.start(device);
+            world.await_outcome(device, change).ok().map(|_| new)
+        });
+        world.run_for(seconds(30));
+        let [key] = Vec::from_iter(committed.into_iter().flatten()).try_into().expect("just one commits");
+        assert_opens(&mut world, key, group);
+    }
+}
+
+#[test]
+fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    world.prefer_relay(laptop, relay(0));
+    world.prefer_relay(phone, relay(4));
+    world.run_for(seconds(20));
+    let (first, change) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, is_confirmation);
+    world.run_for(seconds(1));
+    (1..5).for_each(|seat| world.cut(relay(0), relay(seat)));
+    (1..5).for_each(|seat| world.cut(relay(seat), relay(0)));
     world.start(laptop);
-    world.await_outcome(laptop, change).unwrap();
-    world.start(phone);
+    world.run_for(ms(600));
+    world.kill(laptop);
+    let (_, second) = replace(&mut world, phone, &key).unwrap();
+    world.run_for(seconds(20));
+    world.start(laptop);
     world.run_for(seconds(30));
+    assert_eq!([world.outcome(laptop, change), world.outcome(phone, second)], [None, None]);
+    world.heal();
+    world.await_outcome(laptop, change).unwrap();
+    assert!(world.await_outcome(phone, second).is_err());
     assert_opens(&mut world, first, group);
 }

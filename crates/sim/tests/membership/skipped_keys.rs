@@ -91,9 +91,7 @@ fn a_member_that_is_removed_and_added_again_keeps_and_shares_the_skipped_keys() 
     world.settle();
 }
 
-/// An open bug: only a member can share a key. Ann's recovery key would mend the group.
 #[test]
-#[should_panic(expected = "reads after")]
 fn a_removed_device_shares_the_skipped_keys_that_no_member_has() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();
@@ -102,4 +100,44 @@ fn a_removed_device_shares_the_skipped_keys_that_no_member_has() {
     world.commit(backup, group, world.removing(bob));
     world.start(bob);
     world.await_key(backup, group, "after");
+}
+
+#[test]
+fn a_member_whose_leave_waited_for_the_backup_hands_back_the_skipped_keys() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = world.copy_device(ann);
+    world.kill(backup);
+    world.commit(ann, group, Change::Rotate);
+    world.save(ann, group, "after");
+    world.destroy(ann);
+    let leave = world.change(bob, group, Change::Leave);
+    world.run_for(seconds(3));
+    world.kill(bob);
+    world.start(backup);
+    world.run_until("Bob is out", |world| world.roster(backup, group).len() == 1);
+    world.kill(backup);
+    world.start(bob);
+    world.await_outcome(bob, leave).unwrap();
+    world.run_for(seconds(3));
+    world.destroy(bob);
+    world.start(backup);
+    world.await_key(backup, group, "after");
+}
+
+#[test]
+fn mailed_keys_wait_for_a_device_that_has_yet_to_join() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = reset_by_a_backup(&mut world, ann, group);
+    world.commit(backup, group, world.adding(&[cat]));
+    world.commit(backup, group, world.removing(bob));
+    world.destroy(backup);
+    world.start(bob);
+    world.run_for(seconds(10));
+    world.destroy(bob);
+    world.start(cat);
+    world.await_key(cat, group, "after");
 }

@@ -78,6 +78,7 @@ impl Group {
         self.announce(context, false);
         self.handle_seated(context);
         self.plan_filling(context);
+        self.open_mailed_links(context);
         self.review();
     }
 
@@ -107,6 +108,7 @@ impl Group {
             Some(_) => Status::Member,
             None => Status::Removed,
         };
+        self.open_mailed_links(context);
         self.summarise(context, status);
         self.catch_up.handle_entered(if status == Status::Member { transition.epoch } else { u64::MAX });
         self.announce(context, transition.revokes());
@@ -125,6 +127,7 @@ impl Group {
         self.summary_mut().removed_unix_s = Some(context.host.date().unwrap_or(u64::MAX));
         let is_awaited = self.nudge.is_some();
         self.abandon_wishes(context);
+        self.mail_skipped_keys(context);
         // The user may have been added again since, so a sync goes on as that of a removed device.
         if is_awaited {
             self.sync();

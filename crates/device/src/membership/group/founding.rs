@@ -26,7 +26,7 @@ impl Group {
         let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
         let mut actions = vec![context.account.directory.add(Role::Admin, unix_s, context.host.rng())];
         if let [Action::Add { packages, .. }] = &mut actions[..]
-            && context.account.may_have_siblings()
+            && context.may_have_siblings()
         {
             packages.clear();
         }

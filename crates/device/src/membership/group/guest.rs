@@ -4,7 +4,7 @@
 //! holder follows the epochs in that seat and commits its own device's add. Nothing here is stored: after
 //! a restart the device either finds its Welcome or starts again. [`super::guests`] holds a group's guests.
 
-use tessellate_group::{Action, ContentKey, EpochValue, Error, Identity, Intent, Keyring, Member, Outcome};
+use tessellate_group::{ContentKey, EpochValue, Error, Identity, Intent, Keyring, Member, Outcome};
 use tessellate_group::{KeyPackage, Progress, Reason, Roster, Status};
 use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
@@ -202,7 +202,7 @@ impl Guest {
         let identity = context.account.identity();
         let package = KeyPackage::unpublished(identity, context.host.rng());
         let action = match is_invite {
-            true => Action::Join { pass: self.proof.clone(), package },
+            true => context.account.directory.request_join(self.proof.clone(), package),
             false => context.account.directory.request_seat(package),
         };
         let intent = Intent::sign(identity, self.group, epoch, action, context.host.rng());

@@ -14,6 +14,7 @@ mod leaving;
 mod lockout;
 mod nudge;
 mod own_devices;
+mod parting_keys;
 mod precedence;
 mod replica;
 mod resuming;
@@ -36,7 +37,7 @@ use lockout::Lockout;
 use nudge::Nudge;
 use replica::Replica;
 use serde::{Deserialize, Serialize};
-use tessellate_group::{ContentKey, Directory, Mail, Member, Roots};
+use tessellate_group::{ContentKey, Directory, KeyLink, Mail, Member, Roots};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
@@ -91,6 +92,9 @@ pub(super) struct Summary {
     /// The stored copy of the one in `info`, which has no room at its end.
     #[serde(deserialize_with = "crate::rows::or_default")]
     is_title_stale: bool,
+    /// From former members, and not yet opened.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    mailed_links: Vec<KeyLink>,
 }
 
 /// The rest of the device, as a group sees it.
@@ -152,6 +156,7 @@ impl Group {
             removed_unix_s: None,
             cleared_roots: None,
             is_title_stale: false,
+            mailed_links: Vec::new(),
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
@@ -416,6 +421,11 @@ impl Group {
 }
 
 impl Context<'_> {
+    /// A device that has not read its directory cannot tell what the recovery key has done meanwhile.
+    pub fn may_have_siblings(&self) -> bool {
+        !self.is_mail_fresh || self.account.may_have_siblings()
+    }
+
     /// Tells the user's devices to look at the group, but for those known to be `revoked`.
     pub fn invite(&mut self, user: UserId, revoked: Vec<DeviceId>, group: GroupId, change: Option<ChangeId>) {
         let topic = Topic::Inbox(user);
