@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
-use tessellate_relay::Job;
+use tessellate_relay::{Job, Pool};
 
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
@@ -11,19 +11,28 @@ use crate::services::yield_to_live_work;
 /// The threads end when this is dropped. The core bounds how many jobs it has under way.
 pub struct Jobs {
     greetings: mpsc::Sender<Job>,
-    others: mpsc::Sender<Job>,
+    epochs: mpsc::Sender<Job>,
+    lookups: mpsc::Sender<Job>,
+    large_lookups: mpsc::Sender<Job>,
 }
 
 impl Jobs {
     pub fn start(threads: usize, mailbox: &Mailbox) -> io::Result<Jobs> {
         Ok(Jobs {
             greetings: start_pool("greeting", threads, yield_to_live_work, mailbox)?,
-            others: start_pool("job", threads, || (), mailbox)?,
+            epochs: start_pool("epoch", threads, || (), mailbox)?,
+            lookups: start_pool("lookup", threads, || (), mailbox)?,
+            large_lookups: start_pool("large lookup", threads, yield_to_live_work, mailbox)?,
         })
     }
 
     pub fn submit(&self, job: Job) {
-        let pool = if job.is_greeting() { &self.greetings } else { &self.others };
+        let pool = match job.pool() {
+            Pool::Epochs => &self.epochs,
+            Pool::Greetings => &self.greetings,
+            Pool::Lookups => &self.lookups,
+            Pool::LargeLookups => &self.large_lookups,
+        };
         pool.send(job).expect("job threads outlive the driver")
     }
 }

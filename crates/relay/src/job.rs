@@ -24,10 +24,25 @@ pub(crate) enum Outcome {
     Epoch(Box<epochs::JobDone>),
 }
 
+/// Each has threads of its own, so that no kind of job waits behind another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pool {
+    Epochs,
+    /// A crowd brings thousands at once.
+    Greetings,
+    Lookups,
+    /// A page of a swollen directory takes seconds.
+    LargeLookups,
+}
+
 impl Job {
-    /// A crowd brings thousands of these at once, and other jobs must not wait behind them.
-    pub fn is_greeting(&self) -> bool {
-        matches!(self.0, Work::Admit(_))
+    pub fn pool(&self) -> Pool {
+        match &self.0 {
+            Work::Epoch(_) => Pool::Epochs,
+            Work::Admit(_) => Pool::Greetings,
+            Work::Lookup(lookup) if lookup.is_large() => Pool::LargeLookups,
+            Work::Lookup(_) => Pool::Lookups,
+        }
     }
 
     pub fn run(self) -> JobDone {

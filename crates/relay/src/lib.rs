@@ -25,6 +25,6 @@ mod timers;
 
 pub use config::{Boot, Limits, NodeConfig};
 pub use histogram::Histogram;
-pub use job::{Job, JobDone};
+pub use job::{Job, JobDone, Pool};
 pub use node::{Node, Output, SessionId};
 pub use status::{PeerStatus, Status};

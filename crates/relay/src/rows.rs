@@ -64,8 +64,10 @@ pub enum Table {
     Snapshots = b's',
     /// A blob that was freed.
     Released = b't',
-    /// A group or blob, to the bytes stored.
+    /// A topic, to its bytes, or a group, to those that count against its quota.
     Usage = b'u',
+    /// A topic and the digest of a record that has been counted as a sample of it.
+    Samples = b'v',
     /// A group whose snapshot waits out its grace period.
     Trims = b'w',
 }

@@ -15,7 +15,7 @@ use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
-use crate::{GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId};
+use crate::{BlobId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -111,6 +111,17 @@ pub enum Request {
     Recall {
         topic: Topic,
         stubs: Vec<Stub>,
+    },
+    /// Says what waits behind the device's edits, which a group's quota keeps out. The relay then takes further
+    /// edits for as many bytes as that will free. There is no answer.
+    MakeRoom {
+        group: GroupId,
+        /// The attachments whose removals wait.
+        removed: Vec<BlobId>,
+        /// The blobs that the board no longer needs, if it is open.
+        spent: Vec<BlobId>,
+        /// Whether a snapshot's notice waits too.
+        has_notice: bool,
     },
 }
 
@@ -258,6 +269,7 @@ pub enum Operation {
     Presence,
     Lookup,
     Epoch,
+    MakeRoom,
 }
 
 impl Request {
@@ -269,7 +281,7 @@ impl Request {
             | Request::Unsubscribe { topic }
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
-            Request::Presence { group, .. } | Request::Epoch { group, .. } => Topic::Board(*group),
+            Request::Presence { group, .. } | Request::Epoch { group, .. } | Request::MakeRoom { group, .. } => Topic::Board(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
         }
     }
@@ -283,6 +295,7 @@ impl Request {
             Request::Presence { .. } => Operation::Presence,
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
+            Request::MakeRoom { .. } => Operation::MakeRoom,
         }
     }
 }

@@ -64,6 +64,8 @@ impl<D: Document> Full<D> {
 
     pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
         match confirm.map(|record| parse_notice(self.content.group, record)) {
+            // Another would wait behind the same edits, and only take more of the group's quota.
+            None if outbox.has_notice_behind_quota(self.content.group) => {}
             None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
             Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
                 self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.group))));
@@ -134,6 +136,7 @@ impl<D: Document> Full<D> {
         }
         if core.standing(group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
+            outbox.offer_boards_room(&mut core.context, group, &self.content.replica.pending.spent);
             self.advance_draft(core, outbox, feed);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {

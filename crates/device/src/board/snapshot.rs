@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, SnapshotNotice};
 use tessellate_wire::{BlobId, GroupId, Map, Topic, decode, encode};
@@ -25,8 +26,6 @@ use crate::{Document, Event, Store};
 const VERSION: u8 = 1;
 /// Reading a record takes about as long as loading this much of a snapshot.
 pub(super) const BYTES_PER_RECORD: u64 = 256;
-/// Keeps a notice well within one record.
-const MAX_RELEASES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Snapshot {

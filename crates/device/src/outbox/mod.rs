@@ -3,6 +3,7 @@
 mod entry;
 mod gate;
 mod gesture;
+mod making_room;
 mod pointers;
 mod queue;
 mod recall;

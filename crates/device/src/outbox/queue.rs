@@ -9,6 +9,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
+use super::making_room::Room;
 use super::recall::Recall;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
 use crate::agenda::{doubled, jittered};
@@ -48,6 +49,7 @@ pub(super) struct Queue {
     pub refused_at: RelaySet,
     pub refused_since: Time,
     pub put_off: PutOff,
+    pub room: Room,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
@@ -92,6 +94,7 @@ impl Queue {
             refused_at: RelaySet::default(),
             refused_since: Time::default(),
             put_off: PutOff::default(),
+            room: Room::default(),
             has_backlog: false,
             recall: Recall::default(),
             sent: 0,
@@ -211,7 +214,7 @@ impl Queue {
                 context.emit(Event::Edits { group, edits, state: EditState::Saved });
             }
             (self.saved, self.progress_at, self.failures) = (self.saved + 1, context.now(), 0);
-            self.put_off = PutOff::default();
+            (self.put_off, self.room) = Default::default();
         }
     }
 

@@ -19,6 +19,9 @@ const PATIENCE: u32 = 6;
 
 impl Outbox {
     pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
+        if matches!(refusal, Refusal::Quota(_)) && self.handle_over_quota(&mut core.context, topic) {
+            return self.rewind(topic);
+        }
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         // A device that crashed may not know that its blob was saved, and since replaced by a snapshot or removed.
         // One relay could say so to lose it, so a second is asked.

@@ -67,7 +67,8 @@ impl<S: Store> Owner<S> {
         state.recent.note(run);
         let likely_audience = state.likely_audience;
         self.feed.note_change(&mut self.shared, topic);
-        self.shared.count_usage(topic, run.records.0.len());
+        let usage = self.shared.weigh(topic, &run.records, digests, author);
+        self.shared.count_usage(topic, usage);
         store_in_pieces(&mut self.shared.store, topic, run, digests, head);
         for bytes in run.records.iter() {
             match *topic {

@@ -468,7 +468,7 @@ impl<S: Store> Owner<S> {
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));
-                self.reserve.turn_away_listed(&mut self.shared, &changes.holdings);
+                self.reserve.turn_away_listed(&mut self.shared, from.relay, &changes.holdings);
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),

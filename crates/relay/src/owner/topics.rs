@@ -1,5 +1,7 @@
 //! The cache of busy topics. An idle topic is only rows on disk.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
@@ -11,6 +13,7 @@ use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
 use super::space::snapshot_questions::SnapshotWatch;
+use super::space::usage::Usage;
 use crate::epochs::{Access, Standing};
 use crate::scheduler::LOOKUP_BYTES;
 
@@ -30,9 +33,11 @@ pub struct TopicState {
     pub handed_in: Set<Hash>,
     pub records: Budget,
     pub parked: Parked,
-    /// Stored bytes that the group's usage row does not count yet.
-    pub uncounted_bytes: u64,
+    /// What the rows of usage do not count yet.
+    pub uncounted: Usage,
     pub is_over_quota: Option<bool>,
+    /// What the snapshot that each writer is held up from would free, until anything is freed.
+    pub room_promised: BTreeMap<DeviceId, u64>,
     /// A blob that was freed, and must not come back from a peer.
     pub is_released: bool,
     pub snapshots: SnapshotWatch,
@@ -173,9 +178,9 @@ impl<S: Store> Shared<S> {
             state.idle_sweeps += 1;
             state.idle_sweeps > MAX_IDLE_SWEEPS
         });
-        let uncounted: Vec<(Topic, u64)> =
-            idle.map(|(topic, state)| (topic, state.uncounted_bytes)).collect();
-        uncounted.into_iter().for_each(|(topic, bytes)| self.settle_usage(topic, bytes));
+        let uncounted: Vec<(Topic, Usage)> =
+            idle.map(|(topic, state)| (topic, state.uncounted)).collect();
+        uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
         self.topics.shrink_to(self.topics.len() * 2);
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Boot, JobDone, Limits, Node, NodeConfig, Output, SessionId};
+use tessellate_relay::{Boot, JobDone, Pool, Limits, Node, NodeConfig, Output, SessionId};
 use tessellate_storage::{MemoryStore, Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::crypto::usage::signatures_of_this_thread;
@@ -52,6 +52,9 @@ pub struct Rig<S = MemoryStore> {
     /// If set, a job ends in the turn after the one that started it.
     pub are_jobs_slow: bool,
     jobs_done: Vec<(NodeId, JobDone)>,
+    /// While set, a job that starts never ends, and keeps its pool from all later ones.
+    pub are_jobs_endless: bool,
+    taken_pools: Vec<Pool>,
     pub limits: Limits,
     pub nodes: BTreeMap<NodeId, Node<S>>,
     pub charter: Arc<Charter>,
@@ -133,6 +136,8 @@ impl<S: Disk> Rig<S> {
             largest_frame: 0,
             signatures_in_jobs: 0,
             are_jobs_slow: false,
+            are_jobs_endless: false,
+            taken_pools: Vec::new(),
             jobs_done: vec![],
             limits,
             nodes: BTreeMap::new(),
@@ -288,6 +293,9 @@ impl<S: Disk> Rig<S> {
         while let Some(output) = node.poll_output() {
             let mut clients = self.clients.iter_mut().filter(|client| client.node == id && !client.is_closed);
             match output {
+                Output::Job(job) if self.are_jobs_endless || self.taken_pools.contains(&job.pool()) => {
+                    self.taken_pools.push(job.pool())
+                }
                 Output::Job(job) => {
                     let (before, done) = (signatures_of_this_thread().1, job.run());
                     self.signatures_in_jobs += signatures_of_this_thread().1 - before;

@@ -98,6 +98,27 @@ fn a_huge_directory_is_read_in_steps() {
 }
 
 #[test]
+fn lookups_in_a_swollen_directory_hold_up_no_epoch_and_no_other_lookup() {
+    let mut arena = Arena::new(1, Limits::default());
+    let junk = arena.record(arena.keys(), Kind::Mail, 0, &[0xff; 60_000]);
+    arena.request(
+        arena.client,
+        Request::Submit { topic: arena.keys(), records: [&junk; 20].into_iter().collect(), resend: false },
+    );
+    arena.rest();
+    arena.rig.are_jobs_endless = true;
+    look_up(&mut arena, 0);
+    arena.rest();
+    arena.rig.are_jobs_endless = false;
+    arena.commit(Action::SetTitle { epoch: 0, sealed: vec![7; 40].into() });
+    let (client, other) = connect(&mut arena.rig, 0, 2);
+    let user = other.identity.user();
+    arena.request(client, Request::Lookup { user, nonce: 0, breadth: Breadth::Nearest });
+    arena.rest();
+    assert!(arena.rig.clients[client].got.iter().any(|message| matches!(message, ToDevice::Directory(_))));
+}
+
+#[test]
 fn the_recovery_key_frees_a_directory_that_a_thief_has_swollen() {
     let mut arena = Arena::new(1, Limits::default());
     (1..4).for_each(|relay| drop(arena.rig.take_out(node(relay, 0))));

@@ -7,7 +7,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::link::{LinkFrame, Up};
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::record::{Cut, Kind, Record};
+use tessellate_wire::record::{Cut, Header, Kind, Record};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::*;
 
@@ -157,6 +157,76 @@ fn a_relay_cannot_fill_a_users_directory_for_good() {
     arena.submit(arena.keys(), [packages]);
     arena.rest();
     assert_eq!(arena.refusals(arena.client), []);
+}
+
+/// The liar's log of the topic gets the record so many times.
+fn flood(arena: &mut Arena, topic: Topic, mut record: impl FnMut(&mut Arena) -> Vec<u8>, times: usize) {
+    let (log, mut after) = (arena.made_up_head().0, Head::START);
+    for _ in 0..times {
+        let record = record(arena);
+        arena.tell(node(0, 0), &arena.batch(vec![entry(topic, run(log, after, &record))]));
+        after = after.next(&Record::digest(&topic, &record));
+    }
+    arena.rest();
+}
+
+fn with_quota() -> Arena {
+    arena(Limits { group_stored_bytes: 4 << 20, ..Limits::default() })
+}
+
+fn refusals_of_an_edit(arena: &mut Arena) -> Vec<Refusal> {
+    let edit = arena.record(arena.board(), Kind::Edit, 0, b"edit");
+    arena.submit(arena.board(), [edit]);
+    arena.rest();
+    arena.refusals(arena.client)
+}
+
+#[test]
+fn a_relay_cannot_fill_a_groups_quota() {
+    let mut arena = with_quota();
+    let (board, blob) = (arena.board(), Topic::Blob(arena.group, BlobId([1; 16])));
+    let real = arena.record(board, Kind::Edit, 0, &[1; 60_000]);
+    flood(&mut arena, board, |_| real.clone(), 100);
+    flood(&mut arena, blob, |arena| arena.record(board, Kind::Chunk, 0, &[1; 60_000]), 100);
+    let key = SecretKey::generate(&mut arena.rig.rng);
+    let strangers = |arena: &mut Arena| {
+        let (author, stream) = (DeviceId(key.public().0), StreamId(arena.rig.rng.random()));
+        let header = Header { kind: Kind::Edit, epoch: 0, author, stream, sequence: 0 };
+        Record::author(&board, header, &[1; 60_000], &key)
+    };
+    flood(&mut arena, board, strangers, 100);
+    // Its gateway names a member, and hands in what that one has signed for another topic.
+    let (device, user) = (arena.mal.identity.device(), arena.mal.identity.user());
+    let submissions = (0..100).map(|session| {
+        let records = Records::one(&arena.record(blob, Kind::Edit, 0, &[1; 60_000]));
+        Up::Request { session, device, user, request: Request::Submit { topic: board, records, resend: false } }
+    });
+    let messages = submissions.collect();
+    arena.tell(node(0, 0), &PeerMessage::Up(LinkFrame { link: 1, sequence: 0, messages }));
+    arena.rest();
+    assert_eq!(refusals_of_an_edit(&mut arena), []);
+}
+
+#[test]
+fn what_a_member_has_stored_at_another_relay_counts_against_the_quota() {
+    for (records, is_refused) in [(2_700, false), (3_900, true)] {
+        let mut arena = with_quota();
+        let board = arena.board();
+        flood(&mut arena, board, |arena| arena.record(board, Kind::Edit, 0, &[1; 1_300]), records);
+        assert_eq!(refusals_of_an_edit(&mut arena).len(), usize::from(is_refused));
+    }
+}
+
+#[test]
+fn a_relay_takes_only_a_share_of_anothers_reserve() {
+    let mut arena = arena(Limits::default());
+    arena.rig.nodes.get_mut(&node(0, 0)).unwrap().set_disk_nearly_full(true);
+    (1..4).for_each(|relay| arena.rig.cut.extend([(node(0, 0), node(relay, 0)), (node(relay, 0), node(0, 0))]));
+    flood(&mut arena, inbox(1), |_| vec![1; 60_000], 800);
+    let stored = arena.stored_bytes(0, inbox(1));
+    assert!((16 << 20..33 << 20).contains(&stored), "{stored} bytes came out of the reserve");
+    arena.offer(vec![page(inbox(2), vec![], vec![run(log(7), Head::START, b"mail")])]);
+    assert_eq!(arena.stored_bytes(0, inbox(2)), 0);
 }
 
 /// See `journal/bugs/one-relay-fills-the-others.md`.

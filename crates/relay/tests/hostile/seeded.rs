@@ -47,7 +47,10 @@ struct Attacker {
 }
 
 fn attack(seed: u64) {
-    let limits = Limits { trim_grace_s: seed % 2, snapshot_after_records: 50, ..Limits::default() };
+    let mut limits = Limits { trim_grace_s: seed % 2, snapshot_after_records: 50, ..Limits::default() };
+    if seed % 5 == 4 {
+        limits.group_stored_bytes = 2 << 20;
+    }
     let mut arena = Arena::new(seed, limits);
     arena.take_over_relay();
     let (group, unknown) = (arena.group, GroupId([9; 32]));
@@ -189,7 +192,7 @@ impl Attacker {
 
     fn request(&mut self, topic: Topic) -> Request {
         let (group, user, nonce) = (self.arena.group, self.arena.mal.identity.user(), self.number());
-        match self.pick(&[0, 1, 2, 3, 4, 5, 6]) {
+        match self.pick(&[0, 1, 2, 3, 4, 5, 6, 7]) {
             0 => Request::Subscribe { topic, interest: self.pick(&[Interest::Live, Interest::Hint]) },
             1 => Request::Fetch { topic, cursor: self.heads(topic, 50_000), max_bytes: self.number() as u32 },
             2 => Request::AskWitnesses {
@@ -205,6 +208,10 @@ impl Attacker {
                 Request::Recall { topic, stubs: vec![stub; self.count(64)] }
             }
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },
+            6 => {
+                let removed: Vec<_> = (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
+                Request::MakeRoom { group, spent: removed.clone(), removed, has_notice: true }
+            }
             _ => Request::Submit { topic, records: self.records(topic).into_iter().collect(), resend: true },
         }
     }

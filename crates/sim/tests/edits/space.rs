@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
+use tessellate_device::{EditId, EditState, Event};
 use tessellate_sim::{Dev, Fate, Setup, World, ms, relay};
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Record;
@@ -31,6 +31,12 @@ fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobI
     let is_saved = world.run_within(MINUTE, |world| saved_attachments(world, device) > before);
     assert!(is_saved, "the attachment is not saved");
     blob
+}
+
+fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
+    let removal = world.act(device, |core| core.remove_attachment(group, blob)).unwrap();
+    let is_saved = |event: &Event| matches!(event, Event::Edits { edits, state: EditState::Saved, .. } if edits.contains(removal));
+    assert!(world.run_within(MINUTE, |world| count_events(world, device, is_saved) > 0), "the removal is not saved");
 }
 
 fn save(world: &mut World, device: Dev, group: GroupId, value: &str) -> bool {
@@ -145,16 +151,57 @@ fn a_snapshot_whose_upload_outlasts_a_restart_gets_its_notice() {
 }
 
 #[test]
-#[should_panic(expected = "the removal is not saved")]
 fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
     let mut world = with_quota(1 << 20);
     let ([ann, bob], group) = team(&mut world);
     let blob = attach(&mut world, bob, group, 900_000);
-    assert!((0..40).any(|_| !save(&mut world, ann, group, &"x".repeat(30_000))) && is_refused(&world, ann));
+    let refused = fill(&mut world, ann, group);
     world.run_for(2 * MINUTE);
-    let removal = world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
-    assert!(world.run_within(MINUTE, |world| world.is_saved(removal)), "the removal is not saved");
+    assert!(is_refused(&world, ann) && !world.is_saved(refused));
+    remove(&mut world, bob, group, blob);
     assert!(save(&mut world, ann, group, "later"));
+}
+
+/// Each edit has a key of its own, so no snapshot is smaller than they are.
+fn fill(world: &mut World, writer: Dev, group: GroupId) -> EditId {
+    let mut edits = (0..200).map(|key| {
+        let edit = world.set(writer, group, &format!("{writer:?} {key}"), &"x".repeat(30_000));
+        (edit, world.run_within(MINUTE, |world| world.is_saved(edit)))
+    });
+    edits.find(|(_, is_saved)| !is_saved).expect("nothing is refused").0
+}
+
+#[test]
+fn a_removal_behind_its_authors_refused_edits_makes_room() {
+    fn run<const WRITERS: usize>() {
+        let mut world = with_quota(4 << 20);
+        let (writers, group) = team::<WRITERS>(&mut world);
+        let blob = attach(&mut world, writers[0], group, 4_000_000);
+        let refused = writers.map(|writer| fill(&mut world, writer, group));
+        remove(&mut world, writers[0], group, blob);
+        let is_freed = |world: &mut World| records_at(world, 0, Topic::Blob(group, blob)) == 0;
+        assert!((0..5).any(|_| (world.run_for(MINUTE), is_freed(&mut world)).1), "nothing is freed");
+        assert!(refused.iter().all(|edit| world.is_saved(*edit)));
+        attach(&mut world, writers[0], group, 1_000);
+    }
+    run::<1>();
+    run::<2>();
+}
+
+#[test]
+fn a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns() {
+    let mut world = with_quota(1 << 20);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    assert!((0..80).any(|_| !save(&mut world, ann, group, &"x".repeat(30_000))) && is_refused(&world, ann));
+    world.run_for(10 * MINUTE);
+    assert!(!save(&mut world, ann, group, "still refused"));
+    world.start(bob);
+    world.open(bob, group);
+    world.set(bob, group, "other", "refused too");
+    world.run_for(5 * MINUTE);
+    assert!(save(&mut world, ann, group, "later"), "the group stays full");
+    attach(&mut world, ann, group, 1_000);
 }
 
 #[test]
@@ -190,7 +237,6 @@ fn a_restart_stores_no_copy_while_a_third_receipt_is_only_late() {
 }
 
 #[test]
-#[should_panic(expected = "the newcomer's edit is not saved")]
 fn a_member_saves_edits_at_two_relays_that_missed_its_add() {
     let mut world = World::new(1);
     let ([ann], group) = team(&mut world);

@@ -19,6 +19,7 @@ impl Group {
         if self.seeking.is_some() {
             return;
         }
+        self.keep_lead_in(context, epochs);
         for epoch in epochs {
             match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {
                 (Status::Creating, Some(0)) => self.confirm_creation(context, epoch),
@@ -72,6 +73,7 @@ impl Group {
         self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
         self.catch_up = CatchUp::default();
+        self.plan_lead_in(context);
         // The subscription so far was refused, or was to a group that the relay did not know.
         self.is_watched = false;
         context.events.push_back(Event::Joined { group });

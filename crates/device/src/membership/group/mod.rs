@@ -10,6 +10,7 @@ mod guest;
 mod guests;
 mod joining;
 mod key_search;
+mod lead_in;
 mod leaving;
 mod lockout;
 mod nudge;
@@ -33,6 +34,7 @@ use guests::Guests;
 use joining::Seeking;
 use key_search::KeySearch;
 pub(super) use key_search::KeyUse;
+use lead_in::LeadIn;
 use lockout::Lockout;
 use nudge::Nudge;
 use replica::Replica;
@@ -58,6 +60,7 @@ pub(super) struct Group {
     is_watched: bool,
     replica: Option<Box<Replica>>,
     catch_up: CatchUp,
+    lead_in: Option<Box<LeadIn>>,
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
     guests: Guests,
@@ -120,6 +123,7 @@ impl Group {
             is_watched: false,
             replica: None,
             catch_up: CatchUp::default(),
+            lead_in: None,
             seeking: None,
             guests: Guests::default(),
             key_search: KeySearch::default(),
@@ -193,6 +197,7 @@ impl Group {
                 self.is_current()
                     && !self.has_urgent_wishes()
                     && self.nudge.is_none()
+                    && self.lead_in.is_none()
                     && !self.is_committing()
                     && self.guests.all.is_empty()
             }
@@ -358,6 +363,7 @@ impl Group {
                 self.advance_upkeep(context),
                 self.advance_checkpoint(context),
                 self.advance_catch_up(context),
+                self.advance_lead_in(context),
                 self.advance_wishes(context),
                 self.advance_commit(context),
             ],

@@ -15,7 +15,7 @@ use crate::rows::Table;
 /// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
 const EPOCHS_PER_WRITE: u64 = 8;
 /// Certified epochs kept to replay after the stored state, to carry to a relay, and to compare with later ones.
-const KEPT_EPOCHS: u64 = 2 * EPOCHS_PER_WRITE;
+pub(super) const KEPT_EPOCHS: u64 = 2 * EPOCHS_PER_WRITE;
 /// From this many seats on, writing the state takes longer than following an epoch. So it waits until no epoch has
 /// come for one to two lulls, or until an epoch that it needs would be dropped.
 const SLOW_TO_WRITE_SEATS: usize = 256;

@@ -25,6 +25,7 @@ impl Group {
         let Trimmed { group, first, unseated } = notice.statement;
         if checkpoint.is_some() {
             self.guests.handle_trimmed(first);
+            self.lead_in.iter_mut().for_each(|lead_in| lead_in.handle_trimmed(first));
         }
         let is_as_signed = checkpoint.as_ref().is_none_or(|seating| {
             seating.certificate.choice.slot == first && self.is_own_certificate(context, &seating.certificate)

@@ -55,7 +55,7 @@ impl<S: Store> Owner<S> {
             self.act_on_epochs();
         }
         if pulls::is_lacking(&mut self.shared, &holding)
-            && !self.reserve.turns_away(&mut self.shared, holding.topic)
+            && !self.reserve.turns_away(&mut self.shared, peer.relay, holding.topic)
         {
             self.pulls.want_now(peer, holding);
         }
@@ -98,11 +98,12 @@ impl<S: Store> Owner<S> {
         let BatchEntry { topic, run, revoked, builds_on } = entry;
         if !place.is_held {
             let is_origins = run.log.relay == copy.origin().relay;
-            let absorbed = if self.reserve.turns_away(&mut self.shared, *topic) {
+            let absorbed = if self.reserve.turns_away(&mut self.shared, copy.origin().relay, *topic) {
                 Absorbed::Unverifiable
             } else if self.shared.awaits_revocation(copy.origin(), topic, *revoked) {
                 return Some(Need::Revocation);
             } else if is_origins {
+                self.reserve.charge(copy.origin().relay, run);
                 self.absorb(topic, run, copy.digests_at(place), place.end)
             } else {
                 self.look_for(topic, run.log, place.end)
@@ -127,6 +128,9 @@ impl<S: Store> Owner<S> {
     fn take_page(&mut self, from: NodeId, answer: &mut Answer, mut page: TopicPage) {
         let topic = page.holding.topic;
         let Some(had) = answer.take_had(&topic) else { return };
+        if !page.runs.is_empty() && self.reserve.turns_away(&mut self.shared, from.relay, topic) {
+            return answer.note_page(Holding { heads: Vec::new(), ..page.holding }, false);
+        }
         let mut out_of_reach = Set::default();
         if matches!(topic, Topic::Intents(_)) {
             // Nothing is left of a story that is cut whole, and no cut names one that was kept as a branch.
@@ -136,6 +140,7 @@ impl<S: Store> Owner<S> {
         self.shared.shorten(&topic, &mut page.trimmed);
         self.shared.shorten(&topic, &mut page.runs);
         page.runs.retain_mut(|run| answer.admit(&mut run.records));
+        page.runs.iter().for_each(|run| self.reserve.charge(from.relay, run));
         if self.shared.awaits_revocation(from, &topic, page.revoked) {
             return self.pulls.await_epoch(answer, topic, page.revoked, self.shared.cx.now());
         }

@@ -38,7 +38,7 @@ impl<S: Store> Owner<S> {
                 continue;
             } else if self.reserve.is_reached() {
                 return Err(Refusal::DiskFull);
-            } else if self.shared.topic_usage(topic)
+            } else if self.shared.topic_usage(topic).charged
                 > self.shared.cx.limits.group_stored_bytes / REPEATS_SHARE_OF_QUOTA
             {
                 return Err(Refusal::Quota("a group's requests for changes".into()));

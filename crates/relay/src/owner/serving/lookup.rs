@@ -122,6 +122,10 @@ pub(super) enum Answer {
 }
 
 impl Lookup {
+    pub fn is_large(&self) -> bool {
+        self.reading.share.long_of.is_some() || self.reading.share.bytes > SMALL_BYTES
+    }
+
     pub fn run(self) -> Found {
         let Lookup { mut reading, page } = self;
         let records: Vec<&[u8]> = page.runs.iter().flat_map(|run| run.records.iter()).collect();

@@ -95,6 +95,10 @@ impl<S: Store> Owner<S> {
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
+            Request::MakeRoom { group, removed, spent, has_notice } => {
+                self.check_access(caller, group, Access::Write)?;
+                self.make_room(caller.device, group, &removed, &spent, has_notice)?;
+            }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
             Request::Fetch { topic, cursor, max_bytes } => {
@@ -265,7 +269,7 @@ impl<S: Store> Owner<S> {
         records: &Records,
         count: u64,
     ) -> Result<(), Refusal> {
-        self.check_quota(topic, records)?;
+        self.check_quota(caller.device, topic, records)?;
         self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         self.shared.topic(&topic).records.spend(now, count, per_s);

@@ -1,10 +1,13 @@
-//! Leaving the last of the disk to consensus. A node below its reserve copies no boards or blobs from its peers.
+//! Leaving the last of the disk to consensus. A node below its reserve copies no boards or blobs from its peers,
+//! and only a share of anything else from each.
 
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
+use tessellate_wire::log::Run;
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Refusal, Set, Time, Topic};
+use tessellate_wire::{Refusal, RelayId, Set, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
@@ -12,9 +15,15 @@ use crate::owner::repair::pulls::is_lacking;
 use crate::owner::rows::Table;
 
 const MAX_LISTED: usize = 65_536;
+/// Four times what a peer takes from its devices when it is full too. Four such shares are half the default reserve.
+const PEERS_SHARE_BYTES: usize = 32 << 20;
+/// Roughly what the store spends on a run besides its records.
+const RUN_BYTES: usize = 256;
 
 pub struct Reserve {
     is_reached: bool,
+    /// What each relay has sent since the node last had room.
+    taken: [usize; RELAYS],
     /// When records were last turned away, until the node has caught up with them.
     short_at: Option<Time>,
     /// The topics of those records. A full list stands for every topic.
@@ -28,6 +37,7 @@ impl Reserve {
         let short_of: Set<Topic> = Table::TurnedAway.values(store).into_iter().collect();
         Reserve {
             is_reached: false,
+            taken: [0; RELAYS],
             short_at: (!short_of.is_empty()).then_some(now),
             short_of,
             told: Set::default(),
@@ -39,7 +49,7 @@ impl Reserve {
     }
 
     pub fn has_gap_in(&self, topic: &Topic) -> bool {
-        self.short_of.contains(topic) || (self.short_of.len() == MAX_LISTED && is_bulky(topic))
+        self.short_of.contains(topic) || self.short_of.len() == MAX_LISTED
     }
 
     pub fn is_reached(&self) -> bool {
@@ -48,13 +58,20 @@ impl Reserve {
 
     /// Returns whether the disk has just got room again.
     pub fn set_reached(&mut self, is_reached: bool) -> bool {
+        if !is_reached {
+            self.taken = [0; RELAYS];
+        }
         std::mem::replace(&mut self.is_reached, is_reached) && !is_reached
+    }
+
+    pub fn charge(&mut self, teller: RelayId, run: &Run) {
+        self.taken[teller.index()] += if self.is_reached { run.records.0.len() + RUN_BYTES } else { 0 };
     }
 
     /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
     /// needs them. Readers are told, since nothing else would show them that they are missing edits.
-    pub fn turns_away<S: Store>(&mut self, shared: &mut Shared<S>, topic: Topic) -> bool {
-        if !self.is_reached || !is_bulky(&topic) {
+    pub fn turns_away<S: Store>(&mut self, shared: &mut Shared<S>, teller: RelayId, topic: Topic) -> bool {
+        if !self.is_reached || !is_bulky(&topic) && self.taken[teller.index()] < PEERS_SHARE_BYTES {
             return false;
         }
         self.short_at = Some(shared.cx.now());
@@ -70,10 +87,10 @@ impl Reserve {
     }
 
     /// What a peer lists was missed in an outage, and is not pulled while the disk is full.
-    pub fn turn_away_listed<S: Store>(&mut self, shared: &mut Shared<S>, listed: &[Holding]) {
+    pub fn turn_away_listed<S: Store>(&mut self, shared: &mut Shared<S>, teller: RelayId, listed: &[Holding]) {
         for holding in listed {
             if self.is_reached && shared.cx.owns(holding.topic.shard()) && is_lacking(shared, holding) {
-                self.turns_away(shared, holding.topic);
+                self.turns_away(shared, teller, holding.topic);
             }
         }
     }

@@ -246,7 +246,7 @@ fn record_weight(shared: &mut Shared<impl Store>, group: GroupId) -> u64 {
     if stored < FEWEST_RECORDS {
         return 1;
     }
-    (shared.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
+    (shared.topic_usage(board).stored / stored / TYPICAL_RECORD_BYTES).max(1)
 }
 
 /// Relays wait for different lengths, so that usually only one of them asks.

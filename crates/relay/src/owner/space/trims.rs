@@ -76,7 +76,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
     let dropped: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
     cuts.into_iter().for_each(|(span, head)| shared.trim(board, span.log, head));
     shared.cx.counters.records_trimmed += dropped;
-    shared.change_usage(board, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
+    shared.shrink_usage(board, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
 
     let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
     // A peer's word alone frees nothing.

@@ -2,13 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
-use tessellate_wire::log::Records;
-use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
+use tessellate_wire::{BlobId, GroupId, Topic, decode};
 
-use crate::owner::Owner;
-use crate::owner::rows::Table;
+use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
@@ -24,21 +20,43 @@ pub struct OversizedEdits {
     pub largest: u64,
 }
 
+/// A topic's bytes.
+#[derive(Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub stored: u64,
+    /// Those that count against its group's quota, by [samples](super::samples).
+    pub charged: u64,
+}
+
+impl Usage {
+    fn plus(self, more: Usage) -> Usage {
+        Usage { stored: self.stored + more.stored, charged: self.charged + more.charged }
+    }
+
+    fn larger(self) -> u64 {
+        self.stored.max(self.charged)
+    }
+}
+
 impl<S: Store> Shared<S> {
-    pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, bytes: usize) {
+    pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, more: Usage) {
         let state = self.topic(topic);
-        state.uncounted_bytes += bytes as u64;
-        if state.uncounted_bytes >= COUNTING_STEP_BYTES {
-            let bytes = std::mem::take(&mut state.uncounted_bytes);
-            self.settle_usage(*topic, bytes);
+        state.uncounted = state.uncounted.plus(more);
+        if state.uncounted.larger() >= COUNTING_STEP_BYTES {
+            let more = std::mem::take(&mut state.uncounted);
+            self.settle_usage(*topic, more);
         }
     }
 
-    pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, bytes: u64) {
+    pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, more: Usage) {
         // Each attachment is a topic of its own, so what is left over may be all of it.
-        if bytes >= NEGLIGIBLE_BYTES || bytes > 0 && matches!(topic, Topic::Blob(..)) {
-            self.change_usage(topic, |used| used + bytes);
+        if more.larger() >= NEGLIGIBLE_BYTES || more.stored > 0 && matches!(topic, Topic::Blob(..)) {
+            self.change_usage(topic, |usage| usage.plus(more));
         }
+    }
+
+    pub(super) fn shrink_usage(&mut self, topic: Topic, shrink: impl Fn(u64) -> u64) {
+        self.change_usage(topic, |usage| Usage { stored: shrink(usage.stored), charged: shrink(usage.charged) });
     }
 
     pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
@@ -52,8 +70,10 @@ impl<S: Store> Shared<S> {
         self.topic(&topic).logs.iter().map(|span| span.head.position).fold(0, u64::saturating_add)
     }
 
-    pub(in crate::owner) fn topic_usage(&self, topic: Topic) -> u64 {
-        Table::Usage.get(&self.store, &topic.key()).unwrap_or(0)
+    pub(in crate::owner) fn topic_usage(&self, topic: Topic) -> Usage {
+        let Some(row) = self.store.get(&Table::Usage.key(&topic.key())) else { return Usage::default() };
+        // Earlier versions charged all that they stored, and wrote one number.
+        decode(&row).unwrap_or_else(|_| Usage { stored: parse(&row), charged: parse(&row) })
     }
 
     pub(super) fn oversized_edits(&self, group: GroupId) -> OversizedEdits {
@@ -73,25 +93,22 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    fn group_usage(&self, group: GroupId) -> u64 {
+    pub(super) fn group_usage(&self, group: GroupId) -> u64 {
         Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
 
-    pub(super) fn change_usage(&mut self, topic: Topic, change: impl FnOnce(u64) -> u64) {
+    fn change_usage(&mut self, topic: Topic, change: impl FnOnce(Usage) -> Usage) {
         let Some(group) = topic.group() else { return };
         let before = self.topic_usage(topic);
         let after = change(before);
-        let total = self.group_usage(group);
-        for (id, bytes) in [(&topic.key()[..], after), (&group.0[..], (total + after).saturating_sub(before))]
-        {
-            if bytes == 0 {
-                Table::Usage.delete(&mut self.store, id);
-            } else {
-                Table::Usage.put(&mut self.store, id, &bytes);
-            }
-        }
+        let total = (self.group_usage(group) + after.charged).saturating_sub(before.charged);
+        put_unless_zero(&mut self.store, &topic.key(), after);
+        put_unless_zero(&mut self.store, &group.0, total);
         if let Some(board) = self.topics.get_mut(&Topic::Board(group)) {
             board.is_over_quota = None;
+            if after.charged < before.charged {
+                board.room_promised.clear();
+            }
             board.snapshots.look_again();
         }
     }
@@ -108,29 +125,9 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn erase(&mut self, topic: Topic) {
         self.store.remove(&topic);
+        self.forget_samples(topic);
         self.topics.swap_remove(&topic);
-        self.change_usage(topic, |_| 0);
-    }
-}
-
-impl<S: Store> Owner<S> {
-    /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
-    pub(in crate::owner) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
-        let group = match topic {
-            Topic::Board(group) | Topic::Blob(group, _) if self.shared.is_over_quota(group) => group,
-            _ => return Ok(()),
-        };
-        let quota = self.shared.cx.limits.group_stored_bytes;
-        let limit = match topic {
-            _ if records.iter().all(is_of_snapshot) => quota.saturating_mul(2),
-            Topic::Blob(..) if !records.iter().all(is_of_oversized_edit) => quota,
-            _ => quota.saturating_add(quota / 8),
-        };
-        if self.shared.group_usage(group) > limit {
-            self.snapshot_questions.consider(&mut self.shared, group);
-            return Err(Refusal::Quota("a group's storage".into()));
-        }
-        Ok(())
+        self.shrink_usage(topic, |_| 0);
     }
 }
 
@@ -139,12 +136,6 @@ fn oversized_edits_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"edits"].concat()
 }
 
-fn is_of_oversized_edit(record: &[u8]) -> bool {
-    matches!(Record::parse(record), Ok(Record::Authored(chunk)) if chunk.header.stream.0.starts_with(EDIT_MARK))
-}
-
-fn is_of_snapshot(record: &[u8]) -> bool {
-    let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
-    header.kind == Kind::Snapshot
-        || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))
+fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {
+    if value == T::default() { Table::Usage.delete(store, id) } else { Table::Usage.put(store, id, &value) }
 }

@@ -1,0 +1,81 @@
+//! Getting removals and snapshots past a group's quota.
+//!
+//! They free space, but a relay cannot tell a removal from an edit, and both wait behind the edits that it refuses.
+
+use tessellate_wire::device::Request;
+use tessellate_wire::limits::MAX_RELEASES;
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
+
+use super::{Cargo, Outbox};
+use crate::Store;
+use crate::context::Context;
+use crate::membership::Host;
+
+/// What a board's queue knows of the quota, since it last had anything saved.
+#[derive(Default)]
+pub(super) struct Room {
+    /// The relay that last refused, and how many removals and notices waited then.
+    offered: Option<(RelayId, usize)>,
+    /// Whether an open board has yet to add what it knows.
+    awaits_board: bool,
+}
+
+impl Outbox {
+    /// Returns whether the relay has been told of something new, so that its refusal may no longer hold.
+    pub(super) fn handle_over_quota<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
+        let (Topic::Board(group) | Topic::Blob(group, _), Some(relay)) = (topic, context.relay()) else {
+            return false;
+        };
+        let waiting = self.unsaved(group).filter(|cargo| is_notice(cargo) || removal_in(cargo).is_some()).count();
+        let board = Topic::Board(group);
+        let Some(queue) = self.queues.get_mut(&board).filter(|queue| queue.first_unsaved().is_some()) else {
+            return false;
+        };
+        let earlier = queue.room.offered.replace((relay, waiting));
+        queue.room.awaits_board = true;
+        context.agenda.touch(board);
+        if waiting > 0 {
+            self.offer_room(context, group, &[]);
+        }
+        waiting > 0 && earlier != Some((relay, waiting))
+    }
+
+    /// An open board may be what another's snapshot waits for. `spent` has the blobs that it no longer needs.
+    pub fn offer_boards_room<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
+        let queue = self.queues.get_mut(&Topic::Board(group));
+        if queue.is_some_and(|queue| std::mem::take(&mut queue.room.awaits_board)) {
+            self.offer_room(context, group, spent);
+        }
+    }
+
+    pub fn has_notice_behind_quota(&self, group: GroupId) -> bool {
+        self.queues.get(&Topic::Board(group)).is_some_and(|queue| queue.room.offered.is_some())
+            && self.unsaved(group).any(is_notice)
+    }
+
+    fn offer_room<S: Store>(&self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
+        context.send(Request::MakeRoom {
+            group,
+            removed: self.unsaved(group).filter_map(removal_in).take(MAX_RELEASES).collect(),
+            spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
+            has_notice: self.unsaved(group).any(is_notice),
+        });
+    }
+
+    fn unsaved(&self, group: GroupId) -> impl Iterator<Item = &Cargo> {
+        let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
+        entries.filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo)
+    }
+}
+
+fn removal_in(cargo: &Cargo) -> Option<BlobId> {
+    match cargo {
+        Cargo::Edits { update, blob, .. } if update.is_empty() => *blob,
+        _ => None,
+    }
+}
+
+fn is_notice(cargo: &Cargo) -> bool {
+    matches!(cargo, Cargo::Record(record) if Header::of(record).is_some_and(|header| header.kind == Kind::Snapshot))
+}
