@@ -277,22 +277,23 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
-- **Open:** [A member cannot save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
 - **Partly open:** [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
+- [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
 
 ### Hostile input at relays
 
 - **Open:** [One relay can fill the other four's disks](bugs/one-relay-fills-the-others.md)
-- **Partly open:** [A request of revocations froze a relay](bugs/review-revocation-freeze.md)
+- [A lying relay could fill any group's quota](bugs/one-relay-fills-a-quota.md)
 - [A lying relay could spend any user's allowances](bugs/a-gateway-spends-any-users-allowance.md)
 - [A lying relay left the other four unable to start](bugs/review-liar-poisons-log.md)
 - [A removed viewer could write to the board](bugs/review-removed-device-writes.md)
+- [A request of revocations froze a relay](bugs/review-revocation-freeze.md)
 - [Connections that did not read could take all memory](bugs/unread-answers-have-no-total.md)
 - [Deleting a group with many attachments froze all five relays](bugs/review-delete-group-freeze.md)
 - [One request closed the trunk between a relay's nodes](bugs/review-big-request-closes-trunk.md)
@@ -303,9 +304,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Space and quotas
 
-- **Open:** [A group whose edits are refused cannot make room](bugs/data-quota-lockout.md)
 - **Partly open:** [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
 - **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
+- [A group whose edits were refused could not make room](bugs/data-quota-lockout.md)
 - [After a new epoch, every command stored a saved attachment again](bugs/fixremoval-commands-store-saved-blob-again.md)
 - [An idle writer filled the last two relays](bugs/data-idle-writer-fills-last-relays.md)
 - [Every start stored saved blobs again](bugs/data-restart-stores-again.md)

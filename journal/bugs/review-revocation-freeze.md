@@ -15,4 +15,7 @@ A thief can make those records pass the limit of 32 MiB. Leaving some out could 
 
 **Test.** In `crates/relay/tests/hostile`: `revocations_are_checked_against_a_large_directory_off_the_main_thread`, `a_huge_directory_is_read_in_steps` and `the_recovery_key_frees_a_directory_that_a_thief_has_swollen`.
 
-**Cost.** A revocation takes one job longer. Two that cross at one relay may both be taken, as they may at two relays. Each lookup still checks every signature that counts, on the threads that also validate epochs.
+**Cost.** A revocation takes one job longer. Two that cross at one relay may both be taken, as they may at two relays. Each lookup still checks every signature that counts.
+
+**What was left at first.** Lookups ran on the threads that validate epochs, so six in a swollen directory held up every group's changes. They now have threads of their own, and those of over 64 KiB have others, at a lower priority.
+One pool for all lookups would not do, since adding a member waits for one. `lookups_in_a_swollen_directory_hold_up_no_epoch_and_no_other_lookup` shows it. That costs 4 to 8 more threads, which are mostly asleep.

@@ -15,7 +15,9 @@ use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
-use crate::{BlobId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId};
+use crate::{
+    BlobId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -281,7 +283,9 @@ impl Request {
             | Request::Unsubscribe { topic }
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
-            Request::Presence { group, .. } | Request::Epoch { group, .. } | Request::MakeRoom { group, .. } => Topic::Board(*group),
+            Request::Presence { group, .. }
+            | Request::Epoch { group, .. }
+            | Request::MakeRoom { group, .. } => Topic::Board(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
         }
     }

@@ -27,7 +27,8 @@ impl Outbox {
         let (Topic::Board(group) | Topic::Blob(group, _), Some(relay)) = (topic, context.relay()) else {
             return false;
         };
-        let waiting = self.unsaved(group).filter(|cargo| is_notice(cargo) || removal_in(cargo).is_some()).count();
+        let waiting =
+            self.unsaved(group).filter(|cargo| is_notice(cargo) || removal_in(cargo).is_some()).count();
         let board = Topic::Board(group);
         let Some(queue) = self.queues.get_mut(&board).filter(|queue| queue.first_unsaved().is_some()) else {
             return false;
@@ -42,7 +43,12 @@ impl Outbox {
     }
 
     /// An open board may be what another's snapshot waits for. `spent` has the blobs that it no longer needs.
-    pub fn offer_boards_room<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
+    pub fn offer_boards_room<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        group: GroupId,
+        spent: &[BlobId],
+    ) {
         let queue = self.queues.get_mut(&Topic::Board(group));
         if queue.is_some_and(|queue| std::mem::take(&mut queue.room.awaits_board)) {
             self.offer_room(context, group, spent);

@@ -178,8 +178,7 @@ impl<S: Store> Shared<S> {
             state.idle_sweeps += 1;
             state.idle_sweeps > MAX_IDLE_SWEEPS
         });
-        let uncounted: Vec<(Topic, Usage)> =
-            idle.map(|(topic, state)| (topic, state.uncounted)).collect();
+        let uncounted: Vec<(Topic, Usage)> = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
         uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
         self.topics.shrink_to(self.topics.len() * 2);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Boot, JobDone, Pool, Limits, Node, NodeConfig, Output, SessionId};
+use tessellate_relay::{Boot, JobDone, Limits, Node, NodeConfig, Output, Pool, SessionId};
 use tessellate_storage::{MemoryStore, Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::crypto::usage::signatures_of_this_thread;

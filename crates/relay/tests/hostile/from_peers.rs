@@ -199,7 +199,12 @@ fn a_relay_cannot_fill_a_groups_quota() {
     let (device, user) = (arena.mal.identity.device(), arena.mal.identity.user());
     let submissions = (0..100).map(|session| {
         let records = Records::one(&arena.record(blob, Kind::Edit, 0, &[1; 60_000]));
-        Up::Request { session, device, user, request: Request::Submit { topic: board, records, resend: false } }
+        Up::Request {
+            session,
+            device,
+            user,
+            request: Request::Submit { topic: board, records, resend: false },
+        }
     });
     let messages = submissions.collect();
     arena.tell(node(0, 0), &PeerMessage::Up(LinkFrame { link: 1, sequence: 0, messages }));
@@ -221,7 +226,8 @@ fn what_a_member_has_stored_at_another_relay_counts_against_the_quota() {
 fn a_relay_takes_only_a_share_of_anothers_reserve() {
     let mut arena = arena(Limits::default());
     arena.rig.nodes.get_mut(&node(0, 0)).unwrap().set_disk_nearly_full(true);
-    (1..4).for_each(|relay| arena.rig.cut.extend([(node(0, 0), node(relay, 0)), (node(relay, 0), node(0, 0))]));
+    (1..4)
+        .for_each(|relay| arena.rig.cut.extend([(node(0, 0), node(relay, 0)), (node(relay, 0), node(0, 0))]));
     flood(&mut arena, inbox(1), |_| vec![1; 60_000], 800);
     let stored = arena.stored_bytes(0, inbox(1));
     assert!((16 << 20..33 << 20).contains(&stored), "{stored} bytes came out of the reserve");

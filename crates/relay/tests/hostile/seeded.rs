@@ -209,7 +209,8 @@ impl Attacker {
             }
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },
             6 => {
-                let removed: Vec<_> = (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
+                let removed: Vec<_> =
+                    (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
                 Request::MakeRoom { group, spent: removed.clone(), removed, has_notice: true }
             }
             _ => Request::Submit { topic, records: self.records(topic).into_iter().collect(), resend: true },

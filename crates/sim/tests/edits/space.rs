@@ -36,7 +36,10 @@ fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobI
 fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
     let removal = world.act(device, |core| core.remove_attachment(group, blob)).unwrap();
     let is_saved = |event: &Event| matches!(event, Event::Edits { edits, state: EditState::Saved, .. } if edits.contains(removal));
-    assert!(world.run_within(MINUTE, |world| count_events(world, device, is_saved) > 0), "the removal is not saved");
+    assert!(
+        world.run_within(MINUTE, |world| count_events(world, device, is_saved) > 0),
+        "the removal is not saved"
+    );
 }
 
 fn save(world: &mut World, device: Dev, group: GroupId, value: &str) -> bool {

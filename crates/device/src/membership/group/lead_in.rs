@@ -56,8 +56,7 @@ impl Group {
     pub(super) fn advance_lead_in(&mut self, context: &mut Context) -> Option<Time> {
         let (group, oldest, is_current) = (self.id(), self.oldest_kept_epoch(), self.is_caught_up());
         self.lead_in.take_if(|lead_in| {
-            lead_in.next.max(oldest) > lead_in.last
-                || lead_in.retry.attempts() > FRUITLESS_FETCHES
+            lead_in.next.max(oldest) > lead_in.last || lead_in.retry.attempts() > FRUITLESS_FETCHES
         });
         // A relay owes a session one page at a time, and newer epochs go first.
         let lead_in = self.lead_in.as_mut().filter(|_| is_current)?;

@@ -129,7 +129,8 @@ impl<S: Store> Owner<S> {
         let topic = page.holding.topic;
         let Some(had) = answer.take_had(&topic) else { return };
         if !page.runs.is_empty() && self.reserve.turns_away(&mut self.shared, from.relay, topic) {
-            return answer.note_page(Holding { heads: Vec::new(), ..page.holding }, false);
+            // Its claim goes back to the backlog, which waits for room.
+            return;
         }
         let mut out_of_reach = Set::default();
         if matches!(topic, Topic::Intents(_)) {

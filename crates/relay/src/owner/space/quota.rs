@@ -25,7 +25,8 @@ impl<S: Store> Owner<S> {
             _ => return Ok(()),
         };
         let quota = self.shared.cx.limits.group_stored_bytes;
-        let promised = self.shared.topic(&Topic::Board(group)).room_promised.get(&device).copied().unwrap_or(0);
+        let promised =
+            self.shared.topic(&Topic::Board(group)).room_promised.get(&device).copied().unwrap_or(0);
         let extra = match topic {
             _ if records.iter().all(is_of_snapshot) => promised.saturating_add(quota),
             Topic::Blob(..) if !records.iter().all(is_of_oversized_edit) => 0,
@@ -57,7 +58,8 @@ impl<S: Store> Owner<S> {
         let unconfirmed = snapshots.iter().filter(|snapshot| !snapshot.is_confirmed);
         let mut proposed = unconfirmed.filter_map(|snapshot| Some((snapshot.signers.first()?.0, snapshot)));
         // Further proposals would free no more than the one that nobody confirms.
-        let may_propose = (has_notice || !removed.is_empty()) && proposed.clone().all(|(author, _)| author != device);
+        let may_propose =
+            (has_notice || !removed.is_empty()) && proposed.clone().all(|(author, _)| author != device);
         let to_confirm = proposed.rfind(|(author, _)| shared.seconders(group, *author)(device));
         let topic_of = |blob: &BlobId| Topic::Blob(group, *blob);
         let mut freed: Set<Topic> = removed.iter().take(MAX_RELEASES).map(topic_of).collect();
@@ -68,7 +70,8 @@ impl<S: Store> Owner<S> {
             freed.extend(replaced.chain(spent.iter().take(MAX_RELEASES)).map(topic_of));
         }
         shared.heavy_reads.count(group.0, freed.len() * ROW_BYTES);
-        let bytes = freed.into_iter().map(|topic| shared.topic_usage(topic).charged).fold(0, u64::saturating_add);
+        let bytes =
+            freed.into_iter().map(|topic| shared.topic_usage(topic).charged).fold(0, u64::saturating_add);
         let bytes = bytes.min(shared.cx.limits.group_stored_bytes.saturating_mul(MOST_QUOTAS_PROMISED));
         let promised = shared.topic(&board).room_promised.entry(device).or_default();
         *promised = bytes.max(*promised);

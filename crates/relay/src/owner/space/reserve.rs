@@ -87,7 +87,12 @@ impl Reserve {
     }
 
     /// What a peer lists was missed in an outage, and is not pulled while the disk is full.
-    pub fn turn_away_listed<S: Store>(&mut self, shared: &mut Shared<S>, teller: RelayId, listed: &[Holding]) {
+    pub fn turn_away_listed<S: Store>(
+        &mut self,
+        shared: &mut Shared<S>,
+        teller: RelayId,
+        listed: &[Holding],
+    ) {
         for holding in listed {
             if self.is_reached && shared.cx.owns(holding.topic.shard()) && is_lacking(shared, holding) {
                 self.turns_away(shared, teller, holding.topic);

@@ -36,7 +36,8 @@ impl<S: Store> Shared<S> {
             }
         }
         let gateway = session.and_then(|session| self.audiences.links.gateway_of(session));
-        let (stored, is_own) = (records.0.len() as u64, gateway.is_some_and(|node| node.relay == self.cx.id.relay));
+        let (stored, is_own) =
+            (records.0.len() as u64, gateway.is_some_and(|node| node.relay == self.cx.id.relay));
         Usage { stored, charged: if is_own { stored } else { sampled } }
     }
 

@@ -56,7 +56,10 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn shrink_usage(&mut self, topic: Topic, shrink: impl Fn(u64) -> u64) {
-        self.change_usage(topic, |usage| Usage { stored: shrink(usage.stored), charged: shrink(usage.charged) });
+        self.change_usage(topic, |usage| Usage {
+            stored: shrink(usage.stored),
+            charged: shrink(usage.charged),
+        });
     }
 
     pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
