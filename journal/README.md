@@ -158,10 +158,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Saving, refused work and the device's store
 
-- **Open:** [`close()` rejects for a document that is wholly saved](bugs/fixboards-close-rejects-saved-document.md)
-- **Partly open:** [Damage at the end of a store's log dropped `local` edits without an error](bugs/client-node-log-damage-silent.md)
-- **Partly open:** [One changed bit in a row's key hid an unsent edit](bugs/client-k7-damaged-key.md)
-- **Partly open:** [One download that did not fit stopped a browser's device for good](bugs/clients-download-fills-browser-for-good.md)
+- [A change in flight at a takeover rejected, and still took effect](bugs/takeover-rejects-change-that-happens.md)
+- [`close()` rejects for a document that is wholly saved](bugs/fixboards-close-rejects-saved-document.md)
+- [Damage at the end of a store's log dropped `local` edits without an error](bugs/client-node-log-damage-silent.md)
+- [One changed bit in a row's key hid an unsent edit](bugs/client-k7-damaged-key.md)
+- [One download that did not fit stopped a browser's device for good](bugs/clients-download-fills-browser-for-good.md)
 - [A board id with a line break half worked](bugs/client-board-id-with-newline.md)
 - [A client that had ended could erase the next user's device](bugs/client-ended-client-signs-out-next-user.md)
 - [A demoted editor's document kept an edit that did not count, with no `reset`](bugs/merge-late-edit-no-reset.md)

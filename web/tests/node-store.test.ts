@@ -45,6 +45,23 @@ test('damage at the end of the log is reported', async () => {
   for (let tries = 0; tries < 2; tries++) assert.match(await tryOpen('tail'), /is damaged/);
 });
 
+test('the unsent edits of a damaged store can be salvaged', async () => {
+  const script = `
+    import { writeFileSync } from 'node:fs';
+    const client = await open('left');
+    const provider = new TessellateProvider(client, await client.createBoard(), new Y.Doc());
+    provider.doc.getText().insert(0, 'unsent');
+    await client.close();
+    writeFileSync('left/store/last-commit', Buffer.alloc(6, 1));
+    console.log(/is damaged/.test(await codeOf(open('left'))));
+    for (const { update, whole } of await Tessellate.salvage({ name: 'left' })) {
+      const copy = new Y.Doc();
+      Y.applyUpdate(copy, update);
+      console.log(copy.getText().toString(), whole);
+    }`;
+  assert.deepEqual(await offline(() => output(script)), ['true', 'unsent true']);
+});
+
 test('a store without its CURRENT file is left alone, and any damaged store can be erased', async () => {
   await tryOpen('pointer');
   await tryOpen('pointer');

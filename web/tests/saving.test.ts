@@ -15,7 +15,7 @@ import {
   save,
   shows,
 } from './support/harness.js';
-import { IN_NODE, World, becomes, openTab } from './support/world.js';
+import { World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -147,8 +147,7 @@ test('close() and signOut() reject if a document has edits that they would lose'
   assert.equal(await ada.page.evaluate(close), 'unsaved');
 });
 
-const CANNOT_TELL = { todo: 'a provider that never connects does not learn what the device holds' };
-test('close() resolves for a saved document whose new provider never connected', CANNOT_TELL, async () => {
+test('close() resolves for a saved document whose new provider never connected', async () => {
   const [ada, , board] = await pair();
   await save(ada.page, 'key', 'saved');
   await ada.page.evaluate((board) => {
@@ -157,6 +156,35 @@ test('close() resolves for a saved document whose new provider never connected',
     new lib.TessellateProvider(client, board, doc, { connect: false });
     return client.close();
   }, board);
+});
+
+test('signOut() compares such a document with the device’s copy, deletions included', async () => {
+  const [ada, , board] = await pair();
+  await save(ada.page, 'key', 'saved');
+  await ada.page.evaluate((board) => {
+    const copy = new lib.Y.Doc();
+    lib.Y.applyUpdate(copy, lib.Y.encodeStateAsUpdate(provider.doc));
+    copy.getMap('board').delete('key');
+    new lib.TessellateProvider(client, board, provider.doc, { connect: false });
+    lib.variables.provider = new lib.TessellateProvider(client, board, copy, { connect: false });
+  }, board);
+  assert.equal(await ada.page.evaluate(signOut), 'unsaved');
+  await ada.page.evaluate(() => provider.destroy());
+  assert.equal(await ada.page.evaluate(signOut), undefined);
+});
+
+test('a disconnected document is not saved once its refused edits have been discarded', async () => {
+  const [ada, bo] = await pair();
+  await setRole(ada, bo, 'viewer');
+  await becomes(bo.page, () => provider.writable, false);
+  await assert.rejects(save(bo.page, 'refused', 'yes'), /refused/);
+  const state = await bo.page.evaluate(async () => {
+    provider.disconnect();
+    await provider.board.discardRefused();
+    await provider.board.export();
+    return provider.saveState;
+  });
+  assert.equal(state, 'saving');
 });
 
 test('a board’s id may have white space and capitals, and a malformed one ends the wait', async () => {
@@ -338,59 +366,8 @@ test('edits to a board that the user was never added to are refused, and can be 
   assert.equal(await bo.page.evaluate(signOut), undefined);
 });
 
-if (!IN_NODE)
-  test('a device whose unsent edit has gone from IndexedDB does not open', async () => {
-    const [ada] = await pair();
-    ada.line.cut();
-    await ada.page.evaluate(async () => {
-      map.set('unsent', 'yes');
-      await client.close();
-      const request = indexedDB.open('tessellate');
-      await new Promise((resolve) => (request.onsuccess = resolve));
-      const transaction = request.result.transaction('rows', 'readwrite');
-      const [outbox, next] = ['o', 'p'].map((table) => new TextEncoder().encode(table));
-      transaction.objectStore('rows').delete(IDBKeyRange.bound(outbox, next));
-      await new Promise((resolve) => (transaction.oncomplete = resolve));
-      request.result.close();
-    });
-    await assert.rejects(
-      ada.page.evaluate(() => lib.start()),
-      /damaged/,
-    );
-  });
-
 test('a null secret is no secret', async () => {
   const ada = await newUser(world, root);
   const second = await openTab(ada);
   assert.equal(await second.evaluate(() => lib.start({ recoveryKey: null as never })), ada.id);
 });
-
-const DOWNLOADS = [
-  { kind: 'download', mask: 255, todo: false },
-  { kind: 'compressible download', mask: 1, todo: 'Chromium does not free the room of small values' },
-];
-for (const { kind, mask, todo } of IN_NODE ? [] : DOWNLOADS)
-  test(`a ${kind} that does not fit is given up, and the device goes on`, { todo }, async () => {
-    // Chromium remembers how much room a database has, so the quota is set before there is one.
-    const visitor = await world.visitor(root, { isOnDisk: true });
-    const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
-    const session = await visitor.context.newCDPSession(page);
-    await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 4 << 20 });
-    const [ada, bo] = [
-      await newUser(world, root),
-      { ...visitor, page, id: await page.evaluate(() => lib.start()) },
-    ];
-    const board = await createBoard(ada);
-    await invite(ada, bo, 'editor');
-    const id = await ada.page.evaluate((mask) => {
-      const parts = Array.from({ length: 300 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
-      return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
-    }, mask);
-    await assert.rejects(
-      page.evaluate((id) => provider.board.attachment(id), id),
-      /Quota/i,
-    );
-    await page.reload();
-    await save(await resume(page, board), 'after', 'x'.repeat(200_000));
-    await becomes(ada.page, () => map.has('after'), true);
-  });

@@ -112,6 +112,38 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   await becomes(bo.page, () => map.size, 2 * edits + 1);
 });
 
+test('calls that are in flight when another tab takes over take effect once, and resolve', async () => {
+  const { ada, bo, second } = await twoTabsAndAPeer();
+  ada.line.cut();
+  // The first host does all that it is asked and answers nothing.
+  await ada.page.workers()[0]?.evaluate(() => {
+    const post = Reflect.get(BroadcastChannel.prototype, 'postMessage');
+    BroadcastChannel.prototype.postMessage = function (message: { type?: string }) {
+      if (message.type !== 'reply') post.call(this, message);
+    };
+  });
+  const stored = second.evaluate(() =>
+    Promise.all([client.createBoard('Once'), provider.board.createInvite('viewer')]),
+  );
+  const waiting = () => client.changes.filter(({ state }) => state === 'waiting').length;
+  await becomes(second, waiting, 2);
+  await freeze(ada.page);
+  const unheard = second.evaluate(() => provider.board.rename('Unheard'));
+  await becomes(second, waiting, 3);
+  ada.line.mend();
+  const [[made, link]] = await Promise.all([stored, unheard]);
+  const ids = await second.evaluate(() =>
+    client.boards.filter(({ title }) => title === 'Once').map(({ id }) => id),
+  );
+  assert.deepEqual(ids, [made]);
+  const invites = await second.evaluate(async () => {
+    const viewers = (await provider.board.invites()).filter(({ role }) => role === 'viewer');
+    return Promise.all(viewers.map(({ id }) => provider.board.inviteSecret(id)));
+  });
+  assert.deepEqual(invites, [link]);
+  await becomes(bo.page, () => provider.board.info?.title, 'Unheard');
+});
+
 test('a host that does not know that it was replaced can write nothing', async () => {
   const { ada, bo, second } = await twoTabsAndAPeer();
   // The page would stop its worker on losing the lock, so this keeps it from that.

@@ -52,6 +52,11 @@ pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
 }
 
+/// Whether a blob's own row allows that it has this many chunks.
+pub(crate) fn counts(row: &[u8], chunks: usize) -> bool {
+    row.is_empty() || row.starts_with(&encode(&chunks))
+}
+
 /// How many chunks a stored blob has, and its name. One from release 0.4 or earlier has none.
 pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Name)> {
     let (count, name): (u64, Option<Name>) = decode(&rows.get_bytes(&Table::Chunk.of_topic(topic))?).ok()?;
@@ -96,9 +101,7 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         }
         let rows = context.rows.scan_bytes(&key);
         let chunks: Vec<&[u8]> = rows.iter().filter(|row| row.0 != key).map(|(_, data)| &data[..]).collect();
-        if context.rows.left_out() == left_out
-            && (count.is_empty() || count.starts_with(&encode(&chunks.len())))
-        {
+        if context.rows.left_out() == left_out && counts(&count, chunks.len()) {
             return Availability::Stored(chunks.concat());
         }
         delete(&mut context.rows, topic);

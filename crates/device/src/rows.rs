@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
 
-use crate::{Batch, Pair, Store, StoreError, census};
+use crate::{Batch, Pair, Store, StoreError, census, is_chunk_key};
 
 /// The first byte of a row's key. Upper-case letters belong to membership, whose keys are made by [`Table::of`].
 #[derive(Debug, Clone, Copy)]
@@ -247,6 +247,22 @@ impl<S: Store + ?Sized> Rows<S> {
         }
     }
 
+    /// For a store of format 3, whose first census would take a damaged key for sound. Checksums cover keys too.
+    pub(crate) fn check_keys(&self) {
+        for key in self.keys(&[]).iter().filter(|key| !is_chunk_key(key) && **key != Table::Version.key()) {
+            let value = self.latch(self.store.get(key)).flatten().unwrap_or_default();
+            let Some((&table, rest)) = key.split_first().filter(|_| without_checksum(key, &value).is_none())
+            else {
+                continue;
+            };
+            let came_from = |table| without_checksum(&[&[table], rest].concat(), &value).is_some();
+            let origin = (b'A'..=b'z').find(|table| came_from(*table)).unwrap_or(table);
+            if Table::is_counted(origin) {
+                self.report_damage();
+            }
+        }
+    }
+
     /// For a store of format 1 or 2, whose rows have none.
     pub(crate) fn add_checksums(&mut self) {
         self.scan_unverified(&[]).for_each(|(key, value)| self.put_bytes(key, value));
@@ -261,9 +277,9 @@ impl<S: Store + ?Sized> Rows<S> {
     }
 
     fn verified(&self, key: &[u8], mut value: Vec<u8>) -> Option<Bytes> {
-        match value.split_last_chunk() {
-            Some((content, sum)) if *sum == checksum(key, content) => {
-                value.truncate(content.len());
+        match without_checksum(key, &value).map(<[u8]>::len) {
+            Some(length) => {
+                value.truncate(length);
                 return Some(value.into());
             }
             _ if Table::REPLACEABLE.iter().any(|table| key.first() == Some(&(*table as u8))) => {
@@ -277,7 +293,9 @@ impl<S: Store + ?Sized> Rows<S> {
 
     /// Stops the device, since something that cannot be had again is damaged.
     pub(crate) fn report_damage(&self) {
-        self.failure.get_or_init(|| StoreError("a row is damaged; set this device up again".into()));
+        self.failure.get_or_init(|| {
+            StoreError("a row is damaged; export what is unsent, and set this device up again".into())
+        });
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
@@ -365,6 +383,14 @@ impl<S: Store + ?Sized> Rows<S> {
     fn latch<T>(&self, result: Result<T, StoreError>) -> Option<T> {
         result.map_err(|error| self.failure.get_or_init(|| error)).ok()
     }
+}
+
+/// `None` if the row is damaged.
+pub(crate) fn without_checksum<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
+    value
+        .split_last_chunk()
+        .filter(|(content, sum)| **sum == checksum(key, content))
+        .map(|(content, _)| content)
 }
 
 fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {

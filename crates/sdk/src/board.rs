@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessellate_device::{BadUpdate, Document, YrsDocument};
+use tessellate_device::{BadUpdate, BoardState, Document, YrsDocument};
 use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
@@ -242,6 +242,14 @@ impl Drop for Board {
             Ok(())
         });
     }
+}
+
+/// A document that shows a whole board, such as a [`SalvagedBoard`](crate::SalvagedBoard)'s update. Unlike `yrs`
+/// alone, it is safe with whatever other members have written.
+pub fn document_of(update: Vec<u8>) -> Result<yrs::Doc> {
+    let mut document = empty_document();
+    document.apply(&BoardState::default().showable_of(update)?)?;
+    Ok(document.doc().clone())
 }
 
 pub(crate) fn empty_document() -> YrsDocument {

@@ -42,6 +42,13 @@ pub enum Error {
     Panicked,
 }
 
+impl Error {
+    /// Whether the storage is damaged, or could not be read or written. [`Salvage`](crate::Salvage) reads what is left.
+    pub fn is_store_failure(&self) -> bool {
+        matches!(self, Error::Device(tessellate_device::Error::Store(_)))
+    }
+}
+
 impl From<tessellate_device::Error> for Error {
     fn from(error: tessellate_device::Error) -> Error {
         use tessellate_device::Error as Core;

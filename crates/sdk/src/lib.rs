@@ -26,7 +26,7 @@ mod tcp;
 mod tokens;
 mod view;
 
-pub use board::Board;
+pub use board::{Board, document_of};
 pub use client::{Client, generate_recovery_key, next_recovery_key};
 pub use error::{Error, Result};
 pub use group::{Group, Pending};
@@ -39,8 +39,8 @@ pub use tessellate_device::membership::{
     Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, MAX_IMPORT_BYTES, Store,
-    StoreError, check_import,
+    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, MAX_IMPORT_BYTES, Salvage,
+    SalvagedBoard, Store, StoreError, check_import,
 };
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};

@@ -15,19 +15,14 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
     const enter = (board: string) => isShown && location.replace(`#/board/${board}`);
     const refuse = (error: unknown) => {
       if (!isShown) return;
-      // Another tab ran the device and has closed. Asking again makes no second join.
-      if (String(error).includes('device restarted')) return join();
       setError(explain(error));
       // This page tells of the refusal, so the list of boards need not.
       for (const { id, board, asked } of client.changes)
         if (asked.type === 'join' && board && invite.startsWith(board)) void client.dismissChange(id);
     };
-    const join = () => {
-      const joined = client.boards.find(({ id, access }) => invite.startsWith(id) && access === 'member');
-      if (joined) enter(joined.id);
-      else client.join(invite).then(enter, refuse);
-    };
-    join();
+    const joined = client.boards.find(({ id, access }) => invite.startsWith(id) && access === 'member');
+    if (joined) enter(joined.id);
+    else client.join(invite).then(enter, refuse);
     return () => void (isShown = false);
   }, [client, invite]);
   return (

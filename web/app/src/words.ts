@@ -36,7 +36,6 @@ const EXPLANATIONS: [RegExp, string][] = [
   [/relay's disk is full/, 'A relay is out of space. Your changes wait on this device for another.'],
   [/over the limit on|larger than the limit/, 'That is more than a board can hold.'],
   [/QuotaExceeded|quota|store failed/i, 'This browser cannot store any more. Free some disk space.'],
-  [/device restarted/, 'Another tab closed just then. Check whether it happened before you try again.'],
   [/a device here already/, 'This browser has a Tessellate user already. Choose “I am new here” to open it.'],
   [
     /on this device are not saved/,

@@ -3,8 +3,8 @@ import { ObservableV2 } from 'lib0/observable';
 import { Board } from './board.js';
 import { erase } from './erase.js';
 import { TessellateError, errorOf, messageOf } from './errors.js';
-import { platform } from './platform/index.js';
-import type { News, Welcome } from './protocol.js';
+import { type DeviceWorker, platform } from './platform/index.js';
+import type { FromWorker, News, Welcome } from './protocol.js';
 import { DEFAULT_NAME, Tab } from './tab.js';
 import type {
   BoardId,
@@ -15,6 +15,7 @@ import type {
   DeviceId,
   Options,
   Revoking,
+  SalvagedBoard,
   Standing,
   UserId,
 } from './types.js';
@@ -77,6 +78,21 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** Erases a device, with whatever it has not saved, and stops it in every tab. It need not open. */
   static async erase({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<void> {
     await erase(platform.locate(name));
+  }
+
+  /**
+   * Reads what is left of the boards and unsent attachments of a device that does not open, as when its store is
+   * damaged. It needs no relay and changes nothing. Close the device's clients first.
+   */
+  static async salvage({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<SalvagedBoard[]> {
+    let worker: DeviceWorker | undefined;
+    const { failure, salvaged = [] } = await new Promise<FromWorker & { type: 'ended' }>((resolve) => {
+      const start = { job: 'salvage', ...platform.locate(name), tab: '' } as const;
+      worker = platform.startWorker(start, (message) => message.type === 'ended' && resolve(message));
+    });
+    await worker?.stop();
+    if (failure) throw errorOf(failure);
+    return salvaged;
   }
 
   private constructor(

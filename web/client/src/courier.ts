@@ -39,6 +39,8 @@ export class Courier {
   private lastOwn = 0;
   /** The document may hold something that the host was never sent. */
   private hasUnsent: boolean;
+  /** How often there has been a new reason to think so. */
+  private doubts = 0;
   /** Yjs cannot encode the document. */
   private hasUnencoded = false;
   /** The host has dropped the view, as for a malformed id or a board that was cleared. */
@@ -135,10 +137,22 @@ export class Courier {
   private async store(): Promise<void> {
     if (this.isStored) return;
     const stored = this.isConnected ? this.handOver() : undefined;
-    const isWhole = !this.hasUnsendable && (this.isConnected || !this.hasUnsent);
+    const isWhole = !this.hasUnsendable && (this.isConnected || !this.hasUnsent || (await this.compare()));
     await stored;
     if (!isWhole)
       throw new TessellateError('unsaved', 'a document holds edits that its provider cannot store');
+  }
+
+  /** Without sending anything to the board, finds out whether the device has all that the document holds now. */
+  private async compare(): Promise<boolean> {
+    const [update, { doubts }] = [this.encode(undefined), this];
+    if (!update || !(await this.tab.call('holdsDocument', this.board, update))) return false;
+    if (this.doubts === doubts && this.view && !this.isConnected) {
+      this.hasUnsent = false;
+      this.tab.send({ type: 'unsent', view: this.view, hasUnsent: false });
+      this.recipient.handleChange();
+    }
+    return true;
   }
 
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
@@ -156,7 +170,7 @@ export class Courier {
     this.state = this.hostStateVector = undefined;
     const stateVector = this.isConnected ? Y.encodeStateVector(this.doc) : undefined;
     this.tab.send({ type: 'open', view, board: this.board, stateVector });
-    if (this.hasUnsent && !this.hasLeftDocument) this.tab.send({ type: 'unsent', view });
+    if (this.hasUnsent && !this.hasLeftDocument) this.tab.send({ type: 'unsent', view, hasUnsent: true });
     queueMicrotask(() => this.recipient.handleChange());
   }
 
@@ -164,6 +178,10 @@ export class Courier {
     const before = this.state;
     if ('state' in message) this.state = message.state;
     if (message.type === 'dropped') this.isDropped = true;
+    if (message.type === 'discarded' && !this.hasLeftDocument) {
+      this.noteUnsent();
+      this.compare().catch(() => undefined);
+    }
     if (message.type === 'opened') {
       this.hostStateVector = message.stateVector;
       this.catchUp();
@@ -196,8 +214,9 @@ export class Courier {
 
   /** The host is told, so that no other tab signs out in ignorance of it. */
   private noteUnsent(): void {
-    if (this.view && !this.hasUnsent) this.tab.send({ type: 'unsent', view: this.view });
+    if (this.view && !this.hasUnsent) this.tab.send({ type: 'unsent', view: this.view, hasUnsent: true });
     this.hasUnsent = true;
+    this.doubts++;
   }
 
   private encode(stateVector: Uint8Array | undefined): Uint8Array | undefined {

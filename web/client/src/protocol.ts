@@ -8,13 +8,14 @@ import type {
   Connectivity,
   DeviceId,
   Options,
+  SalvagedBoard,
   SaveState,
   UserId,
 } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 4;
+export const PROTOCOL_VERSION = 5;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -23,6 +24,8 @@ export const names = {
   everyone: (device: string) => `tessellate/${device}/everyone`,
   pulse: (device: string) => `tessellate/${device}/pulse`,
   tab: (device: string, tab: string) => `tessellate/${device}/tab/${tab}`,
+  /** A key of `localStorage`. */
+  commits: (store: string) => `tessellate/${store}/commits`,
   /** Where Node.js, which has no locks that a worker can wait for, says that one has come free. */
   freed: (lock: string) => `${lock}/freed`,
 };
@@ -31,14 +34,22 @@ export const names = {
 export type Term = number;
 
 /** What a tab's worker is started with. */
-export type Start = { store: string; device: string; tab: string } & (
+export type Start = {
+  store: string;
+  device: string;
+  tab: string;
+  /** In a browser, the most commits that a tab has heard of. */
+  knownCommits?: number;
+  /** In Node.js, the locks that are held. */
+  locks?: string[];
+} & (
   | {
       job: 'host';
       options: Options & { token?: string };
       /** The device that the tab has open already. The worker must find it, and may not set one up. */
       expected: DeviceId | undefined;
     }
-  | { job: 'erase' }
+  | { job: 'erase' | 'salvage' }
 );
 
 /** A view is one provider's connection to a board, until it disconnects or the host changes. */
@@ -49,8 +60,8 @@ export type FromView = { view: string } &
     | { type: 'edit'; update: Uint8Array; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
     | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
-    /** The document holds edits that will come only with the next catch-up. */
-    | { type: 'unsent' }
+    /** Whether the document holds edits that will come only with the next catch-up. */
+    | { type: 'unsent'; hasUnsent: boolean }
     | { type: 'presence'; update: Uint8Array }
     | { type: 'close' }
   );
@@ -63,6 +74,8 @@ export type ToView = { view: string } &
     | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
     | { type: 'presence'; user: UserId; updates: Uint8Array[] }
     | { type: 'reset' }
+    /** To a view that only follows the save state: its document may hold refused edits that the device has erased. */
+    | { type: 'discarded' }
     /** The host takes nothing more from the view. */
     | { type: 'dropped' }
     | { type: 'error'; reason: string }
@@ -77,7 +90,12 @@ export interface ViewState {
   through: number;
 }
 
-export type Request = FromView | { type: 'call'; id: number; method: keyof Calls; args: unknown[] };
+export type Request =
+  | FromView
+  /** A call is sent to each host until one answers. After a failure, which it may have caused, it may only be resumed. */
+  | { type: 'call'; id: number; method: keyof Calls; args: unknown[]; mayStart: boolean }
+  /** The tab has the reply, and will not send that call again. */
+  | { type: 'answered'; id: number };
 
 export interface Hello {
   type: 'hello';
@@ -110,11 +128,12 @@ export type News =
   | { type: 'recovery-key-kept' }
   | ({ type: 'failed' } & Failure);
 
-export type ToTab = News | ToView | { type: 'reply'; id: number; result?: unknown; failure?: Failure };
+export type ToTab =
+  News | ToView | { type: 'reply'; id: number; result?: unknown; failure?: Failure; isListed: boolean };
 
 /** A host that was frozen may speak again after the next has taken over, and is then ignored. */
-export type FromHost = ToTab & { host: Term };
+export type FromHost = ToTab & { host: Term; commits?: number };
 
-export type FromWorker = FromHost | { type: 'ended'; failure?: Failure };
+export type FromWorker = FromHost | { type: 'ended'; failure?: Failure; salvaged?: SalvagedBoard[] };
 
 export type ToEveryone = { type: 'host-started' } | { type: 'erasing' } | (FromHost & { type: 'failed' });

@@ -10,25 +10,6 @@ import type { Calls } from './worker/calls.js';
 
 export const DEFAULT_NAME = 'tessellate';
 
-/** These can be asked again of a new host. Anything else might then happen twice. */
-const QUESTIONS = new Set<keyof Calls>([
-  'flush',
-  'offerToken',
-  'members',
-  'invites',
-  'inviteSecret',
-  'dismissChange',
-  'clearBoard',
-  'devices',
-  'published',
-  'attachment',
-  'exportBoard',
-  'hasUnsaved',
-  'storeDocument',
-  'discardRefused',
-  'forgetRecoveryKey',
-]);
-
 /** These hand the device work for the board that they name first. */
 const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
 
@@ -100,7 +81,7 @@ export class Tab {
   call<M extends keyof Calls>(method: M, ...args: Parameters<Calls[M]>) {
     return new Promise<Awaited<ReturnType<Calls[M]>>>((resolve, reject) => {
       this.closed.signal.throwIfAborted();
-      const request = { type: 'call', id: this.nextCall++, method, args } as const;
+      const request = { type: 'call', id: this.nextCall++, method, args, mayStart: true } as const;
       this.send(request);
       this.calls.set(request.id, { request, resolve, reject });
       if (STORING.has(method)) queueMicrotask(() => this.refreshViews());
@@ -200,10 +181,12 @@ export class Tab {
     this.handleHostFailure(news);
   }
 
-  /** A download may be what filled the disk, so the next host is not asked for it. */
+  /** A call may be what filled the disk, so the next host starts none of these afresh, and no download. */
   private handleHostFailure(news: News & { type: 'failed' }): void {
-    for (const [id, { request, reject }] of this.calls)
+    for (const [id, { request, reject }] of this.calls) {
+      request.mayStart = false;
       if (request.method === 'attachment' && this.calls.delete(id)) reject(errorOf(news));
+    }
     this.onNews(news);
   }
 
@@ -220,11 +203,13 @@ export class Tab {
 
   private receive(message: FromHost, line: Tab['line']): void {
     if (message.host < this.host || this.closed.signal.aborted) return;
+    if (message.commits) platform.noteCommits?.(this.location.store, message.commits);
     if ('view' in message) {
       this.views.get(message.view)?.receive(message);
     } else if (message.type === 'reply') {
       const call = this.calls.get(message.id);
       this.calls.delete(message.id);
+      if (message.isListed) this.send({ type: 'answered', id: message.id });
       if (message.failure) call?.reject(errorOf(message.failure));
       else call?.resolve(message.result as never);
       if (call && STORING.has(call.request.method)) this.refreshViews();
@@ -241,13 +226,6 @@ export class Tab {
     this.host = host;
     this.line = line;
     for (const view of this.views.values()) view.open();
-    for (const [id, { request, reject }] of this.calls) {
-      if (QUESTIONS.has(request.method)) {
-        this.send(request);
-      } else {
-        this.calls.delete(id);
-        reject(new Error('the device restarted; the request may still take effect'));
-      }
-    }
+    for (const { request } of this.calls.values()) this.send(request);
   }
 }

@@ -44,6 +44,17 @@ export interface Options {
   recoveryKey?: string;
 }
 
+/** What is left of a board in a device's store. */
+export interface SalvagedBoard {
+  id: BoardId;
+  /** The device's copy as one Yjs update, with its unsent and refused edits. */
+  update: Uint8Array;
+  /** Those that the device added and relays may lack. Adding one again gives it a new id. */
+  attachments: { id: AttachmentId; content: Uint8Array }[];
+  /** False if a damaged part was found and left out. */
+  whole: boolean;
+}
+
 export interface BoardInfo {
   id: BoardId;
   /** Written by other users: show it as text. */

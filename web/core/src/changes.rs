@@ -5,7 +5,7 @@ use tessellate_device::membership::{self, Change, ChangeId, ChangeInfo};
 use tessellate_wire::{DeviceId, GroupId, UserId};
 use wasm_bindgen::prelude::*;
 
-use crate::views::Role;
+use crate::views::{self, Role};
 use crate::{Core, Result, to_js};
 
 #[derive(Serialize)]
@@ -44,6 +44,14 @@ enum Asked<'a> {
 impl Core {
     pub fn changes(&self) -> Result<JsValue> {
         to_js(&self.device.membership().changes().map(View::from).collect::<Vec<_>>())
+    }
+
+    /// The event that ended the change, unless it is waiting.
+    pub fn outcome(&self, change: f64) -> Result<JsValue> {
+        let info = self.device.membership().change_info(ChangeId(change as u64));
+        let info =
+            info.ok_or_else(|| JsError::new("the change has ended, and its outcome has been dismissed"))?;
+        to_js(&info.outcome.clone().map(|result| views::Event::outcome(info.id, result)))
     }
 
     #[wasm_bindgen(js_name = dismissChange)]

@@ -4,6 +4,7 @@ mod boards;
 mod changes;
 mod groups;
 mod pages;
+mod salvage;
 mod store;
 mod views;
 
@@ -107,6 +108,15 @@ impl Core {
     #[wasm_bindgen(js_name = forgetRecoveryKey)]
     pub fn forget_recovery_key(&mut self) {
         self.device.set_note(UNKEPT_RECOVERY_KEY, None);
+    }
+
+    pub fn note(&self, name: &str) -> Option<String> {
+        self.device.note(name)
+    }
+
+    #[wasm_bindgen(js_name = setNote)]
+    pub fn set_note(&mut self, name: &str, text: Option<String>) {
+        self.device.set_note(name, text.as_deref());
     }
 
     #[wasm_bindgen(js_name = hasUnsaved)]

@@ -51,6 +51,11 @@ impl MirroredStore {
         crate::to_js(&self.take_wanted())
     }
 
+    #[wasm_bindgen(js_name = isChunk)]
+    pub fn is_chunk(key: &[u8]) -> bool {
+        is_chunk_key(key)
+    }
+
     /// The rows of downloads that are unfinished. They can be had again, so they may be deleted to make room.
     #[wasm_bindgen(js_name = unfinishedDownloads, unchecked_return_type = "Uint8Array<ArrayBuffer>[]")]
     pub fn unfinished_downloads(&self) -> crate::Result<JsValue> {

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_device as device;
-use tessellate_device::membership::{self, DeviceInfo, GroupInfo, InviteInfo, MemberInfo, Status};
+use tessellate_device::membership::{
+    self, ChangeId, Committed, DeviceInfo, GroupInfo, InviteInfo, MemberInfo, Refused, Status,
+};
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
 
 use crate::pages::Pages;
@@ -31,7 +33,7 @@ enum Output {
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
-enum Event {
+pub enum Event {
     Connectivity,
     Devices,
     #[serde(rename = "token-wanted")]
@@ -174,18 +176,22 @@ impl Output {
 }
 
 impl Event {
+    pub fn outcome(change: ChangeId, result: Result<Committed, Refused>) -> Event {
+        Event::Outcome {
+            change: change.0 as f64,
+            refusal: result.as_ref().err().map(ToString::to_string),
+            ended_invites: result.iter().flat_map(|committed| committed.ended_invites.clone()).collect(),
+            left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
+        }
+    }
+
     /// `None` for what the worker learns from the replica, or by asking after each turn.
     fn of(event: device::Event, core: &mut Core) -> Option<Event> {
         use device::Event::*;
         Some(match event {
             Connectivity(_) => Event::Connectivity,
             Membership(membership::Event::Devices) => Event::Devices,
-            Membership(membership::Event::Outcome { change, result, .. }) => Event::Outcome {
-                change: change.0 as f64,
-                refusal: result.as_ref().err().map(ToString::to_string),
-                ended_invites: result.iter().flat_map(|committed| committed.ended_invites.clone()).collect(),
-                left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
-            },
+            Membership(membership::Event::Outcome { change, result, .. }) => Event::outcome(change, result),
             Rebuilt { group } => Event::Rebuilt { board: group },
             Changed { group } => Event::Changed { board: group },
             Presence { group, device, state } => Event::Presence {

@@ -36,8 +36,8 @@ struct Extent {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Row {
-    updates: Vec<Bytes>,
+pub(crate) struct Row {
+    pub updates: Vec<Bytes>,
     streams: Vec<(StreamKey, u64)>,
 }
 

@@ -28,6 +28,7 @@ use tessellate_wire::{BlobId, GroupId, Refusal, Time, Topic};
 use self::audit::Audit;
 use self::content::Content;
 use self::full::Full;
+pub(crate) use self::journal::Row as JournalRow;
 use self::kept::Kept;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;

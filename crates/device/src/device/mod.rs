@@ -41,7 +41,7 @@ const STORE_VERSION: u32 = 4;
 const CHECKSUMMED: u32 = 3;
 
 /// Whether opening the store will rewrite all of it, for which every value must be at hand.
-pub fn needs_upgrade(store: &impl Store) -> bool {
+pub fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
     let version = store.get(&Table::Version.key()).ok().flatten();
     version
         .and_then(|version| tessellate_wire::decode(&version).ok())
@@ -92,6 +92,8 @@ impl<S: Store, D: Document> Device<S, D> {
             found @ 1..STORE_VERSION => {
                 if found < CHECKSUMMED {
                     context.rows.add_checksums();
+                } else {
+                    context.rows.check_keys();
                 }
                 context.rows.set_version(STORE_VERSION);
             }

@@ -10,6 +10,7 @@ use tessellate_sdk::{BlobId, Board, GroupId};
 
 use super::board::{entries, save};
 use super::output::{self, Format};
+use super::salvage::Wanted;
 use super::session::{Session, print_unless_failed};
 
 const MAP: &str = "attachments";
@@ -37,6 +38,11 @@ pub enum Command {
 }
 
 impl Command {
+    pub fn wanted(&self) -> Option<Wanted> {
+        let Command::Get { group, attachment, output } = self else { return None };
+        Some(Wanted::Attachment(*group, *attachment, output.clone()))
+    }
+
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Command::Add { group, file } => add(session, group, &file).await,

@@ -10,6 +10,7 @@ use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, EditId, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
+use super::salvage::Wanted;
 use super::session::{NotConfirmed, Session, as_unconfirmed, drain};
 use super::transfer;
 
@@ -95,6 +96,11 @@ impl Edit {
 }
 
 impl Command {
+    pub fn wanted(&self) -> Option<Wanted> {
+        let Command::Export { group, yjs, output, .. } = self else { return None };
+        Some(if *yjs { Wanted::Update(*group, output.clone()) } else { Wanted::Map(*group) })
+    }
+
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Command::Set { group, key, value } => edit(session, group, Edit::Set { key, value }).await,
@@ -133,6 +139,16 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
     map.iter(document)
         .map(|(key, value)| Ok((key.into(), serde_json::to_value(value.to_json(document))?)))
         .collect()
+}
+
+/// The entries of the board's map as these edits would leave them.
+pub fn entries_after(
+    document: &impl ReadTxn,
+    edits: &[Edit],
+) -> serde_json::Result<serde_json::Map<String, Value>> {
+    let mut entries = entries(document, MAP)?;
+    edits.iter().for_each(|edit| edit.apply_to(&mut entries));
+    Ok(entries)
 }
 
 async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
@@ -212,10 +228,10 @@ async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> 
 
 fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let board = session.client.group(group).open_board()?;
-    let mut entries = board.read_with_refused(|document| entries(document, MAP))??;
+    let postponed = session.postponed.edits(group)?;
+    let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
     if entries.is_empty() && board.status()?.refused > 0 {
         eprintln!("note: refused edits may show only once `sync` has read the board");
     }
-    session.postponed.edits(group)?.iter().for_each(|edit| edit.apply_to(&mut entries));
     output::line(Value::Object(entries))
 }

@@ -7,12 +7,14 @@ mod changes;
 mod group;
 mod invite;
 mod output;
+mod salvage;
 mod session;
 mod transfer;
 
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
+use salvage::resume_or_salvage;
 pub use session::NotConfirmed;
 use session::{Session, SessionArguments};
 
@@ -83,10 +85,12 @@ impl Command {
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }
             Command::Board(Family { command, session }) => {
-                Session::resume(&home, session, async |session| command.run(session).await).await
+                let wanted = command.wanted();
+                resume_or_salvage(&home, session, wanted, async |session| command.run(session).await).await
             }
             Command::Attachment(Family { command, session }) => {
-                Session::resume(&home, session, async |session| command.run(session).await).await
+                let wanted = command.wanted();
+                resume_or_salvage(&home, session, wanted, async |session| command.run(session).await).await
             }
         }
     }

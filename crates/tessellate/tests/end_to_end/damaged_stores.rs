@@ -81,7 +81,6 @@ fn a_changed_key_of_a_row_that_cannot_be_had_again_stops_the_device() {
 }
 
 #[test]
-#[should_panic(expected = "a row is damaged")]
 fn a_device_that_has_stopped_for_damage_can_export_its_other_unsent_edits() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");
@@ -92,4 +91,59 @@ fn a_device_that_has_stopped_for_damage_can_export_its_other_unsent_edits() {
     let other = groups.iter().find(|group| !group.starts_with(&hex::encode(&key[1..33]))).unwrap();
     change_rows(&alice, Batch::from([(key, Some(flipped(&value, 0)))]));
     assert_eq!(alice.ok(&["board", "export", other]), r#"{"unsent":"1"}"#);
+}
+
+#[test]
+fn unsent_work_outlasts_damage_to_any_other_row() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    alice.set(&group, "saved", "1");
+    relays.kill(0..5);
+    alice.unconfirmed(&["board", "set", &group, "unsent", "2"]);
+    let (file, content) = (relays.path("file").display().to_string(), "0123456789".repeat(2_000));
+    std::fs::write(&file, &content).unwrap();
+    let attachment = alice.unconfirmed(&["attachment", "add", &group, &file]);
+
+    let (copy, mut salvaged) = (Home::empty(relays.path("copy")), 0);
+    let rows = SqliteStorage::open(&alice.path).unwrap().scan(&[]).unwrap();
+    for (key, value) in rows.into_iter().filter(|(key, _)| key[0].is_ascii_uppercase() || key[0] == b'o') {
+        copy_folder(&alice.path, &copy.path);
+        change_rows(&copy, Batch::from([(key.clone(), Some(flipped(&value, 0)))]));
+        let export = copy.run(&["board", "export", &group]);
+        assert_eq!(export.stdout, r#"{"saved":"1","unsent":"2"}"#, "row {key:?}: {export:?}");
+        if export.stderr.contains("what is left") {
+            // An edit is both in the outbox and in the stored board, but the command cannot know what the row held.
+            assert_eq!(export.code == Some(0), !export.stderr.contains("may be missing"));
+            assert!(copy.ok(&["attachment", "get", &group, &attachment]) == content, "row {key:?}");
+            salvaged += 1;
+        }
+    }
+    assert!(salvaged >= 5, "{salvaged} salvaged");
+
+    copy.run(&["board", "export", &group, "--yjs", "--output", &file]);
+    relays.restart(0..5);
+    bob.ok(&["board", "import", &group, &file]);
+    assert_eq!(bob.board(&group), json!({ "saved": "1", "unsent": "2" }));
+}
+
+#[test]
+fn a_key_that_changed_before_the_upgrade_stops_the_device() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    relays.kill(0..5);
+    alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    // Format 3 had checksums and no census.
+    change_rows(&alice, Batch::from([(b"v".to_vec(), Some(vec![3])), (b"z".to_vec(), None)]));
+    let (key, value) = SqliteStorage::open(&alice.path).unwrap().scan(b"o").unwrap().remove(0);
+    let copy = Home::empty(relays.path("copy"));
+    // Other tables, one of which relays can supply again, and no table.
+    for table in [b'g', b'k', b'/'] {
+        copy_folder(&alice.path, &copy.path);
+        let moved = [&[table], &key[1..]].concat();
+        change_rows(&copy, Batch::from([(key.clone(), None), (moved, Some(value.clone()))]));
+        copy.refused(&["whoami"], "damaged");
+    }
+    alice.ok(&["whoami"]);
 }

@@ -1,4 +1,4 @@
-import { type FromWorker, names } from '../protocol.js';
+import { type FromWorker, type Start, names } from '../protocol.js';
 import { answerProbes, watchHost } from '../pulse.js';
 import type { Platform } from './index.js';
 
@@ -28,7 +28,7 @@ export const platform: Platform = {
     worker.onmessage = ({ data }: MessageEvent<FromWorker>) => receive(data);
     worker.onerror = ({ message }) =>
       receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
-    worker.postMessage(start);
+    worker.postMessage({ ...start, knownCommits: knownCommits(start.store) } satisfies Start);
     return {
       postMessage: (message) => worker.postMessage(message),
       stop() {
@@ -36,6 +36,14 @@ export const platform: Platform = {
         return Promise.resolve(worker.terminate());
       },
     };
+  },
+
+  noteCommits(store, commits) {
+    try {
+      if (commits > knownCommits(store)) localStorage.setItem(names.commits(store), String(commits));
+    } catch {
+      // An older number only notices less.
+    }
   },
 
   async persist() {
@@ -51,6 +59,15 @@ export const platform: Platform = {
     return () => removeEventListener('pagehide', listener);
   },
 };
+
+function knownCommits(store: string): number {
+  try {
+    return Number(localStorage.getItem(names.commits(store))) || 0;
+  } catch {
+    // A worker has no such storage, and a page may be denied it.
+    return 0;
+  }
+}
 
 function request(name: string, options: LockOptions, onStolen?: () => void): Promise<() => void> {
   return new Promise((resolve, reject) => {

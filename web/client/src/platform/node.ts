@@ -6,7 +6,7 @@ import { fileURLToPath } from 'node:url';
 import threads from 'node:worker_threads';
 
 import { failureOf } from '../errors.js';
-import { type FromWorker, names } from '../protocol.js';
+import { type FromWorker, type Start, names } from '../protocol.js';
 import type { Platform } from './index.js';
 
 /** Broadcasts reach every thread, and every copy of this package, but these locks do not. */
@@ -28,7 +28,8 @@ export const platform: Platform = {
   startWorker(start, receive) {
     // Spelled so that a bundler for servers does not take the worker and its native module for its own.
     const file = join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
-    const worker = Reflect.construct(threads.Worker, [file, { workerData: start, execArgv: [] }]);
+    const workerData: Start = { ...start, locks: [...queues.keys()] };
+    const worker = Reflect.construct(threads.Worker, [file, { workerData, execArgv: [] }]);
     let listener: typeof receive | undefined = receive;
     worker.on('message', (message: FromWorker) => listener?.(message));
     worker.on('error', (error) => listener?.({ type: 'ended', failure: failureOf(error) }));

@@ -6,7 +6,8 @@ import { answerProbes } from '../pulse.js';
 import { type Core, loadCore } from './core.js';
 import { Superseded } from './disk.js';
 import { Host, type Surroundings } from './host.js';
-import { IndexedDb } from './indexed-db.js';
+import { IndexedDb, heldLocks, isFull } from './indexed-db.js';
+import { salvage } from './salvage.js';
 
 let makeRoom: (() => Promise<void>) | undefined;
 let isEnding = false;
@@ -15,8 +16,7 @@ let isEnding = false;
 function end(error?: unknown): void {
   if (isEnding) return;
   isEnding = true;
-  const isFull = error instanceof DOMException && error.name === 'QuotaExceededError';
-  if (!isFull || !makeRoom) return report(error);
+  if (!isFull(error) || !makeRoom) return report(error);
   // Otherwise a download that does not fit would leave no room for edits, or even for the next start.
   void makeRoom()
     .catch(() => undefined)
@@ -43,10 +43,15 @@ const surroundings: Surroundings = {
   postMessage: (message) => postMessage(message),
   onMessage: (listener) => (onmessage = ({ data }: MessageEvent<ToHost>) => listener(data)),
   onLockFree: (name, listener) => void navigator.locks.request(name, listener),
+  heldLocks,
   onOnline: (listener) => addEventListener('online', listener),
 };
 
 onmessage = async ({ data: start }: MessageEvent<Start>) => {
+  if (start.job === 'salvage') {
+    const [database] = await Promise.all([IndexedDb.read(start), loadCore()]);
+    return postMessage({ type: 'ended', salvaged: await salvage(database) } satisfies FromWorker);
+  }
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
   const claim = IndexedDb.claim(start, () => end());

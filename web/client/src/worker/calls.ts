@@ -15,9 +15,11 @@ import type {
 import type { Change, Core, Started } from './core.js';
 import type { Driver } from './driver.js';
 import type { OpenBoard } from './open-board.js';
+import type { Once } from './started-calls.js';
 
-export type Calls = ReturnType<typeof makeCalls>;
+export type Calls = ReturnType<ReturnType<typeof makeCalls>>;
 
+/** Each call may come again after a change of host. What must not happen twice goes through `once`. */
 export function makeCalls(
   driver: Driver,
   openBoard: (id: BoardId) => OpenBoard,
@@ -30,14 +32,14 @@ export function makeCalls(
     await driver.durable();
     return result;
   };
-  const committed = async (start: (core: Core) => unknown) => {
-    const { change, result } = driver.act(start) as Started;
+  const committed = async (started: unknown) => {
+    const { change, result } = started as Started;
     await driver.outcome(change);
     return result;
   };
   /** Attachments on their way in. A `Blob` takes a while to read. */
   const reading = new Set<Promise<unknown>>();
-  return {
+  return (once: Once) => ({
     flush: async () => {
       await Promise.allSettled(reading);
       await stored((core) => core.checkpoint());
@@ -54,9 +56,9 @@ export function makeCalls(
       await driver.until((core) => core.isAccountSettled() || undefined);
     },
     devices: () => driver.act((core) => core.devices() as Device[]),
-    linkDevice: () => stored((core) => core.linkDevice()),
+    linkDevice: () => stored(() => once((core) => core.linkDevice())),
     standing: () => driver.act((core) => core.standing() as Standing),
-    renameDevice: (name: string) => stored((core) => core.renameDevice(name)),
+    renameDevice: (name: string) => stored(() => once((core) => core.renameDevice(name))),
     revokedWith: (device: DeviceId, { keep, recoveryKey }: Revoking) =>
       driver.act((core) => core.revokedWith(device, keep, recoveryKey)),
     revokeDevice: async (device: DeviceId, { keep, recoveryKey }: Revoking) => {
@@ -66,24 +68,26 @@ export function makeCalls(
           .act((core) => core.devices() as Device[])
           .filter((one) => one.revoked)
           .map((one) => one.id);
-      const earlier = revoked().filter((id) => id !== device);
-      await driver.outcome(driver.act((core) => core.revokeDevice(device, keep, recoveryKey)));
+      const { earlier, change } = once((core) => ({
+        earlier: revoked().filter((id) => id !== device),
+        change: core.revokeDevice(device, keep, recoveryKey),
+      }));
+      await driver.outcome(change);
       return revoked().filter((id) => !earlier.includes(id));
     },
     nextRecoveryKey: (current: string) => driver.act((core) => core.nextRecoveryKey(current)),
     replaceRecoveryKey: async (current: string, next: string) => {
-      await driver.outcome(driver.act((core) => core.replaceRecoveryKey(current, next)));
+      await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },
     resumeRecovery: (key: string) => driver.act((core) => core.resumeRecovery(key)),
 
-    createBoard: (title: string) => stored((core) => core.createGroup(title)),
-    join: (invite: string) => committed((core) => core.join(invite)),
+    createBoard: (title: string) => stored(() => once((core) => core.createGroup(title))),
+    join: (invite: string) => committed(once((core): unknown => core.join(invite))),
     members: (board: BoardId) => driver.act((core) => core.members(board) as Member[]),
     invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
-    change: (board: BoardId, change: Change) =>
-      driver.outcome(driver.act((core) => core.change(board, change))),
+    change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
     createInvite: (board: BoardId, role: Role, validForS: number) =>
-      committed((core) => core.createInvite(board, role, validForS)),
+      committed(once((core): unknown => core.createInvite(board, role, validForS))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
     dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
     clearBoard: (board: BoardId) =>
@@ -95,21 +99,22 @@ export function makeCalls(
 
     storeDocument: (board: BoardId, update: Uint8Array, keepsHistory: boolean) =>
       openBoard(board).storeDocument(update, keepsHistory),
+    holdsDocument: (board: BoardId, update: Uint8Array) => openBoard(board).holdsDocument(update),
     discardRefused: (board: BoardId) => openBoard(board).discardRefused(),
 
     addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
       const add = async () => {
         const bytes = content instanceof Blob ? bytesOf(await content.arrayBuffer()) : bytesOf(content);
-        return driver.act((core) => core.addAttachment(board, bytes));
+        return once((core) => core.addAttachment(board, bytes));
       };
       const added = openBoard(board).store(add());
       reading.add(added);
       return added.finally(() => reading.delete(added));
     },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
-      openBoard(board).store(driver.act((core) => core.removeAttachment(board, id))),
+      openBoard(board).store(once((core) => core.removeAttachment(board, id))),
     attachment: (board: BoardId, id: AttachmentId) => openBoard(board).attachment(id),
-  };
+  });
 }
 
 function bytesOf(content: ArrayBufferView | ArrayBuffer): Uint8Array {

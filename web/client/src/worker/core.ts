@@ -5,7 +5,7 @@ import type { BoardId, Role, UserId } from '../types.js';
 export { Core, Rows, default as loadCore } from '../../wasm/core.js';
 
 /** A row's key and its new value. `undefined` deletes it. */
-export type Write = [Uint8Array<ArrayBuffer>, Uint8Array | undefined];
+export type Write = [Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer> | undefined];
 
 /** The first key and the last. */
 export type KeyRange = [Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>];

@@ -13,6 +13,8 @@ export interface LateEdit {
 /** A store that this worker has claimed. No earlier host can write to it any more. */
 export interface Database {
   readonly term: Term;
+  /** How many are durable, if the store needs the tabs to remember that. */
+  readonly commits?: number;
   readKeys(): Promise<Uint8Array[]>;
   readRows(ranges: KeyRange[]): Promise<Row[]>;
   readLateEdits(): Promise<LateEdit[]>;

@@ -14,7 +14,8 @@ export class Driver {
   );
   /** A turn waits behind the input that has already arrived. Unlike a timer, a message is not delayed. */
   private readonly turns = new MessageChannel();
-  private readonly outcomes = new Map<number, (outcome: Outcome) => void>();
+  /** Of the changes that ended in the last turn. */
+  private readonly outcomes = new Map<number, Outcome>();
   /** Each runs after every turn until it returns true. */
   private readonly waits = new Set<() => boolean>();
   private isTurnDue = false;
@@ -68,8 +69,10 @@ export class Driver {
   }
 
   async outcome(change: number): Promise<Omit<Outcome, 'refusal'>> {
-    const { refusal, ...done } = await new Promise<Outcome>((resolve) => this.outcomes.set(change, resolve));
-    this.outcomes.delete(change);
+    // It may have ended under an earlier host. The device keeps only the latest outcomes, so events are heeded too.
+    const { refusal, ...done } = await this.until(
+      (core) => this.outcomes.get(change) ?? (core.outcome(change) as Outcome | undefined),
+    );
     if (refusal !== undefined) throw new Error(refusal);
     return done;
   }
@@ -88,7 +91,8 @@ export class Driver {
     if (events.some(({ type }) => type === 'connectivity'))
       this.isInReach = (this.core.connectivity() as Connectivity).state === 'online';
     this.onTurn(events);
-    for (const event of events) if (event.type === 'outcome') this.outcomes.get(event.change)?.(event);
+    this.outcomes.clear();
+    for (const event of events) if (event.type === 'outcome') this.outcomes.set(event.change, event);
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);
     const wanted = this.core.takeWanted();
     if (wanted.length > 0)

@@ -2,24 +2,14 @@
 
 import { failureOf, messageOf, storageCleared } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, names } from '../protocol.js';
-import type {
-  FromHost,
-  FromView,
-  Hello,
-  News,
-  Request,
-  Start,
-  Term,
-  ToEveryone,
-  ToHost,
-  ToTab,
-} from '../protocol.js';
+import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
-import { type Calls, makeCalls } from './calls.js';
+import { makeCalls } from './calls.js';
 import { Core, type CoreEvent, Rows, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { OpenBoard } from './open-board.js';
+import { StartedCalls } from './started-calls.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
@@ -30,6 +20,7 @@ export interface Surroundings {
   postMessage(message: FromHost): void;
   onMessage(listener: (message: ToHost) => void): void;
   onLockFree(name: string, listener: () => void): void;
+  heldLocks(): Promise<string[]>;
   /** Killing the process must lose nothing that a document has shown, so updates wait for the disk. */
   showsOnlyStored?: boolean;
   /** The network has come back. */
@@ -43,7 +34,8 @@ interface Guest {
 
 export class Host {
   private readonly driver: Driver;
-  private readonly calls: Calls;
+  private readonly calls: ReturnType<typeof makeCalls>;
+  private readonly started: StartedCalls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
   /** The newest change that is on disk. A later one is not listed as waiting, since a reload would lose it. */
@@ -54,13 +46,17 @@ export class Host {
     database: Database,
     worker: Surroundings,
   ): Promise<Core> {
-    const [keys, late] = await Promise.all([database.readKeys(), database.readLateEdits()]);
+    const [keys, late, locks] = await Promise.all([
+      database.readKeys(),
+      database.readLateEdits(),
+      worker.heldLocks(),
+    ]);
     if (start.expected && keys.length === 0) throw storageCleared();
     const rows = new Rows(keys);
     for (let wanted; (wanted = rows.wanted()).length > 0;) rows.fill(await database.readRows(wanted));
     const core = new Core(start.options, rows);
     for (const { board, update } of late) core.keepRefused(board, update);
-    const host = new Host(start, worker, database.term, core, new Disk(database));
+    const host = new Host(start, worker, database.term, core, new Disk(database), locks);
     await host.driver.durable();
     if (late.length > 0) await database.dropLateEdits();
     // In case the last start was cut short, or was of an earlier release.
@@ -81,9 +77,11 @@ export class Host {
     private readonly term: Term,
     private readonly core: Core,
     disk: Disk,
+    locks: string[],
   ) {
     this.storedChange = this.newestChange();
     this.driver = new Driver(core, disk, (events) => this.endTurn(events));
+    this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));
     this.calls = makeCalls(
       this.driver,
       (id) => this.openBoard(id),
@@ -98,6 +96,7 @@ export class Host {
     const tab = this.tabs.get(message.tab);
     if (!tab || message.host !== this.term) return;
     if (message.type === 'call') return void this.answer(tab, message);
+    if (message.type === 'answered') return this.started.forget(message.tab, message.id);
     try {
       this.receiveFromView(tab, message);
     } catch (error) {
@@ -130,7 +129,9 @@ export class Host {
     const name = names.tab(this.start.device, id);
     const channel = id === this.start.tab ? undefined : new BroadcastChannel(name);
     const post = (message: ToTab) => {
-      if (this.tabs.get(id) === tab) (channel ?? this.worker).postMessage({ ...message, host: this.term });
+      const { commits } = this.driver.disk.database;
+      if (this.tabs.get(id) === tab)
+        (channel ?? this.worker).postMessage({ ...message, host: this.term, commits });
     };
     const tab: Guest = { tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post, views: new Map() };
     this.tabs.set(id, tab);
@@ -139,6 +140,7 @@ export class Host {
       setTimeout(() => {
         for (const view of tab.views.keys()) this.closeView(tab, view);
         this.tabs.delete(id);
+        this.started.forgetTab(id);
         channel?.close();
       }, LINGER_MS);
     });
@@ -159,13 +161,18 @@ export class Host {
     };
   }
 
-  private async answer(tab: Guest, { id, method, args }: Request & { type: 'call' }): Promise<void> {
+  private async answer(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
+    const { id, method, args, mayStart } = call;
+    const calls = this.calls(this.started.once(call.tab, id, mayStart));
+    const reply = () => ({ type: 'reply', id, isListed: this.started.has(call.tab, id) }) as const;
     try {
-      const result = await (this.calls[method] as (...args: unknown[]) => unknown)(...args);
-      tab.tell({ type: 'reply', id, result });
+      const result = await (calls[method] as (...args: unknown[]) => unknown)(...args);
+      tab.tell({ ...reply(), result });
     } catch (error) {
       rethrowTrap(error);
-      tab.tell({ type: 'reply', id, failure: failureOf(error) });
+      // A write that has failed ends this host. Only the next can tell whether the call took effect.
+      await this.driver.disk.synced();
+      tab.tell({ ...reply(), failure: failureOf(error) });
     }
   }
 

@@ -9,49 +9,53 @@ import { type Database, type LateEdit, Superseded } from './disk.js';
 
 const VERSION = 2;
 const CURRENT = 'current';
-/** A full chunk of a blob, and the size from which Chromium keeps a value in a file of its own. */
-const [CHUNK_BYTES, FILE_BYTES] = [48 << 10, 64 << 10];
+const COMMITS = 'commits';
+/** A smaller chunk would not fill the file that it took. */
+const LEAST_FILE_BYTES = 4 << 10;
 
 interface Schema extends DBSchema {
-  rows: { key: BufferSource; value: Uint8Array };
+  rows: { key: BufferSource; value: Uint8Array | Blob };
   late: { key: number; value: LateEdit };
-  /** The current host's term, and a row for each earlier term, which fences that host out. */
-  hosts: { key: Term | typeof CURRENT; value: Term };
+  /** The current host's term, a row for each earlier term, which fences that host out, and the number of commits. */
+  hosts: { key: Term | typeof CURRENT | typeof COMMITS; value: number };
 }
 
 export class IndexedDb implements Database {
   private hasRows = false;
+  /** Safari's private windows are reported not to store one. */
+  private takesBlobs = true;
 
   /** `onLost` is called if the database is closed from outside, as when the site's data is cleared. */
-  static async claim({ store, device }: Start, onLost: () => void): Promise<IndexedDb> {
-    const database = await openDB<Schema>(store, VERSION, {
-      upgrade(database, oldVersion) {
-        if (oldVersion < 1) {
-          database.createObjectStore('rows');
-          database.createObjectStore('late', { autoIncrement: true });
-        }
-        database.createObjectStore('hosts');
-      },
-      blocked() {
-        throw new Error(OTHER_RELEASE);
-      },
-      blocking: onLost,
-      terminated: onLost,
-    }).catch((error: unknown) => {
-      if (!(error instanceof DOMException && error.name === 'VersionError')) throw error;
-      throw new Error(`the database "${store}" is from a newer release; this one reads format ${VERSION}`);
-    });
-
-    const { held = [] } = await navigator.locks.query();
-    const tabs = held.filter(({ name }) => name?.startsWith(names.tab(device, '')));
-    const { store: hosts, done } = database.transaction('hosts', 'readwrite');
-    const last = (await hosts.get(CURRENT)) ?? 0;
+  static async claim(
+    { store, device, job, knownCommits = 0 }: Start,
+    onLost: () => void,
+  ): Promise<IndexedDb> {
+    const database = await open(store, onLost);
+    const tabs = (await heldLocks()).filter((name) => name.startsWith(names.tab(device, '')));
+    const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
+    const hosts = transaction.objectStore('hosts');
+    const [last = 0, stored = 0, anyRow] = await Promise.all([
+      hosts.get(CURRENT),
+      hosts.get(COMMITS),
+      transaction.objectStore('rows').getKey(everyKey()),
+    ]);
     // The clock keeps terms rising when the database is deleted.
-    const term = Math.max(last + 1, Date.now());
+    const [term, commits] = [Math.max(last + 1, Date.now()), Math.max(stored, knownCommits)];
     // With no other tab, no earlier host can wake up.
     if (tabs.length <= 1) await hosts.clear();
-    await Promise.all([hosts.put(last, last), hosts.put(term, CURRENT), done]);
-    return new IndexedDb(database, term);
+    const puts = [hosts.put(last, last), hosts.put(term, CURRENT), hosts.put(commits, COMMITS)];
+    await Promise.all([...puts, transaction.done]);
+    // A browser takes damage in its log for the log's end. It has dropped the rest, so this is said only once.
+    if (job === 'host' && anyRow !== undefined && stored < knownCommits)
+      throw new Error(
+        'the store is damaged: its latest writes are missing; open it again to go on without them',
+      );
+    return new IndexedDb(database, term, commits);
+  }
+
+  /** Leaves any host as it is. */
+  static async read({ store }: Start): Promise<IndexedDb> {
+    return new IndexedDb(await open(store), 0, 0);
   }
 
   /** Deletes unfinished downloads and `cached` rows. A browser that is out of room allows nothing but deletions. */
@@ -66,6 +70,7 @@ export class IndexedDb implements Database {
   private constructor(
     private readonly database: IDBPDatabase<Schema>,
     readonly term: Term,
+    public commits: number,
   ) {}
 
   async readKeys(): Promise<Uint8Array[]> {
@@ -78,9 +83,10 @@ export class IndexedDb implements Database {
     const { store } = this.database.transaction('rows');
     const read = async (range: IDBKeyRange) => {
       const [keys, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
-      return values.map((value, index): Row => [new Uint8Array(keys[index] as ArrayBuffer), value]);
+      return Promise.all(values.map((value, index) => rowOf(keys[index] as ArrayBuffer, value)));
     };
-    return (await Promise.all(ranges.map(([first, last]) => read(IDBKeyRange.bound(first, last))))).flat();
+    const rows = await Promise.all(ranges.map(([first, last]) => read(IDBKeyRange.bound(first, last))));
+    return rows.flat().filter((row) => row !== undefined);
   }
 
   readLateEdits(): Promise<LateEdit[]> {
@@ -88,14 +94,25 @@ export class IndexedDb implements Database {
   }
 
   async commit(writes: Write[]): Promise<void> {
-    const anyRow = await this.transact((rows) => {
-      const anyRow = rows.getKey(IDBKeyRange.lowerBound(new Uint8Array()));
-      for (const [key, value] of writes) {
-        if (value) rows.put(inFileIfChunk(value), key);
-        else rows.delete(key);
-      }
-      return anyRow;
-    });
+    const inFiles = new Set(this.takesBlobs ? writes.filter(belongsInFile) : []);
+    let anyRow: IDBRequest;
+    try {
+      anyRow = await this.transact((rows) => {
+        const anyRow = rows.getKey(everyKey());
+        for (const write of writes) {
+          const [key, value] = write;
+          if (value) rows.put(inFiles.has(write) ? new Blob([value]) : value, key);
+          else rows.delete(key);
+        }
+        rows.transaction.objectStore('hosts').put(this.commits + 1, COMMITS);
+        return anyRow;
+      });
+    } catch (error) {
+      if (inFiles.size === 0 || !(error instanceof DOMException) || isFull(error)) throw error;
+      this.takesBlobs = false;
+      return this.commit(writes);
+    }
+    this.commits++;
     // Emptying an object store, unlike deleting the database, raises no event.
     if (this.hasRows && anyRow.result === undefined) {
       await this.erase();
@@ -139,14 +156,47 @@ export class IndexedDb implements Database {
   }
 }
 
-/**
- * Deleting a smaller value frees no room in Chromium, and at first takes more. A view is stored with its whole buffer.
- * A `Blob` would need no padding, but Safari's private windows are reported not to store one.
- */
-function inFileIfChunk(value: Uint8Array): Uint8Array {
-  if (value.length < CHUNK_BYTES || value.length >= FILE_BYTES) return value;
-  // Zeros would be compressed away.
-  const padded = crypto.getRandomValues(new Uint8Array(FILE_BYTES)).subarray(0, value.length);
-  padded.set(value);
-  return padded;
+export async function heldLocks(): Promise<string[]> {
+  const { held = [] } = await navigator.locks.query();
+  return held.map(({ name = '' }) => name);
+}
+
+export function isFull(error: unknown): boolean {
+  return error instanceof DOMException && error.name === 'QuotaExceededError';
+}
+
+function open(store: string, onLost?: () => void): Promise<IDBPDatabase<Schema>> {
+  return openDB<Schema>(store, VERSION, {
+    upgrade(database, oldVersion) {
+      if (oldVersion < 1) {
+        database.createObjectStore('rows');
+        database.createObjectStore('late', { autoIncrement: true });
+      }
+      database.createObjectStore('hosts');
+    },
+    blocked() {
+      throw new Error(OTHER_RELEASE);
+    },
+    blocking: onLost,
+    terminated: onLost,
+  }).catch((error: unknown) => {
+    if (!(error instanceof DOMException && error.name === 'VersionError')) throw error;
+    throw new Error(`the database "${store}" is from a newer release; this one reads format ${VERSION}`);
+  });
+}
+
+function everyKey(): IDBKeyRange {
+  return IDBKeyRange.lowerBound(new Uint8Array());
+}
+
+/** Chromium frees the room of a `Blob` at once. Deleting any other value may free none, and at first takes more. */
+function belongsInFile([key, value]: Write): boolean {
+  return value !== undefined && value.length >= LEAST_FILE_BYTES && Rows.isChunk(key);
+}
+
+/** `undefined` if the browser has lost the value's file, which the core treats as it does any damage. */
+async function rowOf(key: ArrayBuffer, value: Uint8Array | Blob): Promise<Row | undefined> {
+  if (!(value instanceof Blob)) return [new Uint8Array(key), value];
+  const bytes = await value.arrayBuffer().catch(() => undefined);
+  return bytes && [new Uint8Array(key), new Uint8Array(bytes)];
 }

@@ -25,14 +25,14 @@ export class LevelDb implements Database {
   /** Terms are only compared within one process. */
   readonly term = Number(process.hrtime.bigint() / 1000n);
 
-  /** Fails if the store is damaged. */
-  static async claim(folder: string): Promise<LevelDb> {
+  /** Fails if the store is damaged, unless it is only to be read. */
+  static async claim(folder: string, isForReading = false): Promise<LevelDb> {
     const gate = await openGate(folder);
     let [level, file]: [Level?, FileHandle?] = [];
     try {
       level = await openStore(folder);
       file = await openFile(join(level.location, LAST_COMMIT), constants.O_RDWR | constants.O_CREAT, 0o600);
-      return new LevelDb(gate, level, file, await countCommits(level, file));
+      return new LevelDb(gate, level, file, isForReading ? 0 : await countCommits(level, file));
     } catch (error) {
       await Promise.all([level?.close(), file?.close()]);
       await gate.close();
@@ -65,7 +65,7 @@ export class LevelDb implements Database {
     private readonly gate: Level,
     private readonly level: Level,
     private readonly lastCommit: FileHandle,
-    private commits: number,
+    private count: number,
   ) {}
 
   async readKeys(): Promise<Uint8Array[]> {
@@ -120,7 +120,7 @@ export class LevelDb implements Database {
   }
 
   private async write(operations: Operation[]): Promise<void> {
-    const [last, next] = [number(this.commits), number(++this.commits)];
+    const [last, next] = [number(this.count), number(++this.count)];
     operations.push(
       { type: 'del', key: keyOf(COMMIT, last) },
       { type: 'put', key: keyOf(COMMIT, next), value: next },

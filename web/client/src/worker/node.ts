@@ -10,6 +10,7 @@ import { type FromWorker, type Start, type ToHost, names } from '../protocol.js'
 import { loadCore } from './core.js';
 import { Host, type Surroundings } from './host.js';
 import { LevelDb } from './level-db.js';
+import { salvage } from './salvage.js';
 
 /** Node.js 20 has no WebSocket of its own. Later releases use this too, so that there is one kind to test. */
 class Socket extends WebSocket {
@@ -23,13 +24,16 @@ Object.assign(globalThis, { WebSocket: Socket });
 
 const [port, start] = [parentPort as MessagePort, workerData as Start];
 const claim =
-  start.job === 'host' ? LevelDb.claim(start.store) : LevelDb.erase(start.store).then(() => undefined);
+  start.job === 'erase'
+    ? LevelDb.erase(start.store).then(() => undefined)
+    : LevelDb.claim(start.store, start.job === 'salvage');
 
 const surroundings: Surroundings = {
   postMessage: (message) => port.postMessage(message),
   onMessage: (listener) =>
     port.on('message', (message: ToHost | 'stop') => message === 'stop' || listener(message)),
   showsOnlyStored: true,
+  heldLocks: () => Promise.resolve(start.locks ?? []),
   onLockFree(name, listener) {
     const channel = new BroadcastChannel(names.freed(name));
     channel.onmessage = () => {
@@ -62,9 +66,10 @@ async function load(): Promise<void> {
 }
 
 async function run(): Promise<void> {
-  const [database] = await Promise.all([claim, start.job === 'host' && load()]);
-  if (start.job === 'host' && database) await Host.start(start, database, surroundings);
-  else end();
+  const [database] = await Promise.all([claim, start.job !== 'erase' && load()]);
+  if (!database) end();
+  else if (start.job === 'host') await Host.start(start, database, surroundings);
+  else port.postMessage({ type: 'ended', salvaged: await salvage(database) } satisfies FromWorker);
 }
 
 process.on('uncaughtException', end).on('unhandledRejection', end);

@@ -94,7 +94,7 @@ export class OpenBoard {
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
     } else if (message.type === 'unsent') {
-      view.hasUnsent = true;
+      view.hasUnsent = message.hasUnsent;
     } else if (message.type === 'catch-up' && this.mayBeOthers(message.update)) {
       view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
@@ -137,9 +137,18 @@ export class OpenBoard {
     await this.store(undefined);
   }
 
+  /** Whether the disk has all of a document already. */
+  async holdsDocument(update: Uint8Array): Promise<boolean> {
+    this.load();
+    const isHeld = !this.isNews(update);
+    await this.driver.durable();
+    return isHeld;
+  }
+
   async discardRefused(): Promise<void> {
     if (this.status().refused === 0) return;
     this.driver.act((core) => core.discardRefused(this.id));
+    for (const view of this.views.values()) if (!view.isLive) view.send({ type: 'discarded', view: view.id });
     for (const view of this.liveViews().filter(({ owesCatchUp, held }) => !owesCatchUp || held)) {
       view.held = undefined;
       view.isSuspect = true;

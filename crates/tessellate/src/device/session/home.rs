@@ -20,7 +20,7 @@ const REVOKED: &str =
     "this device has been revoked; `recover` or `device join` can set up another in a new home";
 const STANDING_WAIT: Duration = Duration::from_secs(2);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SessionArguments {
     /// How long to wait for the relays before exiting with 3
     #[arg(long, global = true, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
@@ -111,8 +111,11 @@ impl Session {
 }
 
 pub async fn holds_device(home: &Path, arguments: &SessionArguments) -> anyhow::Result<bool> {
-    let deadline = Instant::now() + arguments.timeout;
-    Ok(home.join(FEDERATION_FILE).exists() && !open_storage(home, deadline).await?.keys(&[])?.is_empty())
+    Ok(home.join(FEDERATION_FILE).exists() && !open_storage_for(home, arguments).await?.keys(&[])?.is_empty())
+}
+
+pub async fn open_storage_for(home: &Path, arguments: &SessionArguments) -> Result<SqliteStorage, Error> {
+    open_storage(home, Instant::now() + arguments.timeout).await
 }
 
 /// Gives the home's device the token of a file that the user has named again.

@@ -14,9 +14,11 @@ use tessellate_wire::ids::MAJORITY;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::home::{SessionArguments, holds_device, parse_seconds, replace_token, write_private};
+pub use self::home::{
+    SessionArguments, holds_device, open_storage_for, parse_seconds, replace_token, write_private,
+};
 use self::notices::Notices;
-use self::postponed::Postponed;
+pub use self::postponed::Postponed;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 

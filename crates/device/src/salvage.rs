@@ -1,0 +1,119 @@
+//! Reading what is left in a store that no longer opens.
+//!
+//! It needs no keys and writes nothing. Boards, unsent edits and attachments are stored as plaintext, and each row is
+//! judged by its own checksum.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tessellate_wire::{BlobId, GroupId, Topic, decode};
+
+use crate::board::JournalRow;
+use crate::device::needs_upgrade;
+use crate::outbox::{Cargo, RefusedEdit};
+use crate::rows::{Table, without_checksum};
+use crate::{BoardState, Store, StoreError, is_chunk_key};
+
+/// A device's store, read without starting the device.
+pub struct Salvage<'a, S: ?Sized> {
+    store: &'a S,
+    has_checksums: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SalvagedBoard {
+    /// The device's copy as one Yjs update, with its unsent and refused edits.
+    pub update: Vec<u8>,
+    /// Otherwise some of the board's rows were left out, or the update builds on something that it lacks.
+    pub is_whole: bool,
+}
+
+impl<'a, S: Store + ?Sized> Salvage<'a, S> {
+    pub fn of(store: &'a S) -> Self {
+        Salvage { store, has_checksums: !needs_upgrade(store) }
+    }
+
+    /// The groups of which it has a board or unsent work.
+    pub fn groups(&self) -> Result<BTreeSet<GroupId>, StoreError> {
+        let tables = [Table::Journal, Table::Former, Table::Outbox, Table::Refused, Table::RefusedUpload];
+        Ok(self.topics(&tables)?.iter().filter_map(Topic::group).collect())
+    }
+
+    pub fn board(&self, group: GroupId) -> Result<SalvagedBoard, StoreError> {
+        let (mut updates, mut is_whole) = (Vec::new(), true);
+        for table in [Table::Journal, Table::Former, Table::Outbox, Table::Refused] {
+            for key in self.store.keys(&table.of_group(group))? {
+                let found = self.updates_in(table, &key);
+                is_whole &= found.is_some();
+                updates.extend(found.into_iter().flatten().filter(|update| !update.is_empty()));
+            }
+        }
+        let update =
+            BoardState::default().encode_with(&updates.iter().map(Bytes::as_ref).collect::<Vec<_>>());
+        // It cannot tell of an update that is past a limit.
+        is_whole &= BoardState::default().supports(&update) != Ok(false);
+        Ok(SalvagedBoard { update, is_whole })
+    }
+
+    /// The group's attachments that this device added, and that relays may lack.
+    pub fn unsent_attachments(&self, group: GroupId) -> Result<Vec<BlobId>, StoreError> {
+        let mut blobs = Vec::new();
+        for topic in self.topics(&[Table::Outbox, Table::RefusedUpload])? {
+            // A snapshot or a large edit has no rows of its own.
+            if let Topic::Blob(owner, blob) = topic
+                && owner == group
+                && !self.store.keys(&Table::Chunk.of_topic(topic))?.is_empty()
+            {
+                blobs.push(blob);
+            }
+        }
+        Ok(blobs)
+    }
+
+    /// `None` unless all of it is there and sound.
+    pub fn attachment(&self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, StoreError> {
+        let key = Table::Chunk.of_topic(Topic::Blob(group, blob));
+        let chunks = self.store.keys(&key)?.into_iter().filter(|key| is_chunk_key(key));
+        let chunks: Option<Vec<Bytes>> = chunks.map(|key| self.bytes(&key)).collect();
+        let whole =
+            chunks.zip(self.bytes(&key)).filter(|(chunks, row)| crate::blob::counts(row, chunks.len()));
+        Ok(whole.map(|(chunks, _)| chunks.concat()))
+    }
+
+    /// Whether the attachment can be read now. See [`Store::is_at_hand`].
+    pub fn is_at_hand(&self, group: GroupId, blob: BlobId) -> bool {
+        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(group, blob)))
+    }
+
+    fn topics(&self, tables: &[Table]) -> Result<BTreeSet<Topic>, StoreError> {
+        let mut topics = BTreeSet::new();
+        for table in tables {
+            topics.extend(self.store.keys(&table.key())?.iter().filter_map(|key| Topic::from_key(&key[1..])));
+        }
+        Ok(topics)
+    }
+
+    fn updates_in(&self, table: Table, key: &[u8]) -> Option<Vec<Bytes>> {
+        Some(match table {
+            Table::Journal => self.row::<JournalRow>(key)?.updates,
+            Table::Refused => vec![self.row::<RefusedEdit>(key)?.update],
+            Table::Outbox => match self.row(key)? {
+                Cargo::Edits { update, .. } => vec![update],
+                Cargo::Chunk { .. } | Cargo::Record(_) => Vec::new(),
+            },
+            _ => vec![self.bytes(key)?],
+        })
+    }
+
+    fn row<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
+        decode(&self.bytes(key)?).ok()
+    }
+
+    /// A row that the store cannot read is damaged like any other.
+    fn bytes(&self, key: &[u8]) -> Option<Bytes> {
+        let value = self.store.get(key).ok()??;
+        let content = without_checksum(key, &value).or((!self.has_checksums).then_some(&value))?;
+        Some(Bytes::copy_from_slice(content))
+    }
+}

@@ -1,0 +1,68 @@
+//! What the commands that hand out a device's work do when its store has failed.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::Value;
+use tessellate_sdk::yrs::Transact;
+use tessellate_sdk::{BlobId, Error, GroupId, Salvage, SqliteStorage, document_of};
+
+use super::session::{Postponed, Session, SessionArguments, open_storage_for};
+use super::{board, output};
+
+/// What a command was asked to hand out.
+pub enum Wanted {
+    Map(GroupId),
+    Update(GroupId, Option<PathBuf>),
+    Attachment(GroupId, BlobId, Option<PathBuf>),
+}
+
+/// Runs `work` as the device in `home`. If the store fails first, it hands out what is left of `wanted`.
+pub async fn resume_or_salvage(
+    home: &Path,
+    arguments: SessionArguments,
+    wanted: Option<Wanted>,
+    work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut has_answered = false;
+    let work = async |session: &Session| {
+        let result = work(session).await;
+        has_answered = !result.as_ref().is_err_and(is_store_failure);
+        result
+    };
+    match (Session::resume(home, arguments.clone(), work).await, wanted) {
+        (Err(failure), Some(wanted)) if is_store_failure(&failure) && !has_answered => {
+            let storage = open_storage_for(home, &arguments).await?;
+            eprintln!("note: {failure}");
+            eprintln!("note: this is what is left of the device's own copy");
+            wanted.hand_out(home, &Salvage::of(&storage))
+        }
+        (result, _) => result,
+    }
+}
+
+fn is_store_failure(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(Error::is_store_failure)
+}
+
+impl Wanted {
+    fn hand_out(self, home: &Path, salvage: &Salvage<SqliteStorage>) -> anyhow::Result<()> {
+        let (Wanted::Map(group) | Wanted::Update(group, _) | Wanted::Attachment(group, ..)) = self;
+        if let Wanted::Attachment(_, blob, file) = self {
+            let content =
+                salvage.attachment(group, blob)?.context("it has no sound copy of that attachment")?;
+            return output::bytes(&content, file.as_deref());
+        }
+        let postponed = Postponed::in_home(home).edits(group)?;
+        ensure!(salvage.groups()?.contains(&group) || !postponed.is_empty(), "it has nothing of that board");
+        let salvaged = salvage.board(group)?;
+        if let Wanted::Update(_, file) = self {
+            output::bytes(&salvaged.update, file.as_deref())?;
+        } else {
+            let document = document_of(salvaged.update)?;
+            output::line(Value::Object(board::entries_after(&document.transact(), &postponed)?))?;
+        }
+        ensure!(salvaged.is_whole, "some of this board was damaged, and may be missing");
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+// Makes a call take effect once, however many hosts are asked. What starting it returned is stored in one batch with
+// its effect, and nothing leaves the device before that batch is on disk. So a call that is not listed has had none.
+
+import type { Core } from './core.js';
+import type { Driver } from './driver.js';
+
+const NOTE = 'started calls';
+
+/** Runs `start`, unless an earlier host has. Its result must survive JSON. */
+export type Once = <T>(start: (core: Core) => T) => T;
+
+export class StartedCalls {
+  /** By tab and call, until the tab has its answer or has gone. */
+  private readonly tabs: Record<string, Record<number, { result?: unknown }> | undefined>;
+
+  constructor(
+    private readonly driver: Driver,
+    isOpen: (tab: string) => boolean,
+  ) {
+    this.tabs = JSON.parse(driver.core.note(NOTE) ?? '{}') as typeof this.tabs;
+    for (const tab of Object.keys(this.tabs)) if (!isOpen(tab)) this.forgetTab(tab);
+  }
+
+  has(tab: string, call: number): boolean {
+    return this.tabs[tab]?.[call] !== undefined;
+  }
+
+  once(tab: string, call: number, mayStart: boolean): Once {
+    return <T>(start: (core: Core) => T) => {
+      const earlier = this.tabs[tab]?.[call];
+      if (earlier) return earlier.result as T;
+      if (!mayStart)
+        throw new Error('the device failed before it had stored the request, which has no effect');
+      const result = this.driver.act(start);
+      (this.tabs[tab] ??= {})[call] = { result };
+      this.store();
+      return result;
+    };
+  }
+
+  forget(tab: string, call: number): void {
+    const calls = this.tabs[tab];
+    if (!calls || !Reflect.deleteProperty(calls, call)) return;
+    if (Object.keys(calls).length === 0) this.forgetTab(tab);
+    else this.store();
+  }
+
+  forgetTab(tab: string): void {
+    if (this.tabs[tab] && Reflect.deleteProperty(this.tabs, tab)) this.store();
+  }
+
+  private store(): void {
+    const text = Object.keys(this.tabs).length > 0 ? JSON.stringify(this.tabs) : undefined;
+    this.driver.act((core) => core.setNote(NOTE, text));
+  }
+}

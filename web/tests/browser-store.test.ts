@@ -1,0 +1,122 @@
+// A device's store in a browser: damage, and too little room.
+
+import assert from 'node:assert/strict';
+import { after, afterEach, test } from 'node:test';
+
+import { type User, buildHarness, createBoard, invite, newUser, resume, save } from './support/harness.js';
+import { World, becomes, openTab } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => world.closeProfiles());
+after(() => world.stop());
+
+async function pair(second = newUser(world, root)): Promise<[User, User, string]> {
+  const [ada, bo] = await Promise.all([newUser(world, root), second]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, 'editor');
+  return [ada, bo, board];
+}
+
+async function userWithQuota(quotaSize: number): Promise<User> {
+  // Chromium remembers how much room a database has, so the quota is set before there is one.
+  const visitor = await world.visitor(root, { isOnDisk: true });
+  const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
+  const session = await visitor.context.newCDPSession(page);
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize });
+  return { ...visitor, page, id: await page.evaluate(() => lib.start()) };
+}
+
+test('a device whose unsent edit has gone from IndexedDB does not open, and the rest can be salvaged', async () => {
+  const [ada, , board] = await pair();
+  await save(ada.page, 'saved', 'yes');
+  ada.line.cut();
+  const id = await ada.page.evaluate(async () => {
+    map.set('unsent', 'yes');
+    const id = await provider.board.addAttachment(new Uint8Array(100_000).fill(7));
+    await client.close();
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const transaction = request.result.transaction('rows', 'readwrite');
+    const [outbox, next] = ['o', 'p'].map((table) => new TextEncoder().encode(table));
+    const first = transaction.objectStore('rows').openCursor(IDBKeyRange.bound(outbox, next));
+    first.onsuccess = () => first.result?.delete();
+    await new Promise((resolve) => (transaction.oncomplete = resolve));
+    request.result.close();
+    return id;
+  });
+  await assert.rejects(
+    ada.page.evaluate(() => lib.start()),
+    /damaged/,
+  );
+  const salvaged = await ada.page.evaluate(async () =>
+    (await lib.Tessellate.salvage()).map(({ id, update, attachments }) => {
+      const copy = new lib.Y.Doc();
+      lib.Y.applyUpdate(copy, update);
+      const sums = attachments.map(({ id, content }) => [id, content.reduce((sum, byte) => sum + byte, 0)]);
+      return [id, copy.getMap('board').toJSON(), sums];
+    }),
+  );
+  assert.deepEqual(salvaged, [[board, { saved: 'yes', unsent: 'yes' }, [[id, 700_000]]]]);
+});
+
+test('a device says so, once, if the browser has lost its last transactions', async () => {
+  const [ada, , board] = await pair();
+  await save(ada.page, 'saved', 'yes');
+  ada.line.cut();
+  await ada.page.evaluate(async () => {
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const names = ['rows', 'hosts'];
+    const reading = request.result.transaction(names);
+    const stores = names.map((name) => reading.objectStore(name));
+    const earlier = stores.map((store) => [store.name, store.getAllKeys(), store.getAll()] as const);
+    await new Promise((resolve) => (reading.oncomplete = resolve));
+    map.set('lost', 'yes');
+    await client.close();
+    const writing = request.result.transaction(names, 'readwrite');
+    for (const [name, keys, values] of earlier) {
+      writing.objectStore(name).clear();
+      keys.result.forEach((key, index) => writing.objectStore(name).put(values.result[index], key));
+    }
+    await new Promise((resolve) => (writing.oncomplete = resolve));
+    request.result.close();
+  });
+  await assert.rejects(resume(ada.page, board), /latest writes are missing/);
+  await becomes(await resume(ada.page, board), () => map.toJSON(), { saved: 'yes' });
+});
+
+test('attachments are stored in a browser that refuses blobs', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await ada.page.workers()[0]?.evaluate(() => {
+    const put = Reflect.get(IDBObjectStore.prototype, 'put');
+    IDBObjectStore.prototype.put = function (value, key) {
+      if (value instanceof Blob) throw new DOMException('no blobs here', 'DataCloneError');
+      return put.call(this, value, key);
+    };
+  });
+  ada.line.cut();
+  const id = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array(100_000)));
+  await ada.page.reload();
+  await resume(ada.page, board);
+  assert.equal(await ada.page.evaluate(async (id) => (await provider.board.attachment(id)).length, id), 1e5);
+});
+
+for (const [kind, mask] of Object.entries({ download: 255, 'compressible download': 1 }))
+  test(`a ${kind} that does not fit is given up, and the device goes on`, async () => {
+    const [ada, { page }, board] = await pair(userWithQuota(4 << 20));
+    const id = await ada.page.evaluate((mask) => {
+      const parts = Array.from({ length: 300 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
+      return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
+    }, mask);
+    await assert.rejects(
+      page.evaluate((id) => provider.board.attachment(id), id),
+      /Quota/i,
+    );
+    await page.reload();
+    await save(await resume(page, board), 'after', 'x'.repeat(200_000));
+    await becomes(ada.page, () => map.has('after'), true);
+    // That edit could have gone out from memory. This resolves only once the disk has it too.
+    await page.evaluate(() => client.createBoard());
+  });
