@@ -253,7 +253,7 @@ impl<S: Store> Node<S> {
 
     /// Takes the operator's word that this disk has the relay's last votes for these shards.
     pub fn vouch(&mut self, shards: &Range<u16>) {
-        self.owner.run_epochs(|epochs, host| epochs.vouch(host, shards));
+        self.owner.vouch(shards);
     }
 
     /// Sends every device away, a few at a time, and takes no new ones.

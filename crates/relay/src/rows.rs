@@ -60,6 +60,8 @@ pub enum Table {
     Repairing = b'r',
     /// A topic whose records a full disk has turned away, until the node has caught up with them.
     TurnedAway = b'g',
+    /// The shards that have been handed over, and how far they are erased.
+    Shedding = b'q',
     /// A group, to its snapshots.
     Snapshots = b's',
     /// A blob that was freed.
@@ -73,6 +75,33 @@ pub enum Table {
 }
 
 impl Table {
+    /// Those whose ids begin with a group's, and which go when its shard has been handed over. List every new one.
+    pub const BY_SHARD: &[Table] = &[
+        Table::Acceptors,
+        Table::Assents,
+        Table::Certificates,
+        Table::Standing,
+        Table::Forks,
+        Table::Horizons,
+        Table::Intents,
+        Table::Chapters,
+        Table::Losses,
+        Table::Seats,
+        Table::Observers,
+        Table::Attention,
+        Table::Rosters,
+        Table::Resets,
+        Table::Withheld,
+        Table::Bodies,
+        Table::Welcomes,
+        Table::Cuts,
+        Table::Erasing,
+        Table::Trims,
+        Table::Snapshots,
+        Table::Released,
+        Table::Usage,
+    ];
+
     pub fn key(self, id: &[u8]) -> Vec<u8> {
         [&[self as u8], id].concat()
     }

@@ -127,6 +127,47 @@ fn space_that_died_before_a_restart_is_given_back() {
     wait_until(&mut store, |store| store.table_bytes() < 7_000_000);
 }
 
+/// Small rows stay in the index, and nothing counts them as they are deleted.
+#[test]
+fn space_that_died_in_the_index_is_given_back_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (Opened { mut store, .. }, _reports) = open(dir.path(), eager());
+    let keys = (0..40_000u32).map(u32::to_be_bytes);
+    keys.clone().for_each(|key| store.put(&key, vec![7; 300].into()));
+    wait_until(&mut store, |store| store.table_bytes() > 10_000_000);
+    keys.skip(1).for_each(|key| store.delete(&key));
+    store.commit();
+    drop(store);
+    let options = Options { scrub_interval: Duration::from_millis(200), ..eager() };
+    let (Opened { mut store, .. }, _reports) = open(dir.path(), options);
+    wait_until(&mut store, |store| store.table_bytes() < 1_000_000);
+    assert!(store.get(&[0; 4]).is_some());
+}
+
+#[test]
+fn the_logs_files_shrink_after_a_burst_and_keep_what_is_not_flushed() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options {
+        tail_bytes: 5_000_000,
+        tail_age: Duration::from_secs(3600),
+        log_review_interval: Duration::from_millis(20),
+        ..Options::default()
+    };
+    let (Opened { mut store, .. }, reports) = open(dir.path(), options.clone());
+    let burst = Topic::Board(GroupId([2; 32]));
+    fill_topic(&mut store, &reports, &burst, 2, 8000);
+    wait_until(&mut store, |store| store.table_bytes() > 16_000_000);
+    let head = fill(&mut store, &reports, 15);
+    let length = |name| fs::metadata(dir.path().join("store").join(name)).unwrap().len();
+    wait_until(&mut store, |_| length("log-0") + length("log-1") < 7_000_000);
+    drop(store);
+
+    let (opened, _reports) = open(dir.path(), options);
+    assert_eq!(opened.condition, Condition::Intact);
+    assert_eq!(opened.store.logs(&TOPIC)[0].head, head);
+    assert_eq!(opened.store.logs(&burst)[0].head.position, 16_000);
+}
+
 #[test]
 fn a_disk_that_falls_behind_says_so() {
     let dir = tempfile::tempdir().unwrap();

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::epoch::{Announced, Incarnation};
-use tessellate_wire::ids::{SHARDS, common_shards};
+use tessellate_wire::ids::{common_shards, runs};
 use tessellate_wire::peer::Bequest;
 use tessellate_wire::{Federation, NodeId, RelayId};
 
@@ -121,16 +121,4 @@ impl Custody {
     pub fn disown_kept_votes(&mut self) {
         self.kept.iter_mut().for_each(|kept| kept.votes = None);
     }
-}
-
-/// The longest ranges of shards that pass the test.
-pub fn runs(is_in: impl Fn(u16) -> bool) -> Vec<Range<u16>> {
-    let mut runs: Vec<Range<u16>> = Vec::new();
-    for shard in (0..SHARDS).filter(|shard| is_in(*shard)) {
-        match runs.last_mut() {
-            Some(run) if run.end == shard => run.end += 1,
-            _ => runs.push(shard..shard + 1),
-        }
-    }
-    runs
 }

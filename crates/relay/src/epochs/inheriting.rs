@@ -64,11 +64,15 @@ impl Epochs {
         self.inheriting.insert(keeper, inheriting);
     }
 
-    pub fn handle_inherited(&mut self, host: &mut impl Host, heir: NodeId, bequest: Bequest) {
+    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Range<u16>) {
+        self.memory.keep_leftovers(host, shards);
+    }
+
+    /// Returns whether that releases the shards.
+    pub fn handle_inherited(&mut self, host: &mut impl Host, heir: NodeId, bequest: &Bequest) -> bool {
         let offered = self.memory.custody.bequests(host.federation(), host.id().relay);
-        if offered.iter().any(|(to, offered)| *to == heir && *offered == bequest) {
-            self.memory.note_handed_over(host, &bequest.shards);
-        }
+        let is_offered = offered.iter().any(|(to, offered)| *to == heir && offered == bequest);
+        is_offered.then(|| self.memory.note_handed_over(host, &bequest.shards)).is_some()
     }
 
     pub(super) fn handle_kept(&mut self, host: &mut impl Host, keeper: NodeId, findings: Findings) {

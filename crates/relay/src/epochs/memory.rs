@@ -9,11 +9,11 @@ use tessellate_storage::Store;
 use tessellate_wire::epoch::{
     Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
 };
-use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
+use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards, runs};
 use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, encode};
 
 use super::acceptor_row::AcceptorRow;
-use super::custody::{Contested, Custody, Kept, runs};
+use super::custody::{Contested, Custody, Kept};
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -137,6 +137,12 @@ impl Memory {
         for shards in runs(|shard| shards.contains(&shard) && !self.owned.contains(&shard)) {
             self.custody.keep(Kept { shards, owned_in: self.map_version, votes: Some(self.life()) });
         }
+        self.save(host);
+    }
+
+    /// The disk has records of these shards, and nothing is known of its votes for them.
+    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Range<u16>) {
+        self.custody.keep(Kept { shards, owned_in: 0, votes: None });
         self.save(host);
     }
 

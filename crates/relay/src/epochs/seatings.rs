@@ -7,6 +7,7 @@ use super::rows::ROSTERS;
 use crate::rows::{Table, parse};
 
 const ROSTERS_PER_TICK: usize = 64;
+const SEATINGS_PER_TICK: usize = 1024;
 
 pub fn groups_of(store: &dyn Store, user: UserId) -> Vec<GroupId> {
     let start = Table::Seatings.key(&user.0);
@@ -16,6 +17,14 @@ pub fn groups_of(store: &dyn Store, user: UserId) -> Vec<GroupId> {
 
 pub(super) fn note(store: &mut dyn Store, user: UserId, group: GroupId) {
     Table::Seatings.put(store, &[user.0, group.0].concat(), &group);
+}
+
+/// Searches a page for the seatings of groups that have left this node. Returns where the next begins.
+pub fn forget(store: &mut dyn Store, from: &[u8], has_left: impl Fn(GroupId) -> bool) -> Option<Vec<u8>> {
+    let rows = Table::Seatings.scan_from(store, from, SEATINGS_PER_TICK + 1);
+    let page = rows.iter().take(SEATINGS_PER_TICK);
+    page.filter(|(_, row)| has_left(parse(row))).for_each(|(key, _)| store.delete(key));
+    rows.get(SEATINGS_PER_TICK).map(|(key, _)| key[1..].to_vec())
 }
 
 /// A store of format 1 or 2 has rosters and no seatings. Each call notes those of a few more groups, and returns

@@ -2,16 +2,16 @@
 //!
 //! The keeper offers them at every tick, since only it knows that it has them. The heir pulls their records as from
 //! any peer, and has the acceptor copy their votes. It releases the keeper once it can vote for every group and has
-//! all those records on disk.
+//! all those records on disk. The keeper then [erases](super::space::shedding) its copy.
 
 use std::ops::Range;
 
 use rand::seq::IteratorRandom;
 use tessellate_storage::Store;
-use tessellate_wire::NodeId;
 use tessellate_wire::epoch::EpochPeerMessage;
-use tessellate_wire::ids::common_shards;
+use tessellate_wire::ids::{common_shards, runs};
 use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
+use tessellate_wire::{NodeId, Shard};
 
 use super::Owner;
 
@@ -20,6 +20,29 @@ const TICKS_PER_CALL: u64 = 16;
 impl<S: Store> Owner<S> {
     pub fn kept_shards(&self) -> Vec<Range<u16>> {
         self.shared.epochs.custody().kept_shards()
+    }
+
+    /// Takes the operator's word that this disk has the relay's last votes, but not for shards that it has erased.
+    pub fn vouch(&mut self, shards: &Range<u16>) {
+        for shards in runs(|shard| shards.contains(&shard) && !self.shedding.is_released(shard)) {
+            self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
+        }
+    }
+
+    /// Earlier releases left behind the shards that a node gave up. Those are erased only after a handover too.
+    pub(super) fn keep_leftovers(&mut self) {
+        let held = [self.kept_shards(), vec![self.shared.cx.shards.clone()]].concat();
+        let is_held = |shard| held.iter().any(|shards| shards.contains(&shard));
+        for shards in runs(|shard| !is_held(shard) && !self.shedding.is_released(shard)) {
+            let from = Shard(shards.start).first_key();
+            let topic = self.shared.store.topics(&from, 1).pop().map(|topic| topic.shard());
+            self.shared.with_epochs(|epochs, host| {
+                let group = epochs.groups(host, &from, 1).pop().map(|group| group.shard());
+                if topic.into_iter().chain(group).any(|shard| shards.contains(&shard.0)) {
+                    epochs.keep_leftovers(host, shards);
+                }
+            });
+        }
     }
 
     /// Returns the heirs.
@@ -57,7 +80,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn handle_inherited(&mut self, heir: NodeId, bequest: Bequest) {
-        self.shared.with_epochs(|epochs, host| epochs.handle_inherited(host, heir, bequest));
+        if self.shared.with_epochs(|epochs, host| epochs.handle_inherited(host, heir, &bequest)) {
+            self.shedding.begin(&mut self.shared.store, &bequest.shards);
+        }
     }
 }
 

@@ -44,6 +44,7 @@ use space::cut_queue::CutQueue;
 use space::erasing::Erasing;
 use space::reserve::Reserve;
 use space::reserve_share::ReserveShare;
+use space::shedding::Shedding;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
@@ -80,6 +81,7 @@ pub struct Owner<S> {
     reserve_share: ReserveShare,
     trims: Trims,
     erasing: Erasing,
+    shedding: Shedding,
     cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
@@ -92,11 +94,15 @@ impl<S: Store> Owner<S> {
         let now = cx.now();
         let continued = Table::Log.get(&store, &[]).filter(|_| boot == Boot::Current);
         Table::Log.delete(&mut store, &[]);
-        let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
+        let mut log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
         let feed = Feed::open(&mut store, cx.random(), now);
+        let shedding = Shedding::open(&mut store, &cx.shards);
         let mut shared = Shared::new(cx, store, boot);
-        // The disk has none of a gained shard's records.
+        // The disk has none of a gained shard's records, not even those that this node once logged there.
         let boot = if shared.epochs.has_gained_shards() { Boot::Lost } else { boot };
+        if boot == Boot::Lost && continued.is_some() {
+            log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
+        }
         let follower = Follower::open(&mut shared.store, boot, now);
         let mut owner = Owner {
             cuts: CutQueue::default(),
@@ -106,6 +112,7 @@ impl<S: Store> Owner<S> {
             reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
             shared,
+            shedding,
             feed,
             disk_behind_since: None,
             origin: Origin::new(log),
@@ -123,6 +130,7 @@ impl<S: Store> Owner<S> {
             reserve_share: ReserveShare::default(),
             lookups: RunningLookups::default(),
         };
+        owner.keep_leftovers();
         owner.follower.update_sources(&owner.shared, &mut owner.pulls);
         owner.report_health();
         owner
@@ -356,6 +364,7 @@ impl<S: Store> Owner<S> {
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.tend_cuts();
         self.erasing.step(&mut self.shared);
+        self.shedding.tick(&mut self.shared.store);
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.shared.store, now);

@@ -232,6 +232,43 @@ fn a_node_that_slept_through_another_owners_votes_does_not_offer_its_own() {
     }
 }
 
+/// The rows that name the group, and its topics.
+fn traces(world: &mut World, node: NodeId, group: GroupId) -> usize {
+    let store = world.store(node);
+    let rows = store.scan(&[]..&[u8::MAX], usize::MAX);
+    let names_group = |key: &[u8]| key.windows(32).any(|part| part == group.0);
+    rows.iter().filter(|(key, _)| names_group(key)).count()
+        + store.topics(&[], usize::MAX).iter().filter(|topic| topic.group() == Some(group)).count()
+}
+
+#[test]
+fn a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_return() {
+    let mut world = world_with_checkpoints(10);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    age(&mut world, ann, group);
+    save_and_vanish(&mut world, [ann, bob], group);
+    world.run_for(seconds(30));
+    for seat in 0..5 {
+        world.move_shards(relay(seat), &[1]);
+        world.kill(node(seat, 1));
+    }
+    let before = traces(&mut world, node(0, 0), group);
+    tell_all(&mut world);
+    world.run_for(seconds(30));
+    assert_eq!(traces(&mut world, node(0, 0), group), before, "no heir has them yet");
+
+    (0..5).for_each(|seat| world.start(node(seat, 1)));
+    world.run_for(seconds(10));
+    world.restart(node(0, 0));
+    world.run_for(seconds(40));
+    assert_eq!([0, 4].map(|seat| traces(&mut world, node(seat, 0), group)), [0, 0]);
+
+    (0..5).for_each(|seat| world.move_shards(relay(seat), &[0]));
+    tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
+}
+
 #[test]
 fn a_handover_outlasts_reboots_of_both_nodes() {
     let mut world = World::new(3);

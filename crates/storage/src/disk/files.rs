@@ -36,6 +36,18 @@ impl Files {
         let files = [open("log-0")?, open("log-1")?];
         Ok(Files { files, buffer: AlignedBuffer::new()?, end: None, block_start: Vec::new() })
     }
+
+    /// Cuts off what lies past `needed` bytes in each file, if that is most of it. None of that may be in use.
+    pub fn shrink_to(&mut self, needed: usize) -> io::Result<()> {
+        let kept = (needed + 1).next_multiple_of(BUFFER_BYTES);
+        for file in self.files.iter_mut().filter(|file| file.length > 2 * kept) {
+            file.writer.set_len(kept as u64)?;
+            // Or the next sync of a frame would wait for this.
+            file.writer.sync_data()?;
+            file.length = kept;
+        }
+        Ok(())
+    }
 }
 
 impl LogFiles for Files {

@@ -47,6 +47,8 @@ pub struct Options {
     /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.
     pub scrub_bytes_per_s: u64,
     pub scrub_interval: Duration,
+    /// The log's files are cut down to what they have needed in this time.
+    pub log_review_interval: Duration,
     /// Whether to read the store from the disk itself on opening. After a failed write, the system's page cache
     /// may hold as clean what the disk lacks, and a later sync succeeds without writing it.
     pub distrusts_page_cache: bool,
@@ -130,7 +132,7 @@ impl DiskStore {
         self.backend.is_backlogged(self.active.bytes())
     }
 
-    /// The table's size. The log adds about twice [`Options::tail_bytes`].
+    /// The table's size. The log adds up to about twice [`Options::tail_bytes`].
     pub fn table_bytes(&self) -> u64 {
         self.backend.table().disk_bytes()
     }
@@ -161,6 +163,7 @@ impl Default for Options {
             max_unsynced_bytes: 16 << 20,
             scrub_bytes_per_s: 16 << 20,
             scrub_interval: Duration::from_secs(6 * 3600),
+            log_review_interval: Duration::from_secs(60),
             distrusts_page_cache: false,
         }
     }

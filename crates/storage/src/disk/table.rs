@@ -28,6 +28,8 @@ const MOVE_BYTES: u64 = 16 << 20;
 const LISTED_VALUES: u64 = 500_000;
 /// Reclaiming leaves this much of the disk to the log and to flushes.
 const SPARE_BYTES: u64 = 16 << 20;
+/// An entry's lengths, sequence number and share of the filters, at most.
+const ENTRY_OVERHEAD_BYTES: u64 = 16;
 pub const INDEX: &str = "index";
 
 pub struct DiskTable {
@@ -127,6 +129,15 @@ impl DiskTable {
             }
         }
         Ok(())
+    }
+
+    /// About what the index would take if it were compacted.
+    pub fn live_index_bytes(&self) -> Outcome<u64> {
+        let mut entries = (self.reader().version.range)(Vec::new()..vec![u8::MAX]);
+        entries.try_fold(0, |bytes, entry| {
+            let (key, stored) = entry?;
+            Ok(bytes + (key.len() + stored.len()) as u64 + ENTRY_OVERHEAD_BYTES)
+        })
     }
 
     /// Whether this much can be rewritten without filling the disk, which would stop the node.

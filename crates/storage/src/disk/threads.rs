@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -187,7 +187,21 @@ impl Shared {
         work: Receiver<Work>,
         flusher: Sender<FlushWork>,
     ) -> Outcome<()> {
-        while let Ok(first) = work.recv() {
+        let (mut review_at, mut needed) = (Instant::now() + self.options.log_review_interval, 0);
+        loop {
+            needed = wal.generation_bytes().max(needed);
+            if Instant::now() >= review_at {
+                // Until a flush has ended, the other file is in use too.
+                if !self.is_flushing.load(Acquire) {
+                    wal.files.shrink_to(std::mem::take(&mut needed))?;
+                }
+                review_at = Instant::now() + self.options.log_review_interval;
+            }
+            let first = match work.recv_timeout(review_at.saturating_duration_since(Instant::now())) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => break,
+            };
             let (mut last, mut bytes, mut sealed) = (None::<Ticket>, 0, None);
             for item in std::iter::once(first).chain(work.try_iter()) {
                 match item {
@@ -212,6 +226,7 @@ impl Shared {
                 self.table.gauge.count(Instant::now(), bytes);
             }
             if let Some(tail) = sealed {
+                needed = wal.generation_bytes().max(needed);
                 _ = flusher.send(FlushWork::Flush(tail, wal.seal()));
             }
         }

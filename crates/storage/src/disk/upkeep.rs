@@ -38,13 +38,16 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
             Err(RecvTimeoutError::Timeout) => table.refresh(),
         }
         table.index.check_compactor()?;
+        let mut is_index_sparse = false;
         if Instant::now() >= next_scrub {
             cursor = scrub(table, cursor, step_bytes)?;
             if cursor.is_empty() {
                 shared.scrubs_finished.fetch_add(1, Relaxed);
                 next_scrub = Instant::now() + options.scrub_interval;
-                // For what died before the start, or found no room to move.
+                // For what died before the start, was not counted, or found no room to move.
                 is_search_due = table.heap_bytes() > LEAST_SEARCHED_BYTES;
+                is_index_sparse = table.index.disk_bytes() > LEAST_SEARCHED_BYTES
+                    && table.index.disk_bytes() > 2 * table.live_index_bytes()?;
             }
         }
         // Waiting until half is dead means that a byte is rewritten about once for this.
@@ -57,7 +60,7 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
             table.reclaim_heap()?;
             (heap_bytes, maybe_dead) = (table.heap_bytes(), 0);
         }
-        if is_half_dead {
+        if is_half_dead || is_index_sparse {
             if table.has_room_for(table.index.disk_bytes())? {
                 table.index.compact()?;
             }

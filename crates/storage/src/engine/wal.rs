@@ -67,6 +67,11 @@ impl<F: LogFiles> Wal<F> {
         self.at.frame
     }
 
+    /// How much of the current file its frames take.
+    pub fn generation_bytes(&self) -> usize {
+        self.offset
+    }
+
     pub fn push(&mut self, commit: Bytes) {
         self.commits.push(commit);
     }

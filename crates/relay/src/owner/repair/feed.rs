@@ -11,7 +11,7 @@ use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
-use tessellate_wire::{NodeId, Set, Time, Topic};
+use tessellate_wire::{NodeId, Set, Shard, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::rows::Table;
@@ -108,7 +108,7 @@ impl Feed {
 
     pub fn prune(&mut self, store: &mut impl Store, followers: impl Iterator<Item = NodeId>) {
         let stored = followers.map(|peer| self.followers.get(&peer).copied().unwrap_or(0)).min();
-        let wanted = stored.unwrap_or(0).max(self.rows.next.saturating_sub(MAX_ROWS));
+        let wanted = stored.unwrap_or(self.finished).max(self.rows.next.saturating_sub(MAX_ROWS));
         let first = wanted.min(self.rows.first + PRUNED_PER_TICK);
         if first > self.rows.first {
             (self.rows.first..first)
@@ -134,7 +134,7 @@ impl Feed {
             Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
         });
         let known = ask.since.and_then(|mark| Some((self.sequence_of(store, &mark)?, mark.listing_from)));
-        let first_key = (ask.shards.start.min(SHARDS - 1) << 4).to_be_bytes().to_vec();
+        let first_key = Shard(ask.shards.start.min(SHARDS - 1)).first_key();
         let (sequence, listing_from) = known.unwrap_or((self.finished, Some(first_key)));
         let fresh = Told { before: self.finished, ended_at: self.era_began, topics: Set::default() };
         let told = told.map_or(fresh, |(.., told)| told);

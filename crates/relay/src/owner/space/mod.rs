@@ -9,6 +9,7 @@ mod quota;
 pub mod reserve;
 pub mod reserve_share;
 mod samples;
+pub mod shedding;
 pub mod snapshot_list;
 pub mod snapshot_questions;
 mod snapshots;

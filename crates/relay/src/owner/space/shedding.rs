@@ -1,0 +1,136 @@
+//! Giving back the space of shards that their heir has taken over, one shard after another.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessellate_storage::Store;
+use tessellate_wire::ids::{SHARDS, runs};
+use tessellate_wire::{NodeId, Shard};
+
+use crate::epochs::seatings;
+use crate::owner::rows::Table;
+use crate::rows::parse;
+
+/// A scan, a row or a topic counts as one, and a large row as more.
+const WORK_PER_TICK: usize = 1024;
+const BYTES_PER_WORK: usize = 16 << 10;
+/// A scan reads its rows, and one may have megabytes.
+const PAGE: usize = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Shedding {
+    /// Handed over, and not owned since.
+    released: Vec<Range<u16>>,
+    /// Those that are still on the disk, in turn. Only the very first may be partly erased.
+    unerased: Vec<Range<u16>>,
+    /// Where the search for erased groups' seatings goes on. It follows the last shard.
+    seatings_from: Option<Vec<u8>>,
+    #[serde(skip)]
+    cursor: Cursor,
+}
+
+/// Within the first shard: the place in [`Table::BY_SHARD`], after which come the topics, and the last id erased.
+#[derive(Default)]
+struct Cursor {
+    table: usize,
+    id: Vec<u8>,
+}
+
+impl Shedding {
+    /// Call it before anything reads the store. A shard that has come back must be whole or gone, never half erased.
+    pub fn open(store: &mut impl Store, owned: &Range<u16>) -> Shedding {
+        let mut shedding: Shedding = Table::Shedding.get(store, &[]).unwrap_or_default();
+        if let Some(shard) = shedding.first().filter(|shard| owned.contains(shard)) {
+            while shedding.first() == Some(shard) {
+                shedding.erase_page(store, shard);
+            }
+        }
+        let others = |shards: &Range<u16>| runs(|shard| shards.contains(&shard) && !owned.contains(&shard));
+        shedding.released = shedding.released.iter().flat_map(others).collect();
+        shedding.unerased = shedding.unerased.iter().flat_map(others).collect();
+        shedding.save(store);
+        shedding
+    }
+
+    pub fn is_released(&self, shard: u16) -> bool {
+        self.released.iter().any(|shards| shards.contains(&shard))
+    }
+
+    pub fn begin(&mut self, store: &mut impl Store, shards: &Range<u16>) {
+        self.unerased.extend(runs(|shard| shards.contains(&shard) && !self.is_released(shard)));
+        self.released = runs(|shard| shards.contains(&shard) || self.is_released(shard));
+        self.seatings_from = Some(Vec::new());
+        self.save(store);
+    }
+
+    pub fn tick(&mut self, store: &mut impl Store) {
+        if self.first().is_none() && self.seatings_from.is_none() {
+            return;
+        }
+        let mut work = 0;
+        while let Some(shard) = self.first().filter(|_| work < WORK_PER_TICK) {
+            work += self.erase_page(store, shard);
+        }
+        if let Some(from) = self.seatings_from.take_if(|_| work == 0) {
+            self.seatings_from = seatings::forget(store, &from, |group| self.is_released(group.shard().0));
+        }
+        self.save(store);
+    }
+
+    fn first(&self) -> Option<u16> {
+        self.unerased.first().map(|shards| shards.start)
+    }
+
+    /// Returns the work done.
+    fn erase_page(&mut self, store: &mut impl Store, shard: u16) -> usize {
+        let Cursor { table, id } = &mut self.cursor;
+        if id.is_empty() {
+            *id = Shard(shard).first_key();
+            (*table == 0).then(|| forget_marks(store, shard));
+        }
+        let (count, bytes) = match Table::BY_SHARD.get(*table) {
+            Some(table) => erase_rows(store, *table, shard, id),
+            None => (erase_topics(store, shard, id), 0),
+        };
+        if count < PAGE {
+            (*table, *id) = ((*table + 1) % (Table::BY_SHARD.len() + 1), Vec::new());
+            self.unerased[0].start += u16::from(*table == 0);
+            self.unerased.retain(|shards| !shards.is_empty());
+        }
+        1 + count + bytes / BYTES_PER_WORK
+    }
+
+    fn save(&self, store: &mut impl Store) {
+        Table::Shedding.put(store, &[], self);
+    }
+}
+
+/// Returns how many rows that was, and their bytes.
+fn erase_rows(store: &mut impl Store, table: Table, shard: u16, from: &mut Vec<u8>) -> (usize, usize) {
+    let end = if shard + 1 < SHARDS { table.key(&Shard(shard + 1).first_key()) } else { vec![table as u8 + 1] };
+    let rows = store.scan(&table.key(from)[..]..&end[..], PAGE);
+    for (key, _) in &rows {
+        store.delete(key);
+        *from = key[1..].to_vec();
+    }
+    (rows.len(), rows.iter().map(|(_, row)| row.len()).sum())
+}
+
+fn erase_topics(store: &mut impl Store, shard: u16, from: &mut Vec<u8>) -> usize {
+    let mut topics = store.topics(from, PAGE);
+    topics.retain(|topic| topic.shard().0 == shard);
+    for topic in &topics {
+        store.remove(topic);
+        *from = topic.key().to_vec();
+    }
+    topics.len()
+}
+
+/// They say that the disk has a peer's records up to some point, and would be believed if the shard came back.
+fn forget_marks(store: &mut impl Store, shard: u16) {
+    for (key, _) in Table::Marks.scan_from(store, &[], usize::MAX) {
+        if parse::<(NodeId, Range<u16>)>(&key[1..]).1.contains(&shard) {
+            store.delete(&key);
+        }
+    }
+}
