@@ -284,6 +284,9 @@ impl Driver {
             self.core.set_charter(home.charter.clone());
         } else if !home.is_charter_stored() {
             // A new start would not know of it. Until then the node is like any that has yet to hear.
+        } else if home.has_new_key() && home.can_start_again() {
+            // Peers refuse the old key, so nothing is saved here until the new one is in use. Its handshakes carry the news.
+            self.leave(exit, now, now);
         } else if home.has_new_key() {
             self.leave(exit, now + ANNOUNCEMENT, now + LONGEST_DRAIN);
         } else if home.has_new_shards() {

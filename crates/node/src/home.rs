@@ -120,6 +120,12 @@ impl Home {
         self.charter.federation.operator(self.id.relay).current_key() != self.signer.secret.public()
     }
 
+    /// Whether the node's file of keys has its relay's current one.
+    pub fn can_start_again(&self) -> bool {
+        let keys = KeyFile::load(&self.dir.join(&self.config.keys));
+        keys.is_ok_and(|keys| keys.signer(&self.charter.federation).is_some())
+    }
+
     /// Whether the node is now to own other shards than it started with.
     pub fn has_new_shards(&self) -> bool {
         let duty = |info: &NodeInfo| (!info.shards.is_empty()).then(|| (info.shards.clone(), info.gained_at));
