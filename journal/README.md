@@ -318,7 +318,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Operators and disks
 
 - [A node that missed a map disowned or withheld its votes](bugs/two-maps-at-once-disown-votes.md)
-- **Open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
+- **Partly open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
+- [A node never freed the shards that it gave up, or its log's files](bugs/given-up-shards-never-freed.md)
+- [A relay that rotated its key stayed out for two seconds more](bugs/rotation-stalls-editors.md)
 - [A device with an old file could not connect once all five keys had changed](bugs/ops-all-keys-rotated-locks-out.md)
 - [A drain made the heir disown the votes of its own shards](bugs/ops-drain-discards-heirs-votes.md)
 - [A drained node stopped before anyone had its map](bugs/operating-drained-node-tells-nobody.md)

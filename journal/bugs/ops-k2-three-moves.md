@@ -39,3 +39,15 @@ Release 0.4.0 was also stopped for real in three ways: three replacements, three
 
 A replaced node runs until its heir has started, so a script that waits for it to exit first must change, and the two cannot share an address. The wire has four new messages. The store has one new row. The heir makes one more pass over the groups' fingerprints.
 Replacing an *operator* still has no handover, since the old one may be the reason for it.
+
+## Scripts that wait for the old node first
+
+Three testers' scripts wait for the replaced node to exit before they start its heir, and now wait for ever. The manual of 0.4.0 did not ask for that order, but it worked. No safe way to let them finish was found:
+
+| Design | Why not |
+|---|---|
+| The keeper exits after a while, once the other four relays hold all that it has | This is the last row of the table above. It would do for one mover. Of three, none could go, since each needs the other two. |
+| The keeper leaves its votes and records with two relays that are not moving | Three movers could then go, but one lost disk would stop their shards for good. |
+| The process exits, and leaves a detached one as the keeper | systemd and containers end that one too, and exit code 0 tells the operator that the machine may go. |
+
+So `replace-node` and the keeper's log now say what the node is waiting for. An operator who stops the old node by hand finishes too, as after a lost disk.

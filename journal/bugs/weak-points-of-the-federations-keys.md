@@ -1,11 +1,24 @@
-# The federation's keys have three weak points (open)
+# The federation's keys have three weak points (partly open)
 
-**Found by** a model, when [changes to the federation](../federation-changes.md) were designed. None is within the guarantees.
+**Found by** a model, when [changes to the federation](../federation-changes.md) were designed. Two cannot be mended, and are now in the guarantees' "What cannot hold". The third needs a feature.
 
-| Weak point | Why it is still there |
+## One lying operator can fork the chain of amendments
+
+Two pairs of honest operators each endorse another proposal, and the liar endorses both. The federation outlives two operators, so three must be able to replace them. A pair that endorses with the liar cannot tell whether the other two are gone or are endorsing something else. These ways round were reasoned through:
+
+| Design | Why not |
 |---|---|
-| One lying operator can fork the chain of amendments, if two pairs of honest ones each endorse another proposal. | Two sets of three among five may share only the liar, so no rule with three endorsements prevents it. Four would. But then no operator could be replaced while one other is away, and amendments that already have three must stay valid, so a liar could go on using the old form. |
-| Whoever holds three retired keys can mislead a device that has a file from before their retirement. | That device knows nothing that the thief does not. Only a newer file helps, so retired keys must be destroyed. |
-| The key that signs tokens cannot be changed. | It needs a new kind of amendment and a command, which is a feature. A stolen one admits users to the relays, and to no group. |
+| Four endorsements, under a new signing purpose so that the liar cannot use the old form | It works. But two operators that are gone could never be replaced, and a liar could stop the replacement of one, or of a stolen key. Every operator's procedure would change too. |
+| Three of the four *other* seats, with a chain for each seat | Two such sets share two seats, so one seat's chain cannot fork. But amendments of different seats must then merge in any order, so retired keys could endorse a "concurrent" one for ever. |
+| `endorse` first tells the running relays, and refuses if they know a rival | A fork would then also need the pairs to be cut off from each other, as a group's does. The proof still applies, and keys could no longer sign offline. It is a new protocol, and was not built. |
+| The branch with more endorsements wins later | Certificates name a key by its place in the seat's list, so the losing branch's epochs would stop verifying. |
 
-**Test.** `one_lying_operator_cannot_fork_the_keys` shows the first, and is marked as expected to fail.
+`one_lying_operator_cannot_fork_the_keys` shows the fork, and `the_two_sides_of_a_fork_refuse_each_others_keys` that it is noticed.
+
+## Three retired keys mislead a device with an old file
+
+That device knows nothing that the thief does not. An expiry date on the file would only narrow the window, and would lock out every app that is not updated. Keys that erase their past by themselves are the same as destroying retired keys, which the manual asks for.
+
+## The key that signs tokens cannot be changed (open)
+
+It needs a new kind of amendment and a command, which is a feature. A stolen one admits users to the relays, and to no group. `the_key_that_signs_tokens_can_be_changed` is marked as expected to fail.

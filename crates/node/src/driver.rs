@@ -89,6 +89,12 @@ impl Driver {
             tracing::warn!(?shards, "taking the operator's word that this disk has the relay's last votes");
             core.vouch(&shards);
         }
+        if let shards @ [_, ..] = &core.kept_shards()[..] {
+            tracing::info!(
+                ?shards,
+                "keeping these until their new owner has them; start it if it is not running"
+            );
+        }
         if home.info.is_none() {
             core.drain();
         }

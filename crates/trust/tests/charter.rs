@@ -176,11 +176,29 @@ fn a_handshake_takes_a_later_key_only_of_that_seat_and_only_if_it_is_endorsed() 
     assert!(!is_accepted(10, &amended(&other_seat, 0, 10, &[(1, 1), (2, 2), (4, 4)])), "one key is retired");
 }
 
-/// Seat 0 endorses both proposals, and each of the others endorses one.
+/// Seat 0 endorses both proposals, and each of the others endorses one. The guarantees say why this cannot hold.
 #[test]
 #[should_panic(expected = "both amendments pass")]
 fn one_lying_operator_cannot_fork_the_keys() {
     let [first, second] = [(10, 1, 2), (20, 3, 4)]
         .map(|(new, a, b)| amended(&founding(), 0, new, &[(0, 0), (a, a as u8), (b, b as u8)]));
     assert!(founding().merge(&first).is_err() || founding().merge(&second).is_err(), "both amendments pass");
+}
+
+#[test]
+fn the_two_sides_of_a_fork_refuse_each_others_keys() {
+    for other_seat in [0, 4] {
+        let first = amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]);
+        let second = amended(&founding(), other_seat, 20, &[(0, 0), (3, 3), (4, 4)]);
+        assert_eq!([first.merge(&second), second.merge(&first)], [const { Err(CharterError::Unrelated) }; 2]);
+    }
+}
+
+/// No kind of amendment names that key yet. Once one does, the later charter should carry it.
+#[test]
+#[should_panic(expected = "the stolen key stays")]
+fn the_key_that_signs_tokens_can_be_changed() {
+    let mut later = founding();
+    later.federation.admission_key = key(98).public();
+    assert_eq!(founding().merge(&later), Ok(Some(later.clone())), "the stolen key stays");
 }

@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_storage::Store;
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet};
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Topic};
 
 use crate::support::{Membership, seconds};
 use crate::trimming::{age, world_with_checkpoints};
@@ -266,6 +267,29 @@ fn a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_retu
 
     (0..5).for_each(|seat| world.move_shards(relay(seat), &[0]));
     tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
+}
+
+/// Such a disk has the shards' rows and no note of them. Its votes may be the way back, so it waits for an owner's word.
+#[test]
+fn shards_that_an_earlier_release_left_behind_are_handed_over_and_freed() {
+    let mut world = World::new(11);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    save_and_vanish(&mut world, [ann, bob], group);
+    world.move_shards(relay(0), &[1]);
+    world.kill(node(0, 1));
+    tell_all(&mut world);
+    world.feed_node(node(0, 0), |core| core.store_mut().delete(b"Ncustody"));
+    world.run_for(seconds(1));
+    world.restart(node(0, 0));
+    world.run_for(seconds(30));
+    assert!(world.store(node(0, 0)).topics(&[], usize::MAX).contains(&Topic::Board(group)));
+    assert!(!world.status(node(0, 0)).unwrap().kept_shards.is_empty());
+
+    world.start(node(0, 1));
+    world.run_for(seconds(40));
+    assert_eq!(traces(&mut world, node(0, 0), group), 0);
     assert_whole(&mut world, bob, group);
 }
 

@@ -80,8 +80,11 @@ impl Command {
             Command::DrainNode { change, number } => change.apply(|nodes, _| drain(nodes, number)),
             Command::ReplaceNode { change, number, node } => {
                 let is_running = !change.unchecked;
-                change
-                    .apply(|nodes, new| replace(nodes, number, NodeInfo { number: new?, ..node }, is_running))
+                change.apply(|nodes, new| {
+                    replace(nodes, number, NodeInfo { number: new?, ..node }, is_running)
+                })?;
+                eprintln!("Start the new node next. The old one exits only once that has its shards.");
+                Ok(())
             }
             Command::Rebalance { change } => change.apply(|nodes, _| {
                 rebalance(nodes);

@@ -65,6 +65,20 @@ fn a_rotation_spreads_from_a_node_that_was_down_when_it_was_made() {
     }
 }
 
+/// Its peers refuse the old key, so until it has started over it can do nothing for anyone.
+#[test]
+fn a_node_does_not_linger_with_a_retired_key() {
+    let relays = Relays::start();
+    rotate(&relays, "washington");
+    let mut lingering = 0;
+    eventually(|| {
+        let report = relays.node(0).report().ok().filter(|report| report.edition.generation == 1);
+        lingering += usize::from(report.as_ref().is_some_and(|report| report.is_draining));
+        report.is_some_and(|report| report.is_ready())
+    });
+    assert!(lingering <= 1, "it answered {lingering} times, and not only in the turn that brought the news");
+}
+
 #[test]
 fn a_rotation_reaches_the_owners_of_other_shards_in_a_quiet_federation() {
     let mut relays = Relays::start_with(2, |_| {});

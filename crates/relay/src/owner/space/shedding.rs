@@ -107,7 +107,8 @@ impl Shedding {
 
 /// Returns how many rows that was, and their bytes.
 fn erase_rows(store: &mut impl Store, table: Table, shard: u16, from: &mut Vec<u8>) -> (usize, usize) {
-    let end = if shard + 1 < SHARDS { table.key(&Shard(shard + 1).first_key()) } else { vec![table as u8 + 1] };
+    let end =
+        if shard + 1 < SHARDS { table.key(&Shard(shard + 1).first_key()) } else { vec![table as u8 + 1] };
     let rows = store.scan(&table.key(from)[..]..&end[..], PAGE);
     for (key, _) in &rows {
         store.delete(key);
