@@ -100,6 +100,7 @@ impl Table {
         Table::Snapshots,
         Table::Released,
         Table::Usage,
+        Table::Samples,
     ];
 
     pub fn key(self, id: &[u8]) -> Vec<u8> {
