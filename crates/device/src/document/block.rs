@@ -31,7 +31,7 @@ pub(super) struct Block<'a> {
     pub content: Content<'a>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Anchor<'a> {
     /// Its neighbours when it was inserted. Only a collected block has neither.
     Between { left: Option<Id>, right: Option<Id> },
@@ -45,7 +45,7 @@ pub(super) enum Parent<'a> {
     Type(Id),
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Content<'a> {
     /// Deleted, and its place is forgotten too.
     Collected,

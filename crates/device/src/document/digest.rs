@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tessellate_wire::Hash;
 
-use super::block::{Content, kind};
+use super::block::{Block, Content, kind};
 use super::json::{self, Json};
 use super::reader::{Checked, Reader, Token};
 use super::union::Union;
@@ -16,23 +16,22 @@ use super::writer::Writer;
 
 impl Union<'_> {
     pub fn digest(&self) -> Hash {
-        let bytes = self.encode_with(|writer, block| {
-            let (Content::List { kind, bytes } | Content::Single { kind, bytes }) = block.content else {
-                return;
-            };
-            let mut reader = Reader::new(bytes);
-            match kind {
-                kind::VALUES => (0..block.ids.len()).try_for_each(|_| write_value(writer, &mut reader)),
-                kind::EMBED => write_encoded_json(writer, &mut reader),
-                kind::FORMAT => {
-                    copy_text(writer, &mut reader).and_then(|()| write_encoded_json(writer, &mut reader))
-                }
-                kind::SUBDOCUMENT => copy_text(writer, &mut reader),
-                _ => return writer.0.extend(bytes),
-            }
-            .expect("it has been read before");
-        });
-        Hash::of_parts(&[&bytes])
+        Hash::of_parts(&[&self.encode_with(Writer::values_however_spelt)])
+    }
+}
+
+impl Writer {
+    pub fn values_however_spelt(&mut self, block: &Block) {
+        let (Content::List { kind, bytes } | Content::Single { kind, bytes }) = block.content else { return };
+        let mut reader = Reader::new(bytes);
+        match kind {
+            kind::VALUES => (0..block.ids.len()).try_for_each(|_| write_value(self, &mut reader)),
+            kind::EMBED => write_encoded_json(self, &mut reader),
+            kind::FORMAT => copy_text(self, &mut reader).and_then(|()| write_encoded_json(self, &mut reader)),
+            kind::SUBDOCUMENT => copy_text(self, &mut reader),
+            _ => return self.0.extend(bytes),
+        }
+        .expect("it has been read before");
     }
 }
 

@@ -3,6 +3,7 @@
 //! A board is its updates, which [`BoardState`] holds and merges. A library's [`Document`] only shows them.
 
 mod block;
+mod copies;
 mod digest;
 mod gate;
 mod ids;
@@ -16,6 +17,7 @@ pub(crate) mod outline;
 mod pairs;
 mod pruning;
 mod reader;
+mod rivals;
 mod state;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;

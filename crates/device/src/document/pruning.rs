@@ -45,9 +45,7 @@ struct Layout {
 
 impl<'a> Union<'a> {
     pub fn pruned(mut self) -> Union<'a> {
-        let layout = Layout::of(&self);
-        self.deleted = self.deleted.runs().chain(layout.overwritten(&self.blocks)).collect();
-        let fates = self.fates(&layout);
+        let (layout, fates) = self.lay_out();
         let fate_of = |home: &Home| match home {
             Home::Unknown => Fate::Shown,
             Home::Nowhere => Fate::Dropped,
@@ -69,6 +67,21 @@ impl<'a> Union<'a> {
             }
         }
         Union { blocks, deleted, forgotten: self.forgotten }
+    }
+
+    /// The ids that are known to lie in no deleted type, whether or not they are deleted themselves.
+    pub fn outside_deleted_types(mut self) -> IdSet {
+        let (layout, fates) = self.lay_out();
+        let is_outside = |home: &Home| matches!(home, Home::In(chain) if fates[*chain] == Fate::Shown);
+        self.blocks.iter().zip(&layout.homes).filter(|(_, home)| is_outside(home)).map(|(block, _)| block.ids).collect()
+    }
+
+    /// Also deletes the values that are overwritten.
+    fn lay_out(&mut self) -> (Layout, Vec<Fate>) {
+        let layout = Layout::of(self);
+        self.deleted = self.deleted.runs().chain(layout.overwritten(&self.blocks)).collect();
+        let fates = self.fates(&layout);
+        (layout, fates)
     }
 
     /// Adds what remains of a block that is deleted all through, or not at all.

@@ -5,11 +5,13 @@ use tessellate_wire::Set;
 
 use super::BadUpdate;
 use super::block::Detail;
+use super::copies::Findings;
 use super::gate::Gate;
 use super::ids::{Id, IdSet, Ids};
 use super::outline::{Part, outline};
 use super::pairs::Pairs;
 use super::reader::Reader;
+use super::rivals::{Rivals, has_rivals_from};
 use super::union::Union;
 use super::writer::Writer;
 
@@ -26,6 +28,7 @@ pub struct BoardState {
     /// What has passed the gate since the last call of [`BoardState::take_showable`].
     showable: Vec<Bytes>,
     pairs: Pairs,
+    rivals: Rivals,
     /// Since the last call of [`BoardState::take_split`].
     has_split_pair: bool,
     keeps_history: bool,
@@ -53,6 +56,9 @@ impl BoardState {
     pub fn add(&mut self, update: Bytes) -> Result<(), BadUpdate> {
         let outline = Outline::of(&update)?;
         for ids in outline.inserted {
+            if self.held.overlaps(ids) {
+                self.rivals.note_repeat(self.updates.len());
+            }
             self.held.insert(ids);
             self.missing.remove(ids);
             let later = Ids { start: self.held.unbroken(ids.client), end: u32::MAX, ..ids };
@@ -119,6 +125,36 @@ impl BoardState {
     /// Whether the updates that were added since the last call may have split a surrogate pair.
     pub fn take_split(&mut self) -> bool {
         std::mem::take(&mut self.has_split_pair)
+    }
+
+    /// Whether the updates that were added since the last call give an id another place or content than another
+    /// update does. A document may then show the copy that has lost, and must be filled afresh.
+    pub fn take_rivals(&mut self) -> bool {
+        let is_whole = self.is_whole();
+        self.rivals.review(self.updates.iter().map(|update| &update[..]), is_whole)
+    }
+
+    /// Whether [`BoardState::take_rivals`] has ever found any.
+    pub(crate) fn has_rivals(&self) -> bool {
+        self.rivals.are_found
+    }
+
+    /// Whether these updates, which have been checked, only repeat what the board holds.
+    pub(crate) fn has_all(&self, updates: &[&[u8]]) -> bool {
+        let (union, findings) = self.gather(updates);
+        let (own, both) = (self.pruned_with(&[]), self.pruned_with(updates));
+        !has_rivals_from(self.updates.len(), union, findings)
+            && both.forgotten == own.forgotten
+            && both.beyond(&own).is_empty()
+    }
+
+    /// Refuses an edit that uses an id of the board for something else. It could displace what is there.
+    pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
+        let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
+        match is_repeat && self.gather(&[update]).1.last_rival == Some(self.updates.len()) {
+            true => Err("the board has other content under its ids, since two documents have shared a client id".into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether something waits for an update that has not come.
@@ -228,6 +264,7 @@ impl BoardState {
     pub(crate) fn fold(&mut self) -> Bytes {
         let folded = Bytes::from(self.encode());
         self.updates = vec![folded.clone()];
+        self.rivals.handle_fold();
         folded
     }
 
@@ -258,11 +295,14 @@ impl BoardState {
         }
     }
 
+    /// The board's own copies count ahead of those in `readable`.
+    fn gather<'a>(&'a self, readable: &[&'a [u8]]) -> (Union<'a>, Findings) {
+        let updates = self.updates.iter().map(|update| &update[..]).chain(readable.iter().copied());
+        Union::gather(updates, self.updates.len()).expect("they have been read before")
+    }
+
     fn pruned_with<'a>(&'a self, readable: &[&'a [u8]]) -> Union<'a> {
-        let union_with = |others: &[&'a [u8]]| {
-            let updates = self.updates.iter().map(|update| &update[..]).chain(others.iter().copied());
-            Union::of(updates).expect("they have been read before")
-        };
+        let union_with = |others: &[&'a [u8]]| self.gather(others).0;
         let union = union_with(readable);
         let Some(wish) = self.wish.as_ref().filter(|_| union.forgotten.is_none()) else {
             return union.pruned();

@@ -2,6 +2,7 @@
 
 use super::BadUpdate;
 use super::block::{Block, Detail};
+use super::copies::{Findings, choose};
 use super::ids::{Id, IdSet, Ids};
 use super::reader::{Piece, Reader};
 
@@ -15,10 +16,22 @@ pub(super) struct Union<'a> {
 }
 
 impl<'a> Union<'a> {
-    /// Of several copies of an id, the richest counts, and of those the first.
     pub fn of(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<Union<'a>, BadUpdate> {
+        Ok(Union::gather(updates, usize::MAX)?.0)
+    }
+
+    /// Updates from `first_spare` on add only what the others lack. The findings are by updates' numbers.
+    pub fn gather(
+        updates: impl IntoIterator<Item = &'a [u8]>,
+        first_spare: usize,
+    ) -> Result<(Union<'a>, Findings), BadUpdate> {
         let (mut blocks, mut deleted, mut forgotten) = (Vec::new(), Vec::new(), None::<IdSet>);
-        for update in updates.into_iter().filter(|update| !update.is_empty()) {
+        let mut starts = Vec::new();
+        for update in updates {
+            starts.push(blocks.len());
+            if update.is_empty() {
+                continue;
+            }
             Reader::new(update).update(|piece| match piece {
                 Piece::Block(block) => {
                     deleted.extend(Some(block.ids).filter(|_| block.detail() < Detail::Content));
@@ -31,7 +44,12 @@ impl<'a> Union<'a> {
                 }
             })?;
         }
-        Ok(Union { blocks: without_repeats(blocks), deleted: deleted.into_iter().collect(), forgotten })
+        let (blocks, mut findings) = choose(&blocks, starts.get(first_spare).copied().unwrap_or(usize::MAX));
+        let half_collected = findings.half_collected.iter_mut().map(|(_, last)| last);
+        for index in findings.last_rival.iter_mut().chain(half_collected) {
+            *index = starts.partition_point(|start| start <= index) - 1;
+        }
+        Ok((Union { blocks, deleted: deleted.into_iter().collect(), forgotten }, findings))
     }
 
     /// The index of the block that has the id.
@@ -72,31 +90,4 @@ pub(super) fn cut<'a>(mut block: Block<'a>, set: &IdSet) -> impl Iterator<Item =
 
 fn outside<'a>(block: Block<'a>, set: &IdSet) -> impl Iterator<Item = Block<'a>> {
     cut(block, set).filter(|(_, is_in)| !is_in).map(|(piece, _)| piece)
-}
-
-fn without_repeats(blocks: Vec<Block>) -> Vec<Block> {
-    let mut order: Vec<(Ids, usize)> = blocks.iter().map(|block| block.ids).zip(0..).collect();
-    order.sort_by_key(|(ids, _)| ids.first());
-    let (mut kept, mut rest) = (Vec::with_capacity(blocks.len()), &mut order[..]);
-    while let Some(&(mut span, _)) = rest.first() {
-        let overlapping = rest.iter().take_while(|(ids, _)| {
-            let overlaps = span.overlaps(ids);
-            span.end = if overlaps { span.end.max(ids.end) } else { span.end };
-            overlaps
-        });
-        let count = overlapping.count();
-        let copies = rest.split_off_mut(..count).expect("they were counted in it");
-        if let [(_, only)] = copies {
-            kept.push(blocks[*only]);
-            continue;
-        }
-        copies.sort_by_key(|(_, index)| (std::cmp::Reverse(blocks[*index].detail()), *index));
-        let (start, mut covered) = (kept.len(), IdSet::default());
-        for (ids, index) in copies {
-            kept.extend(outside(blocks[*index], &covered));
-            covered.insert(*ids);
-        }
-        kept[start..].sort_by_key(|block| block.ids.start);
-    }
-    kept
 }
