@@ -50,6 +50,8 @@ pub(crate) enum Table {
     Wishes = b'W',
     /// By group: the notice of the own snapshot that is being uploaded.
     Draft = b'_',
+    /// By group: marks a board that holds rival copies of some Yjs ids.
+    Dispute = b'`',
     /// By topic: attachments that may be dropped to make room.
     Cached = b'a',
     /// A board's merged updates, by group and number.
@@ -104,7 +106,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 16] = [
+    const REPLACEABLE: [Table; 17] = [
+        Table::Dispute,
         Table::Draft,
         Table::Holders,
         Table::Cached,

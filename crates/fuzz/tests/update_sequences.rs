@@ -8,7 +8,7 @@ use std::io::Write;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tessellate_device::{BoardState, Document, YrsDocument};
+use tessellate_device::{BoardState, Document, YrsDocument, merge_updates};
 use tessellate_wire::{Rng, encode};
 use yrs::types::ToJson;
 use yrs::{GetString, Map, Transact, WriteTxn};
@@ -120,7 +120,7 @@ fn show_natively(seed: u64) {
     for update in craft(seed) {
         state.add(update.into()).expect("it is well formed");
         let showable = state.take_showable();
-        if state.take_split() {
+        if state.take_split() | state.take_rivals() {
             live.reset(8);
             live.apply(&state.show_afresh()).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         } else {
@@ -156,6 +156,29 @@ fn a_document_survives_any_sequence_of_updates() {
                 .into_iter()
                 .for_each(|after| writeln!(file, "{}", given_to_page(seed, after)).unwrap());
         }
+    }
+}
+
+#[test]
+fn rival_copies_make_the_same_board_in_any_order_and_grouping() {
+    for seed in 1..500 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let mut updates = Vec::new();
+        for mut crafter in [(); 3].map(|()| Crafter::default()) {
+            (0..20).for_each(|_| crafter.step(rng));
+            updates.extend(crafter.updates);
+        }
+        let board_of = |updates: &[Vec<u8>]| {
+            let mut state = BoardState::default();
+            updates.iter().for_each(|update| state.add(update.clone().into()).unwrap());
+            assert!(state.take_rivals());
+            state.encode()
+        };
+        let board = board_of(&updates);
+        // As an author's own edits are, which it holds both alone and merged.
+        updates.push(merge_updates(updates[..20].iter().map(Vec::as_slice)).unwrap());
+        updates.shuffle(rng);
+        assert!(board_of(&updates) == board, "seed {seed}");
     }
 }
 

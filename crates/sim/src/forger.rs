@@ -5,8 +5,8 @@ use tessellate_storage::LogSpan;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Header, Record};
-use tessellate_wire::{GroupId, RelayId, Rng, Topic, encode};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{GroupId, RelayId, Rng, StreamId, Topic, encode};
 
 use crate::checks::PLAINTEXT;
 use crate::{Dev, Message, Packet, World};
@@ -64,6 +64,16 @@ impl World {
             let message = Message::ToRelay(ToRelay::Request(request));
             self.inject(Packet { from: writer.into(), to: node.into(), message });
         }
+    }
+
+    /// Signs the update as the first edit of this stream, whatever else has been signed as that.
+    pub fn sign_as_first(&mut self, writer: Dev, group: GroupId, stream: StreamId, update: &[u8], rng: &mut Rng) {
+        const INLINE: u8 = 0;
+        let (author, epoch) = (self.device_id(writer), self.group(writer, group).map_or(0, |info| info.epoch));
+        let header = Header { kind: Kind::Edit, epoch, author, stream, sequence: 0 };
+        self.note(format_args!("FORGER {writer:?} signs {update:?} as the first edit of {stream:?}"));
+        let edit = Unsealed { header, count: 1, plaintext: encode(&(INLINE, update)) };
+        self.submit_forged(writer, Topic::Board(group), &[edit], rng);
     }
 
     /// Uploads each of the writer's blobs that `source` holds again, with other words in it. It does so twice, since

@@ -117,7 +117,11 @@ impl Audit {
             newcomer.replica.locate_fences(&newcomer.feed.cursor);
             newcomer.feed.cursor.confirm(&[&cursor.confirmed()], 1);
             newcomer.replica.admit_confirmed(cursor);
-            let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
+            let mut accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
+            // Merging a mere repeat changes nothing.
+            if newcomer.replica.sift_repeats(core, |_| false) {
+                accepted.extend(newcomer.replica.retry(core, &newcomer.feed.cursor));
+            }
             newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
             // Viewers that start from it would wait for a writer that cannot check that fence either.
             if !newcomer.replica.unchecked.is_empty() {

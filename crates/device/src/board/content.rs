@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Topic};
 
+use super::dispute::Dispute;
 use super::echoes::Echoes;
 use super::journal::Journal;
 use super::kept::Kept;
@@ -30,6 +31,7 @@ pub(super) struct Content<D> {
     pub kept: Kept,
     pub premises: Premises,
     pub echoes: Echoes,
+    pub dispute: Option<Dispute>,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
     /// How far snapshots have taken it since it was opened.
@@ -90,6 +92,7 @@ impl<D: Document> Content<D> {
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
             echoes: Echoes::load(&core.context.rows, core.id, group),
+            dispute: core.context.rows.get(&Table::Dispute.of_group(group)),
             is_tainted,
             skipped: Cursor::default(),
             is_caught_up: false,
@@ -106,7 +109,12 @@ impl<D: Document> Content<D> {
             unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
-        content.add(core, updates, None);
+        let added = add_all(&mut content.state, updates);
+        if content.needs_showing_afresh(core) {
+            content.fill_document();
+        } else {
+            content.has_broken_document = !content.document.show(added);
+        }
         if core.context.rows.get_bytes(&Table::Gaps.of_group(group)).is_some() {
             content.forgo_gaps(core);
         }
@@ -128,6 +136,7 @@ impl<D: Document> Content<D> {
     /// Forgets the board, to read it afresh without what does not count.
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
         Journal::erase(&mut core.context.rows, self.group);
+        self.note_rebuild(core);
         self.document.reset(core.context.rng.random());
         core.context.emit(Event::Rebuilt { group: self.group });
         Content::load(core, outbox, self.group, self.document)
@@ -171,6 +180,10 @@ impl<D: Document> Content<D> {
     pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
         self.document.reset(core.context.rng.random());
         core.context.emit(Event::Rebuilt { group: self.group });
+        self.fill_document();
+    }
+
+    fn fill_document(&mut self) {
         self.has_broken_document = self.document.apply(&self.state.show_afresh()).is_err();
         if self.has_broken_document {
             self.state.showable_in_parts().iter().for_each(|update| _ = self.document.apply(update));
@@ -186,15 +199,19 @@ impl<D: Document> Content<D> {
         }
     }
 
-    pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrivals: Vec<Arrival>) {
+    pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox, cursor: &Cursor, arrivals: Vec<Arrival>) {
         for arrival in &arrivals {
             self.kept.relocate(arrival);
             self.echoes.handle_arrival(arrival);
         }
         self.may_need_doubtful = true;
-        for accepted in self.replica.offer(core, arrivals, |digest| self.kept.has_lately_merged(digest)) {
+        let is_merged = |digest: &_| outbox.sent_record(digest).is_some() || self.kept.has_lately_merged(digest);
+        for accepted in self.replica.offer(core, arrivals, is_merged) {
             let (sequence, arrival) = self.take(accepted);
             self.kept.push(cursor, arrival, sequence);
+        }
+        for snapshot in std::mem::take(&mut self.replica.confirmed_snapshots) {
+            self.note_snapshot(core, snapshot, false);
         }
     }
 
@@ -203,7 +220,7 @@ impl<D: Document> Content<D> {
         self.echoes.handle_confirmed(cursor, &self.replica);
         self.replica.recallable = self.kept.first_sequences();
         self.is_checkpoint_due = true;
-        if self.replica.admit_confirmed(cursor) {
+        if self.sift_repeats(core) | self.replica.admit_confirmed(cursor) {
             self.merge(core, outbox, cursor, false, false);
         }
     }
@@ -234,6 +251,9 @@ impl<D: Document> Content<D> {
             let is_stuck = is_behind && self.state.is_missing_dependencies();
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
+            }
+            if self.replica.is_sifting_due && self.sift_repeats(core) {
+                continue;
             }
             if is_behind
                 || !(self.settle_unchecked(core, outbox)
@@ -295,7 +315,8 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        let state = (self.journal.wants_folding() && self.may_fold()).then(|| self.state.fold());
+        let is_due = self.journal.wants_folding() && self.dispute.is_none();
+        let state = (is_due && self.may_fold()).then(|| self.state.fold());
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();
             self.replica.pending.evidence.prune(cursor, &unjudged);
@@ -314,11 +335,29 @@ impl<D: Document> Content<D> {
     ) {
         let mut added = add_all(&mut self.state, updates);
         added.0.retain(|update| Some(update) != shown);
-        if self.state.take_split() && !D::SPLITS_PAIRS {
+        if self.needs_showing_afresh(core) {
             self.show_afresh(core);
         } else {
             self.has_broken_document |= !self.document.show(added);
         }
+    }
+
+    /// Whether the document cannot simply take what has just been added.
+    fn needs_showing_afresh<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        let has_new_rivals = self.state.take_rivals();
+        if has_new_rivals {
+            self.begin_dispute(core);
+        }
+        (self.state.take_split() && !D::SPLITS_PAIRS) || has_new_rivals
+    }
+
+    /// Returns whether any of them turns out to be another edit under the same number.
+    pub fn sift_repeats<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        if self.replica.repeats.is_empty() {
+            return false;
+        }
+        self.apply(core);
+        self.replica.sift_repeats(core, |updates| self.state.has_all(updates))
     }
 
     fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> (u64, Arrival) {

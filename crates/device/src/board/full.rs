@@ -120,6 +120,8 @@ impl<D: Document> Full<D> {
         let group = self.content.group;
         self.content.is_caught_up = feed.is_caught_up();
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
+        // A snapshot must have whatever is new in the records that it covers.
+        self.content.replica.is_sifting_due |= self.audit.is_some() || matches!(self.draft, Draft::Wanted);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
@@ -174,6 +176,7 @@ impl<D: Document> Full<D> {
             && replica.unchecked.is_empty()
             && self.content.is_complete()
             && !self.content.may_lack_needed()
+            && !self.content.must_read_afresh()
             && !self.content.awaits_verdict(core)
     }
 
@@ -233,6 +236,7 @@ impl<D: Document> Full<D> {
                     && !content.kept.has_doubts()
                     && content.replica.hearsay.is_empty()
                     && !content.is_tainted
+                    && !content.must_read_afresh()
                     && !content.replica.awaits_blob(core) =>
             {
                 let notice = Snapshot::take(core, outbox, content, &feed.cursor);

@@ -2,6 +2,7 @@
 
 mod audit;
 mod content;
+mod dispute;
 mod echoes;
 mod evidence;
 mod full;
@@ -322,6 +323,9 @@ impl<D: Document> Board<D> {
             }
             core.context.agenda.touch(self.feed.topic);
         }
+        if was_synced && !is_loading {
+            self.full.iter_mut().for_each(|full| full.content.read_afresh_if_due(outbox));
+        }
         // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
         let has_gaps = self.state().is_some_and(BoardState::has_gaps);
         if was_synced
@@ -331,6 +335,7 @@ impl<D: Document> Board<D> {
         {
             if let Some(full) = &mut self.full {
                 full.content.forgo_gaps(core);
+                full.content.end_dispute_if_settled(core);
                 full.content.grant_history_wish(core, outbox);
             }
             if !std::mem::replace(&mut self.is_synced, true) {
@@ -410,7 +415,7 @@ impl<D: Document> Board<D> {
             self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {
-            full.content.handle_arrivals(core, &self.feed.cursor, arrivals);
+            full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]
             arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.group, &arrival.record));

@@ -262,7 +262,11 @@ impl Offers {
             }
             if !*needs_vouchers {
                 match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
-                    Fetched::Ready(snapshot) => snapshot.merge_into(core, content, feed, &self.trimmed),
+                    Fetched::Ready(snapshot) => {
+                        let is_base = content.skipped.distance_to(&feed.cursor.heads()) == 0;
+                        content.note_snapshot(core, notice.blob, is_base);
+                        snapshot.merge_into(core, content, feed, &self.trimmed)
+                    }
                     Fetched::NotYet => return true,
                     Fetched::Unusable => {}
                 }
@@ -280,11 +284,12 @@ impl Offers {
 
     fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
         let saves = feed.cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
+        let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
         // A record may stand for an oversized edit, so a count says little where the snapshot frees blobs.
         let saves_blobs = !notice.releases.is_empty()
             && saves > 0
             && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
-        if (feed.cursor.distance_to(&self.trimmed) > 0 && saves > 0) || content.replica.lacks_blob {
+        if (is_only_start && saves > 0) || content.replica.lacks_blob {
             Worth::Needed
         } else if saves_blobs || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
             Worth::Quicker

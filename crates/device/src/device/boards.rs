@@ -264,7 +264,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         check_size("an edit", update, MAX_BLOB_BYTES)?;
         if !self.outbox.light.contains(&group) {
-            self.board_state(group).unwrap_or(&BoardState::default()).check(update)?;
+            let closed = BoardState::default();
+            let state = self.board_state(group).unwrap_or(&closed);
+            state.check(update).and_then(|()| state.check_ids(update))?;
         }
         Ok(())
     }

@@ -130,7 +130,7 @@ impl BoardState {
     /// Whether the updates that were added since the last call give an id another place or content than another
     /// update does. A document may then show the copy that has lost, and must be filled afresh.
     pub fn take_rivals(&mut self) -> bool {
-        let is_whole = self.is_whole();
+        let is_whole = !self.is_missing_dependencies();
         self.rivals.review(self.updates.iter().map(|update| &update[..]), is_whole)
     }
 
@@ -151,7 +151,7 @@ impl BoardState {
     /// Refuses an edit that uses an id of the board for something else. It could displace what is there.
     pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
         let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
-        match is_repeat && self.gather(&[update]).1.last_rival == Some(self.updates.len()) {
+        match is_repeat && Union::gather([&self.encode()[..], update], 1)?.1.last_rival.is_some() {
             true => Err("the board has other content under its ids, since two documents have shared a client id".into()),
             false => Ok(()),
         }

@@ -3,7 +3,7 @@
 use super::BadUpdate;
 use super::block::{Block, Detail};
 use super::copies::{Findings, choose};
-use super::ids::{Id, IdSet, Ids};
+use super::ids::{Id, IdSet};
 use super::reader::{Piece, Reader};
 
 #[derive(Clone, Default)]

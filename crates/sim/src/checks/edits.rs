@@ -10,12 +10,15 @@ use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Set, Topic};
-use yrs::{GetString, Map as _, ReadTxn, Transact};
+use yrs::types::ToJson;
+use yrs::{Any, GetString, Map as _, ReadTxn, Transact};
 
 use super::PLAINTEXT;
 use crate::{Dev, Place};
 
 pub const MAP: &str = "map";
+/// The map to which writers with changed code write.
+pub const FORGED: &str = "forged";
 pub const TEXT: &str = "text";
 
 #[derive(Default)]
@@ -209,6 +212,11 @@ pub fn read_map(document: &YrsDocument) -> BTreeMap<String, String> {
     let transaction = document.doc().transact();
     let Some(map) = transaction.get_map(MAP) else { return BTreeMap::new() };
     map.iter(&transaction).map(|(key, value)| (key.to_owned(), value.to_string(&transaction))).collect()
+}
+
+pub fn read_forged(document: &YrsDocument) -> Option<Any> {
+    let transaction = document.doc().transact();
+    transaction.get_map(FORGED).map(|map| map.to_json(&transaction))
 }
 
 fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (GroupId, EditId)>> {

@@ -9,7 +9,7 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::sockets::Direction;
 use super::{Dev, PATIENCE, Place, World, ms};
-use crate::checks::{Made, Skips, held_keys, read_map, read_text};
+use crate::checks::{Made, Skips, held_keys, read_forged, read_map, read_text};
 
 /// Seven oversized edits take a line of 64 kbit/s more than the whole minute. So a run whose narrow lines need
 /// more than a quarter of it for such edits has their time, and this.
@@ -191,7 +191,7 @@ impl World {
             require(is_whole || self.has_gap_behind_liar(*member, group, members), || {
                 format!("{place:?} has a gap in {group:?}")
             })?;
-            let board = (text, read_map(document));
+            let board = (text, read_map(document), read_forged(document));
             let (other, theirs) = first.get_or_insert((place, board.clone()));
             require(board == *theirs, || {
                 format!("{place:?} has {board:?} of {group:?}, and {other:?} {theirs:?}")

@@ -1,37 +1,167 @@
-//! A writer that signs two different edits under one number.
+//! A writer that signs two different edits under one number, or two updates with the same Yjs ids.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use tessellate_device::YrsDocument;
-use tessellate_sim::{Unsealed, World, relay};
-use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{Rng, StreamId, Topic, encode};
-use yrs::{Map, WriteTxn};
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Event, YrsDocument};
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::{GroupId, Rng, StreamId};
+use yrs::{Map, ReadTxn, Transact, WriteTxn};
 
-use crate::{cut_from_peers, move_to, pin, team};
+use crate::snapshots::{self, ask_for_snapshot, await_trim};
+use crate::{add_member, count_events, cut_from_peers, move_to, pin, team};
 
-#[test]
-#[should_panic(expected = "the boards differ")]
-fn members_that_get_the_two_in_different_orders_end_with_one_board() {
+const FORGED: &str = "forged";
+
+/// The first update of this Yjs client.
+fn setting(client: u64, key: &str, value: &str) -> Vec<u8> {
+    YrsDocument::new(client).edit(|edit| edit.get_or_insert_map(FORGED).insert(edit, key, value)).1.unwrap()
+}
+
+fn sign(world: &mut World, writer: Dev, group: GroupId, stream: u8, update: &[u8]) {
+    world.sign_as_first(writer, group, StreamId([stream; 8]), update, &mut Rng::seed_from_u64(1));
+    world.run_for(Duration::from_millis(300));
+}
+
+fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+    let newcomer = add_member(world, admin, group, 4, Role::Viewer);
+    world.open(newcomer, group);
+    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    newcomer
+}
+
+/// The simulator's checks tell edits apart by their marks, which these lack. So they go to a map of their own.
+fn forged(world: &World, device: Dev, group: GroupId) -> BTreeMap<String, String> {
+    let transaction = world.device(device).document(group).unwrap().doc().transact();
+    let entries = transaction.get_map(FORGED).map(|map| {
+        map.iter(&transaction).map(|(key, value)| (key.into(), value.to_string(&transaction))).collect()
+    });
+    entries.unwrap_or_default()
+}
+
+/// The forged keys of the board that they all hold.
+fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String> {
+    let of = |device: &Dev| (forged(world, *device, group), world.device(*device).board_state(group).unwrap().encode());
+    assert!(devices.iter().all(|device| of(device) == of(&devices[0])), "the boards differ");
+    forged(world, devices[0], group).into_keys().collect()
+}
+
+fn resets(world: &World, device: Dev) -> usize {
+    count_events(world, device, |event| matches!(event, Event::Rebuilt { .. }))
+}
+
+/// Two viewers each read one of the edits first. No honest writer is online.
+fn keys_after_different_orders(edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
     let mut world = World::new(1);
-    let ([ann, bob, eve], group) = team(&mut world);
-    [(ann, 0), (bob, 1)].into_iter().for_each(|(device, seat)| pin(&mut world, device, relay(seat)));
+    let ([eve], group) = team(&mut world);
+    let viewers = [0, 1].map(|seat| add_member(&mut world, eve, group, seat, Role::Viewer));
+    for (seat, viewer) in viewers.into_iter().enumerate() {
+        world.open(viewer, group);
+        pin(&mut world, viewer, relay(seat));
+    }
+    world.run_for(Duration::from_secs(3));
     world.cut(relay(0), relay(1));
-    let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
-    let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
-    for seat in 0..2 {
+    for (seat, (stream, update)) in edits.into_iter().enumerate() {
         move_to(&mut world, eve, relay(seat));
         cut_from_peers(&mut world, relay(seat));
-        let value = seat.to_string();
-        let (_, update) =
-            YrsDocument::new(7).edit(|edit| edit.get_or_insert_map("map").insert(edit, "key", value));
-        let edit = Unsealed { header, count: 1, plaintext: encode(&(0u8, update.unwrap())) };
-        world.submit_forged(eve, Topic::Board(group), &[edit], &mut Rng::seed_from_u64(1));
-        world.run_for(Duration::from_millis(300));
+        sign(&mut world, eve, group, stream, &update);
     }
+    assert_ne!(forged(&world, viewers[0], group), forged(&world, viewers[1], group));
+    world.kill(eve);
     world.heal();
     world.run_for(Duration::from_secs(60));
-    assert!([ann, bob].iter().all(|device| world.board(*device, group).contains_key("key")));
-    assert!(world.board(ann, group) == world.board(bob, group), "the boards differ");
+    common_keys(&world, group, &viewers)
+}
+
+#[test]
+fn members_that_get_the_two_in_different_orders_end_with_one_board() {
+    assert_eq!(keys_after_different_orders([(7, setting(7, "key", "0")), (7, setting(7, "key", "1"))]), ["key"]);
+}
+
+#[test]
+fn two_edits_under_one_number_both_count() {
+    assert_eq!(keys_after_different_orders([(7, setting(7, "a", "0")), (7, setting(8, "b", "1"))]), ["a", "b"]);
+}
+
+#[test]
+fn of_two_updates_with_the_same_ids_all_members_take_the_same() {
+    assert_eq!(keys_after_different_orders([(7, setting(7, "b", "0")), (8, setting(7, "a", "1"))]), ["a"]);
+}
+
+/// The copy that loses has overwritten a value, which the snapshot has dropped.
+#[test]
+fn a_rival_of_what_a_snapshot_holds_leaves_members_and_newcomers_with_one_board() {
+    let mut world = snapshots::world(2, 5_000);
+    let ([ann, bob, eve], group) = team(&mut world);
+    let viewer = newcomer(&mut world, ann, group);
+    sign(&mut world, eve, group, 1, &setting(1, "b", "overwritten"));
+    sign(&mut world, eve, group, 2, &setting(7, "b", "loses"));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    await_trim(&mut world, group);
+    sign(&mut world, eve, group, 2, &setting(7, "a", "wins"));
+    world.run_for(Duration::from_secs(60));
+    let first = newcomer(&mut world, ann, group);
+    assert_eq!(common_keys(&world, group, &[ann, bob, viewer, first]), ["a"]);
+
+    // Honest writers still confirm each other's snapshots, and that ends the matter.
+    world.set(bob, group, "later", "1");
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(60));
+    await_trim(&mut world, group);
+    let second = newcomer(&mut world, ann, group);
+    assert_eq!(common_keys(&world, group, &[ann, bob, viewer, first, second]), ["a"]);
+    let before = resets(&world, viewer);
+    world.set(bob, group, "last", "1");
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!([resets(&world, viewer), resets(&world, second)], [before, 0]);
+}
+
+/// Ann has dropped the overwritten value from her store by the time that the rival comes.
+#[test]
+fn a_member_gets_back_what_it_has_dropped_under_the_copy_that_loses() {
+    let mut world = World::new(3);
+    let ([ann, eve], group) = team(&mut world);
+    sign(&mut world, eve, group, 1, &setting(1, "b", "overwritten"));
+    sign(&mut world, eve, group, 2, &setting(7, "b", "loses"));
+    for _ in 0..4 {
+        world.set(ann, group, "large", &"x".repeat(40_000));
+        world.run_for(Duration::from_secs(1));
+    }
+    world.restart(ann);
+    sign(&mut world, eve, group, 3, &setting(7, "a", "wins"));
+    world.run_for(Duration::from_secs(60));
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_eq!(common_keys(&world, group, &[ann, newcomer]), ["a", "b"]);
+    let before = resets(&world, ann);
+    world.restart(ann);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(resets(&world, ann), before);
+}
+
+#[test]
+fn a_removed_writer_cannot_edit_under_a_number_that_it_has_used() {
+    let mut world = World::new(4);
+    let ([ann, eve], group) = team(&mut world);
+    sign(&mut world, eve, group, 7, &setting(7, "early", "1"));
+    pin(&mut world, eve, relay(1));
+    world.run_for(Duration::from_secs(30));
+    cut_from_peers(&mut world, relay(1));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    sign(&mut world, eve, group, 7, &setting(8, "late", "1"));
+    world.run_for(Duration::from_secs(10));
+    world.heal();
+    world.run_for(Duration::from_secs(60));
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_eq!(common_keys(&world, group, &[ann, newcomer]), ["early"]);
+}
+
+#[test]
+fn an_app_cannot_displace_content_by_using_a_client_id_again() {
+    let mut world = World::new(5);
+    let ([ann], group) = team(&mut world);
+    let mut apply = |update| world.act(ann, |core| core.apply_edit(group, update)).is_ok();
+    assert_eq!([("b", "0"), ("b", "0"), ("a", "1")].map(|(key, value)| apply(setting(7, key, value))), [true, true, false]);
 }

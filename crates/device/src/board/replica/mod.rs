@@ -1,6 +1,7 @@
 //! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
 
 mod opening;
+mod repeats;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,14 @@ pub(super) struct Replica {
     /// For each stream, the first merged record that may yet be taken back. Repeats of those go on waiting,
     /// since a repeat may count where the first copy does not.
     pub recallable: Map<StreamKey, u64>,
+    /// Records whose numbers are merged for good, until they are sifted. That happens before their places are stored as read.
+    pub repeats: Vec<Arrival>,
+    /// Some of those also wait, and would hold up a snapshot.
+    pub is_sifting_due: bool,
+    /// The digests of the waiting records that sifting has found to be new.
+    rivals: Set<Hash>,
+    /// Snapshots whose confirmations have been read since this was last emptied.
+    pub confirmed_snapshots: Vec<BlobId>,
     /// What has changed since the last checkpoint.
     pub changed_streams: Set<StreamKey>,
     pub has_pending_changed: bool,
@@ -106,6 +115,10 @@ impl Replica {
             pending,
             hearsay: Vec::new(),
             recallable: Map::default(),
+            repeats: Vec::new(),
+            is_sifting_due: false,
+            rivals: Set::default(),
+            confirmed_snapshots: Vec::new(),
             changed_streams,
             has_pending_changed,
             is_blocked,
@@ -156,9 +169,13 @@ impl Replica {
 
     /// A notice has room only for the end of the list. So what a confirmed one has named goes to the front, and
     /// the next names the others. Nothing is taken out, since a relay may not have acted on this one.
-    fn note_notice(&mut self, record: &[u8]) {
+    fn note_notice<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
         let Some((header, notice)) = parse_notice(self.group, record) else { return };
-        if header.sequence == Stance::Confirms as u64 && notice.releases.len() < self.pending.spent.len() {
+        let is_confirmation = header.sequence == Stance::Confirms as u64;
+        if is_confirmation && core.authority(self.group, &header) != Authority::Never {
+            self.confirmed_snapshots.push(notice.blob);
+        }
+        if is_confirmation && notice.releases.len() < self.pending.spent.len() {
             let named: Set<BlobId> = notice.releases.into_iter().collect();
             self.pending.spent.sort_by_key(|blob| !named.contains(blob));
             self.has_pending_changed = true;
@@ -186,7 +203,7 @@ impl Replica {
     }
 
     /// Returns the records that can be merged at once. The others may come out of [`Replica::retry`].
-    /// `was_checked` knows the digests of some records whose signatures were good. After an outage, writers
+    /// `was_checked` knows the digests of some merged records. After an outage, writers
     /// send everything again that only two relays hold.
     pub fn offer<S: Store>(
         &mut self,
@@ -198,9 +215,9 @@ impl Replica {
         for arrival in &arrivals {
             let edit = parse_edit(&arrival.record);
             let is_repeat = |edits: &Edits| edits.sequences().end <= self.next(&stream_of(edits));
-            let edit = edit.filter(|(_, edits)| !self.is_final(edits));
             let was_good =
                 edit.as_ref().is_some_and(|(_, edits)| is_repeat(edits) && was_checked(&arrival.digest));
+            let edit = edit.filter(|(_, edits)| !self.is_final(edits));
             checks.push((was_good, edit.is_some()));
             unchecked.extend(edit.filter(|_| !was_good).map(|(record, _)| record));
         }
@@ -208,7 +225,7 @@ impl Replica {
         let offers = arrivals.into_iter().zip(checks);
         offers
             .filter_map(|(arrival, (was_good, is_batched))| {
-                self.offer_one(core, arrival, was_good || (is_batched && are_signed))
+                self.offer_one(core, arrival, was_good, was_good || (is_batched && are_signed))
             })
             .collect()
     }
@@ -217,6 +234,7 @@ impl Replica {
         &mut self,
         core: &mut Core<S>,
         arrival: Arrival,
+        is_known: bool,
         is_signed: bool,
     ) -> Option<Accepted> {
         match Record::parse(&arrival.record).ok()? {
@@ -231,7 +249,11 @@ impl Replica {
                     self.spend(blob);
                 }
                 let is_fresh = edits.sequences().end > next;
-                if self.is_final(&edits) || !(is_signed || record.is_signed_for(&Topic::Board(self.group))) {
+                if self.is_final(&edits) {
+                    self.repeats.extend(Some(arrival).filter(|_| !is_known));
+                    return None;
+                }
+                if !(is_signed || record.is_signed_for(&Topic::Board(self.group))) {
                     return None;
                 }
                 match core.authority(self.group, &record.header) {
@@ -250,7 +272,7 @@ impl Replica {
                 self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
             }
             Record::Authored(record) if record.header.kind == Kind::Snapshot => {
-                self.note_notice(&arrival.record)
+                self.note_notice(core, &arrival.record)
             }
             other if names_unknown_key(&other, &core.context.config.federation) => {
                 self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
@@ -271,7 +293,9 @@ impl Replica {
 
     fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
         let Opened { edits, epoch, update, spends } = opened;
-        self.recallable.entry(stream_of(&edits)).or_insert(edits.first.sequence);
+        if !self.rivals.remove(&arrival.digest) {
+            self.recallable.entry(stream_of(&edits)).or_insert(edits.first.sequence);
+        }
         let edits = edits.starting_at(self.next(&stream_of(&edits)));
         self.advance_stream(stream_of(&edits), edits.sequences().end);
         if let Some(blob) = spends {

@@ -69,12 +69,12 @@ impl Replica {
         Some(Opened { edits, epoch, update: unless_malformed(update), spends })
     }
 
-    fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
+    pub(super) fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
         decode(&unseal(&Topic::Board(self.group), record, key)?).ok()
     }
 }
 
 /// Every member skips such an update alike, and no app gets to see it.
-fn unless_malformed(update: Bytes) -> Bytes {
+pub(super) fn unless_malformed(update: Bytes) -> Bytes {
     if outline::check(&update).is_ok() { update } else { Bytes::new() }
 }

@@ -84,11 +84,15 @@ impl Replica {
                 self.retry_evidence(core, cursor, &key, &bytes, &places);
                 continue;
             }
-            let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| !self.is_final(edits)) else {
+            let Some((record, edits)) = parse_edit(&bytes) else {
                 self.release(&key);
                 continue;
             };
-            if edits.sequences().end <= next {
+            if edits.sequences().end <= next && !self.rivals.contains(&digest) {
+                if self.is_final(&edits) {
+                    self.repeats.extend(places.last().map(|&place| Arrival { record: bytes, digest, place }));
+                    self.is_sifting_due = true;
+                }
                 continue;
             }
             let verdict = match core.authority(self.group, &record.header) {
@@ -206,12 +210,14 @@ impl Replica {
     /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
     pub fn forget_unread(&mut self, cursor: &Cursor) {
         self.hearsay.retain(|hearsay| cursor.has_read(hearsay.place));
+        self.repeats.retain(|repeat| cursor.has_read(repeat.place));
         self.has_pending_changed |= !self.pending.waiting.is_empty();
         self.pending.keep_places(|place| cursor.has_read(place));
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
         self.pending.rename(renaming);
+        self.repeats.iter_mut().for_each(|repeat| renaming.apply(&mut repeat.place.0));
         for hearsay in &mut self.hearsay {
             renaming.apply(&mut hearsay.place.0);
             hearsay.evidence.rename(renaming);
@@ -282,9 +288,8 @@ impl Replica {
         Some(self.accept(core, opened, Arrival { record, digest: key.2, place }))
     }
 
-    fn release(&mut self, key: &WaitingKey) -> Option<Waiting> {
-        self.has_pending_changed = true;
-        self.pending.waiting.remove(key)
+    pub(super) fn release(&mut self, key: &WaitingKey) -> Option<Waiting> {
+        self.pending.waiting.remove(key).inspect(|_| self.has_pending_changed = true)
     }
 }
 
