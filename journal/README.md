@@ -214,7 +214,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Boards, snapshots and syncing
 
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
-- **Open:** [A writer that signs twice splits boards](bugs/signing-twice.md)
+- [A writer that signed twice split boards](bugs/signing-twice.md)
 - **Partly open:** [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
 - **Partly open:** [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - **Partly open:** [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)

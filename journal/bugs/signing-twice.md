@@ -1,17 +1,38 @@
-# Open: a writer that signs twice splits boards
+# A writer that signed twice split boards
 
-**Found by** the developers, and listed among the device's limits. It takes a writer with changed code.
+**Found by** the developers, and listed among the device's limits. It takes a writer with changed code, or two documents that share a Yjs client id.
 
-**How it shows.** The writer sends two edits with one number through two relays. Each member merges the one that it reads first and drops the other as a repeat, so boards differ for good, and those writers no longer confirm each other's snapshots.
+**How it showed.** The writer sent two edits with one number through two relays. Each member merged the one that it read first and dropped the other as a repeat. Two updates with the same Yjs ids did the same under any numbers.
+Boards differed for good, and those writers no longer confirmed each other's snapshots.
 
-**What we considered.** Nothing was built.
+**Cause.** In two places the first copy won, and members read logs in different orders.
 
-| Step | Where it stops |
+**Fix.** It has three parts, and each is needed.
+
+1. A repeat is opened, and dropped only if the board has all that it says (`replica/repeats.rs`). Any other waits and counts like a new record, so a removed writer's is judged by the fences.
+2. Between copies of an id, the merge chooses by what they say, id by id (`document/copies.rs`). So the order of updates and their grouping do not matter.
+3. A member that finds such rivals reads the board afresh from the newest snapshot, and drops no deleted content until a snapshot includes both (`board/dispute.rs`).
+
+The third part is there because dropping is not reversible. The copy that loses may have overwritten a value, and a member or a snapshot may have dropped that value already.
+We could find no rule that is blind to what was dropped, so members instead start from the same snapshot and the same records.
+
+| Option | Why not |
 |---|---|
-| Open every repeat, and merge it too | The two updates may use the same Yjs ids, and the merge keeps the first copy of an id. Two edits with different numbers in two logs split boards in the same way. |
-| Also choose between copies of an id by their bytes, and refill the document | A member that has dropped deleted content no longer has the bytes to compare, while one that has not decides otherwise. The copies can have different neighbours, so living items move too. |
-| Choose by the place in the logs | It depends on nothing that is dropped, and we think that it would work. It needs each id's place kept until a snapshot, and a repeat by a removed writer needs the whole judging by fences. |
+| Void both copies | Yjs drops whatever is inserted next to a collected item, so honest edits would go too. A value that a copy had overwritten would still be gone only on some devices. |
+| Keep both copies as deleted items, under made-up ids | A member that has collected one cannot tell where it was, and each later item would have two places. |
+| Choose by the place in the logs | Each id's place would have to be stored, and an author holds its own edits before they have one. |
+| Order whole updates by their bytes | An author holds its edits both alone and merged, and others only merged. |
+| Let an honest writer publish a ruling | Viewers would differ until one came online, and two rulings would need a rule of their own. |
 
-The [gate](merge-nested-types-crash.md) does keep a second copy from crashing a native document. A page that opens between the two copies can still be given blocks that Yjs holds back or throws on.
+Choosing by content has one danger that "the first wins" had not. An app that uses a client id again could displace what its earlier session wrote. An open board therefore refuses such an edit, which used to be saved and never shown.
 
-**Test.** `crates/sim/tests/edits/signing_twice.rs`, which is expected to fail.
+A copy that says "collected" hides its place, so it is a rival only if the other copy lies in no deleted type. Honest documents send such copies all the time.
+
+**Limits.** Copies that differ only in spelling are no rivals, because releases up to 0.3 stored what their library wrote. That covers the order of keys, the last digits of a number in an attribute, and U+FFFD for half of a pair.
+If a writer is removed, added again and goes on with the same stream, a second version that it signed in between can count on some members only.
+
+**Tests.** `crates/sim/tests/edits/signing_twice.rs`, and `rival_copies_make_the_same_board_in_any_order_and_grouping` in `crates/fuzz/tests/update_sequences.rs`. In an eighth of the seeds, writers sign twice at random.
+Two of the first 2,000 seeds failed in the simulator's own check, which took a forged record that a copy of the forger handed in for one that it had just sealed.
+
+**Cost.** A device makes one pass over its board when an update repeats ids that it holds, as after a snapshot or an edit that is published again. Repeated records take three passes for all of them together, at most once
+in each round of witnesses. Own echoes, and repeats of the last 1,024 records, take none. After real rivals each member downloads the board about twice, and its store grows until the next snapshot.

@@ -60,6 +60,7 @@ impl World {
             })
         });
         for record in signed {
+            self.checks.secrecy.see_forged(group, topic, &record);
             let request = Request::Submit { topic, records: Records::one(&record), resend: false };
             let message = Message::ToRelay(ToRelay::Request(request));
             self.inject(Packet { from: writer.into(), to: node.into(), message });
@@ -67,9 +68,17 @@ impl World {
     }
 
     /// Signs the update as the first edit of this stream, whatever else has been signed as that.
-    pub fn sign_as_first(&mut self, writer: Dev, group: GroupId, stream: StreamId, update: &[u8], rng: &mut Rng) {
+    pub fn sign_as_first(
+        &mut self,
+        writer: Dev,
+        group: GroupId,
+        stream: StreamId,
+        update: &[u8],
+        rng: &mut Rng,
+    ) {
         const INLINE: u8 = 0;
-        let (author, epoch) = (self.device_id(writer), self.group(writer, group).map_or(0, |info| info.epoch));
+        let (author, epoch) =
+            (self.device_id(writer), self.group(writer, group).map_or(0, |info| info.epoch));
         let header = Header { kind: Kind::Edit, epoch, author, stream, sequence: 0 };
         self.note(format_args!("FORGER {writer:?} signs {update:?} as the first edit of {stream:?}"));
         let edit = Unsealed { header, count: 1, plaintext: encode(&(INLINE, update)) };

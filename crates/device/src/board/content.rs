@@ -199,13 +199,20 @@ impl<D: Document> Content<D> {
         }
     }
 
-    pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox, cursor: &Cursor, arrivals: Vec<Arrival>) {
+    pub fn handle_arrivals<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        cursor: &Cursor,
+        arrivals: Vec<Arrival>,
+    ) {
         for arrival in &arrivals {
             self.kept.relocate(arrival);
             self.echoes.handle_arrival(arrival);
         }
         self.may_need_doubtful = true;
-        let is_merged = |digest: &_| outbox.sent_record(digest).is_some() || self.kept.has_lately_merged(digest);
+        let is_merged =
+            |digest: &_| outbox.sent_record(digest).is_some() || self.kept.has_lately_merged(digest);
         for accepted in self.replica.offer(core, arrivals, is_merged) {
             let (sequence, arrival) = self.take(accepted);
             self.kept.push(cursor, arrival, sequence);

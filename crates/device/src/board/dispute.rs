@@ -30,7 +30,9 @@ impl<D: Document> Content<D> {
 
     /// `is_base` says that the board has just been started from it.
     pub fn note_snapshot<S: Store>(&mut self, core: &mut Core<S>, snapshot: BlobId, is_base: bool) {
-        if let Some(mut dispute) = self.dispute.clone().filter(|dispute| !dispute.snapshots.contains(&snapshot)) {
+        if let Some(mut dispute) =
+            self.dispute.clone().filter(|dispute| !dispute.snapshots.contains(&snapshot))
+        {
             dispute.snapshots.push(snapshot);
             dispute.is_read_afresh &= is_base;
             self.set_dispute(core, Some(dispute));
@@ -52,7 +54,10 @@ impl<D: Document> Content<D> {
     }
 
     pub fn note_rebuild<S: Store>(&mut self, core: &mut Core<S>) {
-        self.set_dispute(core, self.dispute.clone().map(|dispute| Dispute { is_read_afresh: true, ..dispute }));
+        self.set_dispute(
+            core,
+            self.dispute.clone().map(|dispute| Dispute { is_read_afresh: true, ..dispute }),
+        );
     }
 
     /// Call it when the board has become synced.

@@ -78,7 +78,10 @@ fn choose_among<'a>(
         return kept.push(best.0);
     }
     let claims = claims_of(best.0);
-    if pieces.iter().any(|(piece, _)| claims_of(*piece).iter().zip(&claims).any(|(one, other)| one.rivals(other))) {
+    if pieces
+        .iter()
+        .any(|(piece, _)| claims_of(*piece).iter().zip(&claims).any(|(one, other)| one.rivals(other)))
+    {
         findings.last_rival = findings.last_rival.max(last);
     }
     let equals = pieces.iter().filter(|piece| rank(piece) == rank(&best));
@@ -95,7 +98,8 @@ fn keep_least<'a>(mut pieces: Vec<Block<'a>>, kept: &mut Vec<Block<'a>>) {
     let (ids, claims) = (pieces[0].ids, pieces.iter().map(|piece| claims_of(*piece)).collect::<Vec<_>>());
     let (mut chosen, mut runs) = (0, Vec::<(usize, u32)>::new());
     for unit in 0..claims[0].len() {
-        chosen = [chosen].into_iter().chain(0..claims.len()).min_by_key(|copy| &claims[*copy][unit]).unwrap_or(0);
+        chosen =
+            [chosen].into_iter().chain(0..claims.len()).min_by_key(|copy| &claims[*copy][unit]).unwrap_or(0);
         if runs.last().is_none_or(|(earlier, _)| *earlier != chosen) {
             runs.push((chosen, ids.start + unit as u32));
         }

@@ -73,7 +73,12 @@ impl<'a> Union<'a> {
     pub fn outside_deleted_types(mut self) -> IdSet {
         let (layout, fates) = self.lay_out();
         let is_outside = |home: &Home| matches!(home, Home::In(chain) if fates[*chain] == Fate::Shown);
-        self.blocks.iter().zip(&layout.homes).filter(|(_, home)| is_outside(home)).map(|(block, _)| block.ids).collect()
+        self.blocks
+            .iter()
+            .zip(&layout.homes)
+            .filter(|(_, home)| is_outside(home))
+            .map(|(block, _)| block.ids)
+            .collect()
     }
 
     /// Also deletes the values that are overwritten.

@@ -19,7 +19,9 @@ impl Rivals {
 
     /// Returns whether there are new ones. It takes a pass over the board, but only if an id has been repeated.
     pub fn review<'a>(&mut self, updates: impl Iterator<Item = &'a [u8]>, is_whole: bool) -> bool {
-        let Some(first) = self.undecided.take_if(|_| is_whole).into_iter().chain(self.unreviewed.take()).min() else {
+        let Some(first) =
+            self.undecided.take_if(|_| is_whole).into_iter().chain(self.unreviewed.take()).min()
+        else {
             return false;
         };
         let (union, mut findings) = Union::gather(updates, usize::MAX).expect("they have been read before");

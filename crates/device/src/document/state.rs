@@ -152,7 +152,10 @@ impl BoardState {
     pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
         let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
         match is_repeat && Union::gather([&self.encode()[..], update], 1)?.1.last_rival.is_some() {
-            true => Err("the board has other content under its ids, since two documents have shared a client id".into()),
+            true => {
+                Err("the board has other content under its ids, since two documents have shared a client id"
+                    .into())
+            }
             false => Ok(()),
         }
     }

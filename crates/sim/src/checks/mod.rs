@@ -21,7 +21,7 @@ use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
-pub use self::edits::{MAP, Made, TEXT, FORGED, read_forged, read_map, read_text};
+pub use self::edits::{FORGED, MAP, Made, TEXT, read_forged, read_map, read_text};
 use self::epochs::Epochs;
 use self::keys::Keys;
 pub use self::keys::held_keys;

@@ -77,6 +77,11 @@ impl Secrecy {
         }
     }
 
+    /// A copy of the forger's device may read the record, and hand it in as it is.
+    pub fn see_forged(&mut self, group: GroupId, topic: Topic, record: &[u8]) {
+        self.sealed.insert((group, topic, record.to_vec()));
+    }
+
     pub fn removal(&self, device: DeviceId, group: GroupId) -> Option<u64> {
         self.outside_from.get(&(device, group)).copied()
     }

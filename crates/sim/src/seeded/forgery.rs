@@ -21,7 +21,8 @@ impl Forgery {
     pub fn begin(seed: u64) -> Option<Forgery> {
         let mut rng = Rng::seed_from_u64(seed);
         rng.set_stream(11);
-        (rng.random_ratio(1, 4) && !has_narrow_lines(seed)).then(|| Forgery { signs_twice: rng.random(), rng })
+        (rng.random_ratio(1, 4) && !has_narrow_lines(seed))
+            .then(|| Forgery { signs_twice: rng.random(), rng })
     }
 
     pub fn step(&mut self, world: &mut World, group: GroupId) {

@@ -43,7 +43,9 @@ fn forged(world: &World, device: Dev, group: GroupId) -> BTreeMap<String, String
 
 /// The forged keys of the board that they all hold.
 fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String> {
-    let of = |device: &Dev| (forged(world, *device, group), world.device(*device).board_state(group).unwrap().encode());
+    let of = |device: &Dev| {
+        (forged(world, *device, group), world.device(*device).board_state(group).unwrap().encode())
+    };
     assert!(devices.iter().all(|device| of(device) == of(&devices[0])), "the boards differ");
     forged(world, devices[0], group).into_keys().collect()
 }
@@ -77,12 +79,18 @@ fn keys_after_different_orders(edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
 
 #[test]
 fn members_that_get_the_two_in_different_orders_end_with_one_board() {
-    assert_eq!(keys_after_different_orders([(7, setting(7, "key", "0")), (7, setting(7, "key", "1"))]), ["key"]);
+    assert_eq!(
+        keys_after_different_orders([(7, setting(7, "key", "0")), (7, setting(7, "key", "1"))]),
+        ["key"]
+    );
 }
 
 #[test]
 fn two_edits_under_one_number_both_count() {
-    assert_eq!(keys_after_different_orders([(7, setting(7, "a", "0")), (7, setting(8, "b", "1"))]), ["a", "b"]);
+    assert_eq!(
+        keys_after_different_orders([(7, setting(7, "a", "0")), (7, setting(8, "b", "1"))]),
+        ["a", "b"]
+    );
 }
 
 #[test]
@@ -163,5 +171,8 @@ fn an_app_cannot_displace_content_by_using_a_client_id_again() {
     let mut world = World::new(5);
     let ([ann], group) = team(&mut world);
     let mut apply = |update| world.act(ann, |core| core.apply_edit(group, update)).is_ok();
-    assert_eq!([("b", "0"), ("b", "0"), ("a", "1")].map(|(key, value)| apply(setting(7, key, value))), [true, true, false]);
+    assert_eq!(
+        [("b", "0"), ("b", "0"), ("a", "1")].map(|(key, value)| apply(setting(7, key, value))),
+        [true, true, false]
+    );
 }

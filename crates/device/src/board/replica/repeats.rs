@@ -27,7 +27,8 @@ impl Replica {
     pub fn sift_repeats<S: Store>(&mut self, core: &mut Core<S>, has: impl Fn(&[&[u8]]) -> bool) -> bool {
         let repeats = std::mem::take(&mut self.repeats);
         self.is_sifting_due = false;
-        let mut holds: Vec<Holds> = repeats.iter().map(|repeat| self.look_into(core, &repeat.record)).collect();
+        let mut holds: Vec<Holds> =
+            repeats.iter().map(|repeat| self.look_into(core, &repeat.record)).collect();
         compare(&mut holds, &has);
         let known = self.rivals.len();
         for (Arrival { record, digest, place }, holds) in repeats.into_iter().zip(holds) {
@@ -35,7 +36,9 @@ impl Replica {
             let key = (stream_of(&edits), edits.first.sequence, digest);
             if matches!(holds, Holds::Nothing) {
                 self.release(&key);
-            } else if self.pending.waiting.contains_key(&key) || parsed.is_signed_for(&Topic::Board(self.group)) {
+            } else if self.pending.waiting.contains_key(&key)
+                || parsed.is_signed_for(&Topic::Board(self.group))
+            {
                 self.hold(key, &record, place);
                 self.rivals.extend(matches!(holds, Holds::News).then_some(digest));
             }
@@ -48,7 +51,9 @@ impl Replica {
         let Some(key) = core.content_key(self.group, record.header.epoch) else { return Holds::Unknown };
         match self.payload(&record, &key) {
             Some(Payload::Update(update)) => Holds::Update(unless_malformed(update)),
-            Some(Payload::Blob(blob) | Payload::Release(blob)) if !self.pending.has_spent(blob) => Holds::News,
+            Some(Payload::Blob(blob) | Payload::Release(blob)) if !self.pending.has_spent(blob) => {
+                Holds::News
+            }
             _ => Holds::Nothing,
         }
     }
