@@ -25,22 +25,32 @@ enum Holds {
 impl Replica {
     /// Drops the repeats whose updates the board `has`, which takes a pass over it. Returns whether there is a new rival.
     pub fn sift_repeats<S: Store>(&mut self, core: &mut Core<S>, has: impl Fn(&[&[u8]]) -> bool) -> bool {
-        let repeats = std::mem::take(&mut self.repeats);
+        let (repeats, topic) = (std::mem::take(&mut self.repeats), Topic::Board(self.group));
         self.is_sifting_due = false;
         let mut holds: Vec<Holds> =
             repeats.iter().map(|repeat| self.look_into(core, &repeat.record)).collect();
-        compare(&mut holds, &has);
+        let are_known = are_known(&holds, &has);
+        for (repeat, holds) in repeats.iter().zip(&mut holds) {
+            let is_signed = || parse_edit(&repeat.record).is_some_and(|(it, _)| it.is_signed_for(&topic));
+            if matches!(holds, Holds::Nothing)
+                || (are_known && matches!(holds, Holds::Update(_)))
+                || !is_signed()
+            {
+                *holds = Holds::Nothing;
+            }
+        }
+        find_news(&mut holds, &has);
         let known = self.rivals.len();
         for (Arrival { record, digest, place }, holds) in repeats.into_iter().zip(holds) {
-            let Some((parsed, edits)) = parse_edit(&record) else { continue };
+            let Some((_, edits)) = parse_edit(&record) else { continue };
             let key = (stream_of(&edits), edits.first.sequence, digest);
-            if matches!(holds, Holds::Nothing) {
-                self.release(&key);
-            } else if self.pending.waiting.contains_key(&key)
-                || parsed.is_signed_for(&Topic::Board(self.group))
-            {
-                self.hold(key, &record, place);
-                self.rivals.extend(matches!(holds, Holds::News).then_some(digest));
+            match holds {
+                Holds::Nothing | Holds::Update(_) => _ = self.release(&key),
+                Holds::Unknown => self.hold(key, &record, place),
+                Holds::News => {
+                    self.hold(key, &record, place);
+                    self.rivals.insert(digest);
+                }
             }
         }
         self.rivals.len() > known
@@ -59,18 +69,23 @@ impl Replica {
     }
 }
 
-/// Settles all the updates in one pass if none is new, and otherwise by halves.
-fn compare(holds: &mut [Holds], has: &impl Fn(&[&[u8]]) -> bool) {
+fn are_known(holds: &[Holds], has: &impl Fn(&[&[u8]]) -> bool) -> bool {
     let updates = holds.iter().filter_map(|holds| match holds {
         Holds::Update(update) => Some(&update[..]),
         _ => None,
     });
     let updates: Vec<&[u8]> = updates.collect();
-    let are_known = updates.is_empty() || has(&updates);
-    if are_known || updates.len() == 1 {
-        let compared = holds.iter_mut().filter(|holds| matches!(holds, Holds::Update(_)));
-        return compared.for_each(|holds| *holds = if are_known { Holds::Nothing } else { Holds::News });
+    updates.is_empty() || has(&updates)
+}
+
+/// By halves, since each look is a pass over the board.
+fn find_news(holds: &mut [Holds], has: &impl Fn(&[&[u8]]) -> bool) {
+    match holds {
+        _ if are_known(holds, has) => {}
+        [only] => *only = Holds::News,
+        _ => {
+            let (front, back) = holds.split_at_mut(holds.len() / 2);
+            [front, back].into_iter().for_each(|half| find_news(half, has));
+        }
     }
-    let (front, back) = holds.split_at_mut(holds.len() / 2);
-    [front, back].into_iter().for_each(|half| compare(half, has));
 }
