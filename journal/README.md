@@ -280,10 +280,12 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
-- **Partly open:** [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
+- [A lying relay could hide what happened on closed boards](bugs/liar-hides-closed-boards.md)
+- [An edit was saved at two relays that lacked its epoch](bugs/record-saved-in-epoch-relays-lack.md)
+- [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
 

@@ -271,7 +271,7 @@ impl<S: Store> Core<S> {
 
     /// `None` while the device has heard of an epoch that it has not entered.
     pub fn sealing_key(&mut self, group: GroupId) -> Option<(u64, ContentKey)> {
-        let epoch = self.epoch(group).filter(|_| self.membership.is_current(group))?;
+        let epoch = self.epoch(group).filter(|_| self.membership.may_seal(group))?;
         Some((epoch, self.content_key(group, epoch)?))
     }
 

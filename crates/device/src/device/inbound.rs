@@ -14,7 +14,6 @@ use super::Device;
 use crate::board::{Board, is_only_being_checked};
 use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
-use crate::reading::cursor::Cursor;
 use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
@@ -171,7 +170,9 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Witness(witness) => {
                 self.handle_attachment_witness(&witness);
                 let (core, topic) = (&mut self.core, witness.statement.topic);
-                self.closed_boards.handle_witness(core, &witness);
+                let is_open = topic.group().is_some_and(|group| self.boards.contains_key(&group));
+                self.closed_boards.handle_witness(core, &witness, is_open);
+                core.membership.handle_witness(&mut core.context, &witness);
                 if let Topic::Board(group) = topic
                     && let Some(board) = self.boards.get_mut(&group)
                 {
@@ -255,11 +256,8 @@ impl<S: Store, D: Document> Device<S, D> {
             if epoch.is_some() && core.membership.group(group).is_none() {
                 core.membership.handle_invitation(&mut core.context, group);
             }
-        } else if core.context.config.watch_closed_boards && !heads.is_empty() {
-            let read = core.context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
-            if Cursor::at(read, false).distance_to(&heads) > 0 {
-                core.context.emit(Event::Changed { group });
-            }
+        } else {
+            self.closed_boards.handle_heads(&mut core.context, group, &heads);
         }
         self.check_attachments(group);
     }
@@ -314,9 +312,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         match topic {
             Topic::Board(group) if !self.boards.contains_key(&group) => {
-                if context.config.watch_closed_boards {
-                    context.emit(Event::Changed { group });
-                }
+                self.closed_boards.handle_changed(context, group)
             }
             // The device read too slowly, and catches up from the logs.
             _ => self.subscriptions.renew(context, topic),

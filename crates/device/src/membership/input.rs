@@ -4,6 +4,7 @@ use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::group::Group;
@@ -142,6 +143,15 @@ impl Membership {
     }
 
     /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
+    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
+        if let Topic::Board(group) = witness.statement.topic
+            && self.groups.get(group).is_some_and(|group| group.has_asked_for(witness))
+            && let Some(group) = self.groups.touch(group)
+        {
+            group.handle_witness(host, witness);
+        }
+    }
+
     pub fn handle_epoch_heard(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
         if self.group(group).is_some_and(|info| info.epoch < epoch)
             && let Some(group) = self.groups.touch(group)

@@ -89,9 +89,14 @@ impl Membership {
         }
     }
 
-    /// Whether the device holds the key of the newest epoch that it has heard of. Seal nothing until it does.
+    /// Whether the device holds the key of the newest epoch that it has heard of.
     pub fn is_current(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::is_current)
+    }
+
+    /// Whether it is current, or a majority has denied the only newer epoch that it has heard of.
+    pub fn may_seal(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::may_seal)
     }
 
     /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.

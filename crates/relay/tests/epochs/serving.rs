@@ -34,7 +34,7 @@ fn a_silent_relay_delays_no_removal_and_is_named() {
     let carried = newest_epoch(&world, 0);
     assert_eq!(enforcers(&mut world), [0, 1, 2, 3]);
     world.cut_off.clear();
-    world.request(4, EpochRequest::Carry(Box::new(carried)));
+    world.request(4, EpochRequest::Carry(vec![carried]));
     world.run_for(ms(100));
     assert_eq!(enforcers(&mut world), [0, 1, 2, 3, 4]);
 }
@@ -135,7 +135,7 @@ fn a_relay_that_got_an_epoch_without_its_welcome_fetches_it() {
     let intent = world.submit(0, add(&world.devices[5]));
     world.await_outcome(0, &intent).unwrap();
     let carried = newest_epoch(&world, 0);
-    world.request(4, EpochRequest::Carry(Box::new(carried)));
+    world.request(4, EpochRequest::Carry(vec![carried]));
     world.run_for(ms(1000));
     world.cut_off.clear();
     world.connect(5, node(4));
@@ -150,7 +150,7 @@ fn a_relay_takes_no_carried_epoch_without_a_full_certificate() {
     world.change(0).unwrap();
     let mut forged = newest_epoch(&world, 0);
     forged.certificate.votes[2] = forged.certificate.votes[0].clone();
-    world.request(4, EpochRequest::Carry(Box::new(forged)));
+    world.request(4, EpochRequest::Carry(vec![forged]));
     world.run_for(ms(1000));
     assert_eq!(world.epoch_at(node(4)), Some(0));
 }
@@ -166,7 +166,7 @@ fn a_stranger_cannot_hold_up_commits_by_carrying_forgeries() {
     }
     let intent = world.update_key(0);
     for _ in 0..100 {
-        (5..10).for_each(|who| world.request(who, EpochRequest::Carry(Box::new(forged.clone()))));
+        (5..10).for_each(|who| world.request(who, EpochRequest::Carry(vec![forged.clone()])));
         world.run_for(ms(5));
     }
     assert!(world.knows_outcome(0, &intent));
@@ -194,7 +194,7 @@ fn a_second_certificate_stops_the_group_and_reaches_every_device() {
         RelaySigned { statement: statement.incarnations, relay, key, signature }
     };
     rival.certificate = Certificate { choice, votes: world.keys[..3].iter().map(vote).collect() };
-    world.request(0, EpochRequest::Carry(Box::new(rival)));
+    world.request(0, EpochRequest::Carry(vec![rival]));
     world.run_for(ms(1000));
     assert!(
         world

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::{Denial, EpochReply};
-use tessellate_wire::{RelayId, Topic};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
-use crate::{message_to, meter, move_to, relay_of, request_from, team};
+use crate::{count_events, message_to, meter, move_to, relay_of, request_from, team};
 
 /// Waits until the device is at the relay, and returns how long it stays.
 fn stay(world: &mut World, device: Dev, at: RelayId) -> Duration {
@@ -151,5 +152,28 @@ fn a_device_with_the_board_closed_hears_of_a_removal_that_its_relay_hides() {
         });
         world.commit(ann, group, Change::Remove { user: world.user(bob) });
         assert!(world.run_within(Duration::from_secs(45), |world| !world.is_member(bob, group)));
+    }
+}
+
+#[test]
+fn a_device_hears_of_hidden_edits_to_all_its_closed_boards_within_two_idle_checks() {
+    let mut world = World::new(8);
+    let ([ann, bob], first) = team(&mut world);
+    let mut groups = vec![first];
+    groups.extend((0..5).map(|_| world.group_of(ann, &[bob])));
+    world.run_for(Duration::from_secs(30));
+    groups.iter().for_each(|group| world.close(bob, *group));
+    world.run_for(Duration::from_secs(5));
+    withhold(&mut world, relay(1), bob, |message| matches!(message, ToDevice::Changed { .. }));
+    let told = |world: &World| -> Vec<usize> {
+        let hints =
+            |group: &GroupId| count_events(world, bob, |event| *event == Event::Changed { group: *group });
+        groups.iter().map(hints).collect()
+    };
+    assert_eq!(told(&world), [0; 6]);
+    groups.iter().for_each(|group| _ = world.set(ann, *group, "key", "1"));
+    for _ in 0..2 {
+        world.run_for(2 * world.device_config.idle_check_every);
+        assert_eq!(told(&world), [1; 6], "each is reported once");
     }
 }

@@ -64,9 +64,7 @@ fn a_device_gets_its_work_done_at_another_relay_within_a_commands_time() {
             let (mut world, ann, group) = returning(operation, refusal.clone());
             let edit = (!is_change).then(|| world.set(ann, group, "key", "value"));
             let change = is_change.then(|| world.change(ann, group, Change::Rotate));
-            // A device seals nothing until it has asked a few times for an epoch that it has heard of.
-            let limit_s = if refusal == (Refusal::NotMember { epoch: Some(99) }) { 30 } else { 18 };
-            let is_done = world.run_within(Duration::from_secs(limit_s), |world| {
+            let is_done = world.run_within(Duration::from_secs(18), |world| {
                 edit.is_none_or(|edit| world.is_saved(edit))
                     && world.device(ann).board_status(group).is_synced
                     && change.is_none_or(|change| world.outcome(ann, change).is_some_and(|it| it.is_ok()))
@@ -75,6 +73,14 @@ fn a_device_gets_its_work_done_at_another_relay_within_a_commands_time() {
         }
     }
     assert_eq!(stuck, []);
+}
+
+#[test]
+fn an_epoch_that_does_not_exist_holds_up_edits_only_briefly() {
+    let epoch = Some(99);
+    let (mut world, ann, group) = returning(Operation::Submit, Refusal::NotMember { epoch });
+    let edit = world.set(ann, group, "key", "value");
+    assert!(world.run_within(Duration::from_secs(5), |world| world.is_saved(edit)), "the edit is held up");
 }
 
 #[test]

@@ -255,6 +255,25 @@ fn a_member_saves_edits_at_two_relays_that_missed_its_add() {
     assert!(save(&mut world, bob, group, "1"), "the newcomer's edit is not saved");
 }
 
+#[test]
+fn an_edit_that_two_stale_relays_have_saved_can_be_read_there_without_its_author() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    (0..30).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    (3..5).for_each(|seat| world.start(relay(seat)));
+    assert!(save(&mut world, ann, group, "1"));
+    world.kill(ann);
+    world.start(bob);
+    world.open(bob, group);
+    assert!(
+        world.run_within(MINUTE, |world| world.board(bob, group).contains_key("key")),
+        "it cannot be read"
+    );
+}
+
 /// Three relays are down or full for minutes, while writers make a call or two and restart. At rest, a relay may
 /// hold an attachment three times: the first copy, one from before the fault was known, and one for the third receipt.
 #[test]

@@ -310,7 +310,9 @@ fn relays_finish_a_revocation_whose_device_is_lost_midway() {
     world.run_until("it is out of both", |world| {
         !world.is_member(lost, hidden) && !world.is_member(lost, shared)
     });
-    assert!(is_seated(&mut world, bob, shared, ann) && !is_seated(&mut world, bob, hidden, lost));
+    // The committer's relay may learn the epoch a moment after another.
+    assert!(world.run_within(seconds(1), |world| !is_seated(world, bob, hidden, lost)));
+    assert!(is_seated(&mut world, bob, shared, ann));
 }
 
 #[test]

@@ -95,8 +95,8 @@ pub enum EpochRequest {
     Fetch { from: u64, leaf: Option<LeafProof> },
     /// The epoch that last seated the device, with its Welcome.
     FetchWelcome { leaf: Option<LeafProof> },
-    /// Carries the next epoch to a relay that is behind. Answered by [`EpochReply::Newest`].
-    Carry(Box<Epoch>),
+    /// Carries the next epochs to a relay that is behind. Answered by [`EpochReply::Newest`].
+    Carry(Vec<Epoch>),
     /// Answered by [`EpochReply::Enforced`].
     AskEnforced { epoch: u64 },
     /// The chapter of the group's history that a Welcome names. Answered by [`EpochReply::Chapters`].

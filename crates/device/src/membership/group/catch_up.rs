@@ -1,11 +1,17 @@
 //! Closing the gap when the device and its relay are in different epochs.
 //!
 //! A device seals nothing while it has word of a newer epoch. Such word carries no proof, so no one
-//! source may stop it for long: a relay that does not deliver is left, and a rumour is given up.
+//! source may stop it for long: a relay that does not deliver is left, and a rumour is given up. Edits go on
+//! sooner if a majority denies the rumour. A sync does not, since a saved edit may be sealed in that epoch.
 
+use rand::RngExt;
 use tessellate_consensus::Offers;
-use tessellate_wire::Time;
-use tessellate_wire::epoch::{EpochRequest, Seating};
+use tessellate_wire::codec::size_of;
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::receipt::Witness;
+use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
 use super::replica::kept_epoch;
 use super::{Context, Group, ask};
@@ -14,8 +20,12 @@ use crate::membership::timers::SCEPTICISM;
 use crate::membership::{Host, Status};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
+/// A relay that names an epoch has no need to fetch it first.
+const FETCHES_PER_OFFER: u32 = 3;
 const FETCHES_PER_RELAY: u32 = 4;
 const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
+/// Epochs that are carried together. Everything else waits behind them, for half a minute on the slowest link.
+const CARRIED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -26,6 +36,9 @@ pub(super) struct CatchUp {
     /// Counted across epochs, or a member could keep a rumour alive by committing now and then.
     fetches_for_rumour: u32,
     sceptical_until: Option<Time>,
+    /// With which relays were last asked about the rumour.
+    nonce: Option<u64>,
+    denials: RelaySet,
     pub retry: Retry,
     pub fetched_at: Option<Time>,
     /// The newest epoch carried to the relay in this session.
@@ -39,6 +52,10 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn is_behind(&self) -> bool {
         self.offer.is_some() || self.rumour.is_some() && self.sceptical_until.is_none()
+    }
+
+    pub fn may_seal(&self) -> bool {
+        !self.is_behind() || self.offer.is_none() && self.denials.len() >= MAJORITY
     }
 
     pub fn handle_connected(&mut self) {
@@ -58,7 +75,7 @@ impl CatchUp {
         if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
             self.fetches_for_rumour = 0;
         }
-        self.retry = Retry::default();
+        (self.retry, self.nonce, self.denials) = Default::default();
     }
 }
 
@@ -66,6 +83,16 @@ impl Group {
     pub fn note_rumour(&mut self, now: Time, epoch: u64) {
         self.catch_up.sceptical_until.take_if(|until| now >= *until);
         self.catch_up.rumour = self.catch_up.rumour.max(self.if_newer(epoch));
+    }
+
+    pub fn has_asked_for(&self, witness: &Witness) -> bool {
+        self.catch_up.nonce == Some(witness.statement.nonce)
+    }
+
+    pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {
+        if witness.statement.epoch <= Some(self.info().epoch) && witness.is_current(host.federation()) {
+            self.catch_up.denials.insert(witness.relay);
+        }
     }
 
     pub(super) fn note_offer(&mut self, epoch: u64) {
@@ -76,12 +103,20 @@ impl Group {
     pub fn handle_relay_epoch(&mut self, context: &mut Context, epoch: Option<u64>) {
         epoch.into_iter().for_each(|epoch| self.note_offer(epoch));
         let next = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        if next <= self.info().epoch
-            && self.catch_up.carried < Some(next)
-            && let Some(kept) = kept_epoch(context.host, self.id(), next)
-        {
-            self.catch_up.carried = Some(next);
-            ask(context.host, self.id(), EpochRequest::Carry(Box::new(kept)));
+        if self.catch_up.carried >= Some(next) {
+            return;
+        }
+        // All at once, so that they arrive before the edits that readers need them for.
+        let mut bytes = 0;
+        let has_room = |epoch: &Epoch| {
+            bytes += size_of(epoch);
+            epoch.number() == next || bytes <= CARRIED_BYTES
+        };
+        let kept = (next..=self.info().epoch).map_while(|number| kept_epoch(context.host, self.id(), number));
+        let kept: Vec<Epoch> = kept.take_while(has_room).collect();
+        if let Some(last) = kept.last() {
+            self.catch_up.carried = Some(last.number());
+            ask(context.host, self.id(), EpochRequest::Carry(kept));
         }
     }
 
@@ -97,8 +132,16 @@ impl Group {
                 return None;
             }
             let fruitless = catch_up.retry.attempts() - 1;
-            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) {
+            let patience = if catch_up.offer.is_some() { FETCHES_PER_OFFER } else { FETCHES_PER_RELAY };
+            if fruitless > 0 && fruitless.is_multiple_of(patience) {
                 context.host.report_stuck();
+            }
+            // By now a real epoch has reached every relay that is in touch with its source.
+            if catch_up.offer.is_none() && fruitless >= FETCHES_PER_OFFER && !catch_up.may_seal() {
+                let (nonce, relays) = (context.host.rng().random(), RelayId::ALL.into_iter().collect());
+                (catch_up.nonce, catch_up.denials) = (Some(nonce), RelaySet::default());
+                let topic = Topic::Board(group);
+                context.host.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
             }
             catch_up.fetched_at = Some(context.host.clock().now);
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });

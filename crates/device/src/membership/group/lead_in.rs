@@ -6,10 +6,8 @@
 use tessellate_consensus::is_certified;
 use tessellate_wire::Time;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
-use tessellate_wire::ids::RELAYS;
-use tessellate_wire::limits::SAVED_RELAYS;
 
-use super::replica::{KEPT_EPOCHS, keep_epoch, kept_epoch};
+use super::replica::{KEPT_EPOCHS, are_two_relays_away, keep_epoch, kept_epoch};
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
@@ -35,8 +33,8 @@ impl Group {
     /// Call when the device has just been seated.
     pub(super) fn plan_lead_in(&mut self, context: &Context) {
         let last = self.info().epoch;
-        let is_needed = context.host.reachable().len() + SAVED_RELAYS <= RELAYS
-            && kept_epoch(context.host, self.id(), last).is_none();
+        let is_needed =
+            are_two_relays_away(context.host) && kept_epoch(context.host, self.id(), last).is_none();
         self.lead_in = is_needed.then(|| Box::new(LeadIn { next: 0, last, retry: Retry::default() }));
     }
 

@@ -185,6 +185,10 @@ impl Group {
         self.summary.key.is_some() && !self.catch_up.is_behind()
     }
 
+    pub fn may_seal(&self) -> bool {
+        self.summary.key.is_some() && self.catch_up.may_seal()
+    }
+
     /// Whether it is current, and the relay has answered the last sync.
     fn is_caught_up(&self) -> bool {
         self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs())

@@ -3,6 +3,8 @@
 use tessellate_consensus::is_certified;
 use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
 use tessellate_wire::epoch::Epoch;
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::limits::{MAX_CARRIED_EPOCHS, SAVED_RELAYS};
 use tessellate_wire::{DeviceId, Federation, GroupId, Time};
 
 use super::committer::Committer;
@@ -75,9 +77,7 @@ impl Replica {
     ) -> Result<(), tessellate_group::Error> {
         let (group, left) = (self.member.roster().group(), self.member.epoch());
         self.member.resume(keyring, checkpoint)?;
-        for number in left.saturating_sub(KEPT_EPOCHS)..=left {
-            host.rows_mut().delete(Table::Epochs.of(&(group, number)));
-        }
+        forget_epochs_through(host, group, left);
         self.seats = self.member.roster().seats().count();
         self.committer.stop();
         self.note_new_secrets();
@@ -144,8 +144,21 @@ impl Replica {
 pub(super) fn keep_epoch(host: &mut dyn Host, group: GroupId, epoch: &Epoch) {
     let kept = Epoch { certificate: epoch.certificate.clone(), value: epoch.value.without_welcome() };
     host.rows_mut().put(Table::Epochs.of(&(group, epoch.number())), &kept);
-    if let Some(oldest) = epoch.number().checked_sub(KEPT_EPOCHS) {
-        host.rows_mut().delete(Table::Epochs.of(&(group, oldest)));
+    let count = if are_two_relays_away(host) { MAX_CARRIED_EPOCHS } else { KEPT_EPOCHS };
+    epoch.number().checked_sub(count).into_iter().for_each(|last| forget_epochs_through(host, group, last));
+}
+
+/// Two can save edits together, but only devices can bring them the epochs that they miss meanwhile.
+pub(super) fn are_two_relays_away(host: &dyn Host) -> bool {
+    host.reachable().len() + SAVED_RELAYS <= RELAYS
+}
+
+fn forget_epochs_through(host: &mut dyn Host, group: GroupId, last: u64) {
+    for key in (0..=last).rev().map(|number| Table::Epochs.of(&(group, number))) {
+        if host.rows().get_bytes(&key).is_none() {
+            break;
+        }
+        host.rows_mut().delete(key);
     }
 }
 

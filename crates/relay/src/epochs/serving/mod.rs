@@ -8,6 +8,7 @@ use std::time::Duration;
 use tessellate_group::Access;
 use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::limits::MAX_CARRIED_EPOCHS;
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
 use super::busy::Group;
@@ -154,14 +155,13 @@ impl<H: Host> Group<'_, H> {
                 self.seat(caller, leaf)?;
                 self.pages.owe_chapters(session, newest);
             }
-            EpochRequest::Carry(epoch) => {
-                // It vouches for itself, and the device may be a member only by this very epoch.
-                let number = epoch.number();
-                self.handle_epochs(
-                    self.host.id(),
-                    vec![Epoch { value: epoch.value.without_welcome(), ..*epoch }],
-                    number,
-                );
+            EpochRequest::Carry(epochs) => {
+                // They vouch for themselves, and the device may be a member only by these very epochs.
+                let bare = |epoch: Epoch| Epoch { value: epoch.value.without_welcome(), ..epoch };
+                let epochs: Vec<Epoch> =
+                    epochs.into_iter().take(MAX_CARRIED_EPOCHS as usize).map(bare).collect();
+                let Some(number) = epochs.first().map(Epoch::number) else { return Ok(()) };
+                self.handle_epochs(self.host.id(), epochs, number);
                 if number > self.slot() {
                     self.probe();
                 }
