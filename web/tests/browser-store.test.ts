@@ -120,3 +120,58 @@ for (const [kind, mask] of Object.entries({ download: 255, 'compressible downloa
     // That edit could have gone out from memory. This resolves only once the disk has it too.
     await page.evaluate(() => client.createBoard());
   });
+
+/** Offline, it adds attachments until one does not fit and then edits until one does not. */
+async function fillStorage({ page, line }: User): Promise<{ attachments: string[]; keys: number }> {
+  line.cut();
+  return page.evaluate(async () => {
+    const noise = () => crypto.getRandomValues(new Uint8Array(30_000));
+    const add = () => provider.board.addAttachment(new Blob([noise(), noise(), noise(), noise()]));
+    map.set('first', noise());
+    const attachments = [];
+    for (let id; (id = await add().catch(() => undefined));) attachments.push(id);
+    const failed = new Promise<false>((resolve) => client.once('error', () => resolve(false)));
+    const stored = () =>
+      new Promise<true>((resolve) =>
+        provider.on('save-state', (state) => state === 'local' && resolve(true)),
+      );
+    do map.set(String(map.size), noise());
+    while (await Promise.race([failed, stored()]));
+    return { attachments, keys: map.size };
+  });
+}
+
+test('a device whose own work fills the browser opens, exports that work and sends it', async () => {
+  const [ada, bo, board] = await pair(userWithQuota(1 << 20));
+  const { attachments, keys } = await fillStorage(bo);
+  assert.ok(attachments.length > 0);
+  const close = () => client.close().catch((error: unknown) => (error as { code: string }).code);
+  assert.equal(await bo.page.evaluate(close), 'unsaved');
+  await bo.page.reload();
+  await becomes(await resume(bo.page, board), () => map.size, keys - 1);
+  assert.ok(await bo.page.evaluate(async () => (await provider.board.export()).length > 30_000 * map.size));
+
+  bo.line.mend();
+  await save(bo.page, 'after', 'yes');
+  await becomes(ada.page, () => map.size, keys);
+  for (const id of attachments)
+    assert.equal(
+      await ada.page.evaluate(async (id) => (await provider.board.attachment(id)).length, id),
+      120_000,
+    );
+  // The attachments have made room by now.
+  await becomes(bo.page, () => client.createBoard().then(() => true), true);
+});
+
+test('signing out needs no room, and no script that a deployment may have removed', async () => {
+  const [, bo] = await pair(userWithQuota(1 << 20));
+  await fillStorage(bo);
+  await bo.page.evaluate(() => void Reflect.deleteProperty(globalThis, 'Worker'));
+  await assert.rejects(
+    bo.page.evaluate(() => client.signOut()),
+    /not saved/,
+  );
+  await bo.page.evaluate(() => client.signOut({ discardUnsaved: true }));
+  await bo.page.reload();
+  assert.deepEqual(await bo.page.evaluate(() => lib.Tessellate.salvage()), []);
+});

@@ -112,6 +112,24 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   await becomes(bo.page, () => map.size, 2 * edits + 1);
 });
 
+test('a tab that is frozen in the middle of a write holds up no other', async () => {
+  const { ada, bo, second } = await twoTabsAndAPeer();
+  await ada.page.workers()[0]?.evaluate(async () => {
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const hosts = request.result.transaction(['hosts', 'rows'], 'readwrite').objectStore('hosts');
+    await new Promise((resolve) => (hosts.count().onsuccess = resolve));
+    void (async () => {
+      for (;;) await new Promise((resolve) => (hosts.count().onsuccess = resolve));
+    })();
+  });
+  const thaw = await freeze(ada.page, { isWarned: true });
+  await second.evaluate(() => void map.set('second', 'tab'));
+  await shows(bo.page, { second: 'tab' });
+  await thaw();
+  await save(ada.page, 'first', 'tab');
+});
+
 test('calls that are in flight when another tab takes over take effect once, and resolve', async () => {
   const { ada, bo, second } = await twoTabsAndAPeer();
   ada.line.cut();
@@ -175,8 +193,15 @@ interface Driven {
   _connection: { toImpl(page: Page): { delegate: { _mainFrameSession: { _client: CDPSession } } } };
 }
 
-/** Stops the tab's page and worker, as a browser does in the background. Returns the call that undoes it. */
-async function freeze(page: Page): Promise<() => Promise<unknown>> {
+/**
+ * Stops the tab's page and worker, as a browser does in the background. Returns the call that undoes it.
+ * Only some browsers warn the page.
+ */
+async function freeze(page: Page, { isWarned = false } = {}): Promise<() => Promise<unknown>> {
+  if (!isWarned)
+    await page.evaluate(() =>
+      addEventListener('freeze', (event) => event.stopPropagation(), { capture: true }),
+    );
   // Playwright keeps every page in the foreground, and only its own session can undo that.
   const session = (page as unknown as Driven)._connection.toImpl(page).delegate._mainFrameSession._client;
   await session.send('Emulation.setFocusEmulationEnabled', { enabled: false });

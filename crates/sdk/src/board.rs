@@ -90,6 +90,14 @@ impl Board {
         Ok(look(&self.copy_with_refused()?.doc().transact()))
     }
 
+    /// Like [`Board::read`], but on a copy that also has the edits of others which may yet turn out to count.
+    /// `None` if the device cannot open them all.
+    #[doc(hidden)]
+    pub fn read_with_undecided<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<Option<T>> {
+        let export = self.shared().act(|state| Ok(state.device.export_with_undecided(self.id())))?;
+        export.map(|export| Ok(look(&self.copy_of(export)?.doc().transact()))).transpose()
+    }
+
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
     /// That cannot be undone. `None` if it does already, or is not synced, in which case the edit follows once it is.
     pub fn keep_history(&self) -> Result<Option<EditId>> {
@@ -205,7 +213,11 @@ impl Board {
     }
 
     fn copy_with_refused(&self) -> Result<YrsDocument> {
-        let (mut copy, export) = (empty_document(), self.export()?);
+        self.copy_of(self.export()?)
+    }
+
+    fn copy_of(&self, export: Vec<u8>) -> Result<YrsDocument> {
+        let mut copy = empty_document();
         copy.apply(&self.shared().read(|state| {
             Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
         })?)?;

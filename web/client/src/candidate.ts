@@ -9,7 +9,7 @@ const RESTART_AFTER_MS = 1000;
 export interface Listener {
   start(): Start;
   receive(message: FromHost): void;
-  /** The worker has ended by itself. Without a failure it had done its job, or another host had taken over. */
+  /** The worker has ended by itself. Without a failure, another host had taken over. */
   handleEnd(failure: Failure | undefined): void;
 }
 

@@ -3,8 +3,9 @@ import { ObservableV2 } from 'lib0/observable';
 import { Board } from './board.js';
 import { erase } from './erase.js';
 import { TessellateError, errorOf, messageOf } from './errors.js';
-import { type DeviceWorker, platform } from './platform/index.js';
-import type { FromWorker, News, Welcome } from './protocol.js';
+import { runJob } from './job.js';
+import { platform } from './platform/index.js';
+import type { News, Welcome } from './protocol.js';
 import { DEFAULT_NAME, Tab } from './tab.js';
 import type {
   BoardId,
@@ -35,7 +36,7 @@ export interface ClientEvents {
   changed: (board: BoardId) => void;
   /** A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again. */
   delayed: (reason: string) => void;
-  /** The device failed, as on a full disk. It starts again from what it had stored, unless it has stopped. */
+  /** The device failed, and starts again from what it had stored unless it has stopped. Or a browser has no room for its writes. */
   error: (error: Error) => void;
   /** The device is gone: it was signed out, or its storage was cleared. Only a new `open` can go on. */
   stopped: (error: TessellateError) => void;
@@ -85,14 +86,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    * damaged. It needs no relay and changes nothing. Close the device's clients first.
    */
   static async salvage({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<SalvagedBoard[]> {
-    let worker: DeviceWorker | undefined;
-    const { failure, salvaged = [] } = await new Promise<FromWorker & { type: 'ended' }>((resolve) => {
-      const start = { job: 'salvage', ...platform.locate(name), tab: '' } as const;
-      worker = platform.startWorker(start, (message) => message.type === 'ended' && resolve(message));
-    });
-    await worker?.stop();
-    if (failure) throw errorOf(failure);
-    return salvaged;
+    return (await runJob(platform, 'salvage', platform.locate(name))).salvaged ?? [];
   }
 
   private constructor(
@@ -191,7 +185,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    */
   async signOut({ discardUnsaved = false } = {}): Promise<void> {
     if (!discardUnsaved) {
-      await this.tab.flush();
+      // Work that a full disk has refused may be saved all the same.
+      await this.tab.flush().catch(() => undefined);
       if ((await this.tab.call('hasUnsaved')) || !this.tab.isStored)
         throw new TessellateError(
           'unsaved',
@@ -250,6 +245,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
     if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
       this.recoveryKey = undefined;
+    if (news.type === 'full') this.emit('error', [new Error(news.reason)]);
     if (news.type === 'failed') {
       this.onFailure?.(errorOf(news));
       this.goOffline();

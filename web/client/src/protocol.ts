@@ -126,6 +126,8 @@ export type News =
   | { type: 'devices' }
   | { type: 'token-wanted' }
   | { type: 'recovery-key-kept' }
+  /** The device goes on, and its writes wait for room. */
+  | { type: 'full'; reason: string }
   | ({ type: 'failed' } & Failure);
 
 export type ToTab =

@@ -49,7 +49,8 @@ export function readDatabase(page: Page): Promise<Database> {
     const store = database.transaction('rows').objectStore('rows');
     const [keys, values] = await Promise.all([result(store.getAllKeys()), result(store.getAll())]);
     database.close();
-    const rows = keys.map((key, index): [string, string] => [base64(key), base64(values[index])]);
+    const contents = await Promise.all(values.map((value) => new Blob([value as BlobPart]).arrayBuffer()));
+    const rows = keys.map((key, index): [string, string] => [base64(key), base64(contents[index])]);
     return { version: database.version, rows };
   });
 }

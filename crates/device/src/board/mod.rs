@@ -20,6 +20,7 @@ mod restoring;
 mod signatures;
 mod snapshot;
 mod timers;
+mod undecided;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};

@@ -6,7 +6,7 @@ use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
-use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
+use tessellate_sdk::yrs::{Map, ReadTxn, Transaction, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, EditId, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
@@ -92,6 +92,16 @@ impl Edit {
         let mut edited = shown.clone();
         self.apply_to(&mut edited);
         Ok(edited == shown)
+    }
+
+    /// Whether the key would change if a former writer's edits counted, which only a majority can decide.
+    pub fn is_contested(&self, board: &Board) -> anyhow::Result<bool> {
+        if board.status()?.is_synced {
+            return Ok(false);
+        }
+        let value =
+            |document: &Transaction| entries(document, MAP).map(|mut entries| entries.remove(self.key()));
+        Ok(board.read_with_undecided(value)?.transpose()? != Some(board.read(value)??))
     }
 }
 
@@ -183,6 +193,14 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
         session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
         if !edit.is_shown(&board)? {
             save(session, &board, |transaction| edit.apply(transaction)).await?;
+        }
+        if edit.is_contested(&board)? {
+            const CAUSE: &str =
+                "a former writer's edit of this key may yet count, and that takes a majority to tell";
+            return match edit {
+                Edit::Set { .. } => postpone(NotConfirmed(CAUSE.into()).into()),
+                Edit::Unset { .. } => Err(anyhow::anyhow!(CAUSE)),
+            };
         }
     }
     Ok(())

@@ -101,6 +101,39 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
     assert_eq!(bob.board(&group)["unseen"], "later");
 }
 
+/// Of two values that are set without knowledge of each other, the one with the higher client id stays.
+fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str) {
+    let winner = Doc::with_client_id(u32::MAX.into());
+    winner.get_or_insert_map("board").insert(&mut winner.transact_mut(), "a", "old");
+    let file = relays.path("old.yjs");
+    std::fs::write(&file, winner.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
+    writer.ok(&["board", "import", group, file.to_str().unwrap()]);
+}
+
+#[test]
+fn an_edit_is_not_confirmed_while_a_former_writers_value_may_yet_beat_it() {
+    let mut relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob, &carol]);
+    carol.board(&group);
+    set_so_as_to_win(&relays, &bob, &group);
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    assert_eq!(alice.board(&group), json!({ "a": "old" }));
+
+    relays.kill(2..5);
+    let outcome = carol.run(&["board", "set", &group, "a", "new"]);
+    // Two relays that had yet to hear of the removal would let the command read that value, and replace it.
+    assert!(
+        outcome.code == Some(0) || outcome.stderr.contains("not confirmed yet: a former writer"),
+        "{outcome:?}"
+    );
+    // This one first waits half its time for a majority, on behalf of the other.
+    carol.ok(&["board", "set", &group, "b", "other", "--timeout", "20"]);
+    relays.restart(2..5);
+    carol.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "a": "new", "b": "other" }));
+}
+
 #[test]
 fn an_edit_replaces_an_older_value_that_only_the_relays_which_save_it_hold() {
     let mut relays = Relays::start();
@@ -108,12 +141,7 @@ fn an_edit_replaces_an_older_value_that_only_the_relays_which_save_it_hold() {
     let group = alice.group_with(&[&bob]);
     bob.board(&group);
     (2..5).for_each(|node| relays.set_disk_full(node, true));
-    // Of two values that are set without knowledge of each other, the one with the higher client id stays.
-    let winner = Doc::with_client_id(u32::MAX.into());
-    winner.get_or_insert_map("board").insert(&mut winner.transact_mut(), "a", "old");
-    let file = relays.path("old.yjs");
-    std::fs::write(&file, winner.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
-    alice.ok(&["board", "import", &group, file.to_str().unwrap()]);
+    set_so_as_to_win(&relays, &alice, &group);
 
     relays.kill(0..3);
     let mut set = bob.command(&["board", "set", &group, "a", "new"]).stderr(Stdio::piped()).spawn().unwrap();

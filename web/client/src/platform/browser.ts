@@ -1,3 +1,4 @@
+import { erase } from '../indexed-db-schema.js';
 import { type FromWorker, type Start, names } from '../protocol.js';
 import { answerProbes, watchHost } from '../pulse.js';
 import type { Platform } from './index.js';
@@ -20,6 +21,8 @@ export const platform: Platform = {
     });
     waiting.abort();
     answerProbes(device, tenure.signal);
+    // A worker can be frozen in the middle of a transaction, which would keep the next host out of the store.
+    if (typeof document !== 'undefined') document.addEventListener('freeze', lose, { signal: tenure.signal });
     return release;
   },
 
@@ -37,6 +40,9 @@ export const platform: Platform = {
       },
     };
   },
+
+  // Not in a worker, whose script may have left the server since this page was loaded.
+  erase: ({ store }) => erase(store),
 
   noteCommits(store, commits) {
     try {

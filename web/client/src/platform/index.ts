@@ -18,6 +18,8 @@ export interface Platform {
   /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */
   lockAsHost(device: string, tenure: AbortController): Promise<() => void>;
   startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
+  /** The caller holds the host's lock. */
+  erase(location: Location): Promise<void>;
   /** Keeps the number of the store's commits outside it, so that the next start notices if the last are lost. */
   noteCommits?(store: string, commits: number): void;
   /** Asks that the store never be cleared to make room, and returns the answer. */

@@ -6,6 +6,7 @@ import { fileURLToPath } from 'node:url';
 import threads from 'node:worker_threads';
 
 import { failureOf } from '../errors.js';
+import { runJob } from '../job.js';
 import { type FromWorker, type Start, names } from '../protocol.js';
 import type { Platform } from './index.js';
 
@@ -42,6 +43,10 @@ export const platform: Platform = {
         return exited;
       },
     };
+  },
+
+  async erase(location) {
+    await runJob(platform, 'erase', location);
   },
 
   persist: () => Promise.resolve(true),

@@ -42,7 +42,9 @@ export function makeCalls(
   return (once: Once) => ({
     flush: async () => {
       await Promise.allSettled(reading);
-      await stored((core) => core.checkpoint());
+      driver.act((core) => core.checkpoint());
+      const lackOfRoom = await driver.durableOrFull();
+      if (lackOfRoom) throw lackOfRoom;
     },
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),

@@ -1,8 +1,11 @@
 // Batches the device's writes. Only the host writes, one transaction at a time.
 
+import { isFull } from '../indexed-db-schema.js';
 import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
-import type { KeyRange, Row, Write } from './core.js';
+import { type KeyRange, type Row, Rows, type Write } from './core.js';
+
+const RETRY_AFTER_MS = 1000;
 
 /** A refused edit as release 0.4.0 and earlier kept it, beside the core's rows. */
 export interface LateEdit {
@@ -21,6 +24,8 @@ export interface Database {
   /** Writes all or nothing, and resolves once that is durable. */
   commit(writes: Write[]): Promise<void>;
   dropLateEdits(): Promise<void>;
+  /** Deletes what can be had again, such as these rows, and says whether there was any. */
+  makeRoom?(cached: Uint8Array<ArrayBuffer>[]): Promise<boolean>;
   /** Call it once the deletion of the key's row is durable. A browser offers no way to remove the old bytes. */
   shredRecoveryKey?(): Promise<void>;
 }
@@ -28,21 +33,34 @@ export interface Database {
 /** A later host has claimed the store. */
 export class Superseded extends Error {}
 
+export interface Owner {
+  /** The rows of the attachments that relays can supply again. */
+  cachedAttachments(): Uint8Array<ArrayBuffer>[];
+  handleFull(): void;
+}
+
 export class Disk {
+  /** Set while writes wait for room. The device goes on meanwhile, since only sending its work can free any. */
+  lackOfRoom: Error | undefined;
   private writes: Write[] = [];
   private last: Promise<void> = Promise.resolve();
   private isNextPlanned = false;
+  private readonly onFull = new Set<() => void>();
 
-  constructor(readonly database: Database) {}
+  constructor(
+    readonly database: Database,
+    private readonly owner: Owner,
+  ) {}
 
   write(writes: Write[]): void {
     for (const write of writes) this.writes.push(write);
     if (writes.length > 0) this.plan();
   }
 
-  /** Sees everything written so far. */
+  /** Sees every chunk that has been written so far. */
   async read(ranges: KeyRange[]): Promise<Row[]> {
-    await this.last;
+    await this.syncedOrFull();
+    if (this.lackOfRoom && this.writes.some(storesChunk)) await this.last;
     return this.database.readRows(ranges);
   }
 
@@ -51,14 +69,54 @@ export class Disk {
     return this.last;
   }
 
+  /** The same, but it does not wait for room. Resolves to the error that says so if there is none. */
+  syncedOrFull(): Promise<Error | undefined> {
+    return new Promise((resolve, reject) => {
+      const giveUp = () => resolve(this.lackOfRoom);
+      if (this.lackOfRoom) return giveUp();
+      this.onFull.add(giveUp);
+      void this.last.then(() => resolve(undefined), reject).then(() => this.onFull.delete(giveUp));
+    });
+  }
+
   private plan(): void {
     if (this.isNextPlanned) return;
     this.isNextPlanned = true;
     this.last = this.last.then(() => this.commit());
   }
 
-  private commit(): Promise<void> {
+  private async commit(): Promise<void> {
     this.isNextPlanned = false;
-    return this.database.commit(this.writes.splice(0));
+    for (;;) {
+      const writes = this.writes.splice(0);
+      try {
+        await this.database.commit(writes);
+        this.lackOfRoom = undefined;
+        return;
+      } catch (error) {
+        if (!isFull(error)) throw error;
+        this.writes = latestOf([...writes, ...this.writes]);
+        const hasMadeRoom = await this.database.makeRoom?.(this.owner.cachedAttachments());
+        // Starting again also drops a download or an attachment that does not fit, which would hold up every edit.
+        if (hasMadeRoom || this.writes.some(storesChunk)) throw error;
+        this.noteFull(error);
+        await new Promise((resolve) => setTimeout(resolve, RETRY_AFTER_MS));
+      }
+    }
   }
+
+  private noteFull(error: Error): void {
+    if (this.lackOfRoom) return;
+    this.lackOfRoom = error;
+    for (const listener of this.onFull) listener();
+    this.owner.handleFull();
+  }
+}
+
+function storesChunk([key, value]: Write): boolean {
+  return value !== undefined && Rows.isChunk(key);
+}
+
+function latestOf(writes: Write[]): Write[] {
+  return [...new Map(writes.map((write) => [write[0].join(), write])).values()];
 }

@@ -68,6 +68,12 @@ export class Driver {
     await this.disk.synced();
   }
 
+  /** The same, but it resolves to an error if that has to wait for room. */
+  async durableOrFull(): Promise<Error | undefined> {
+    await this.until(() => true);
+    return this.disk.syncedOrFull();
+  }
+
   async outcome(change: number): Promise<Omit<Outcome, 'refusal'>> {
     // It may have ended under an earlier host. The device keeps only the latest outcomes, so events are heeded too.
     const { refusal, ...done } = await this.until(

@@ -33,6 +33,7 @@ interface Guest {
 }
 
 export class Host {
+  private readonly term: Term;
   private readonly driver: Driver;
   private readonly calls: ReturnType<typeof makeCalls>;
   private readonly started: StartedCalls;
@@ -45,7 +46,7 @@ export class Host {
     start: Start & { job: 'host' },
     database: Database,
     worker: Surroundings,
-  ): Promise<Core> {
+  ): Promise<void> {
     const [keys, late, locks] = await Promise.all([
       database.readKeys(),
       database.readLateEdits(),
@@ -56,9 +57,13 @@ export class Host {
     for (let wanted; (wanted = rows.wanted()).length > 0;) rows.fill(await database.readRows(wanted));
     const core = new Core(start.options, rows);
     for (const { board, update } of late) core.keepRefused(board, update);
-    const host = new Host(start, worker, database.term, core, new Disk(database), locks);
-    await host.driver.durable();
-    if (late.length > 0) await database.dropLateEdits();
+    const host = new Host(start, worker, database, core, locks);
+    const lackOfRoom = await host.driver.durableOrFull();
+    if (lackOfRoom && keys.length === 0) throw lackOfRoom;
+    if (late.length > 0) {
+      const dropped = host.driver.disk.synced().then(() => database.dropLateEdits());
+      if (!lackOfRoom) await dropped;
+    }
     // In case the last start was cut short, or was of an earlier release.
     if (!core.unkeptRecoveryKey()) await database.shredRecoveryKey?.();
     worker.onOnline?.(() => host.driver.act((core) => core.reconnectNow()));
@@ -68,17 +73,20 @@ export class Host {
     new BroadcastChannel(names.everyone(start.device)).postMessage({
       type: 'host-started',
     } satisfies ToEveryone);
-    return core;
   }
 
   private constructor(
     private readonly start: Start,
     private readonly worker: Surroundings,
-    private readonly term: Term,
+    database: Database,
     private readonly core: Core,
-    disk: Disk,
     locks: string[],
   ) {
+    this.term = database.term;
+    const disk = new Disk(database, {
+      cachedAttachments: () => core.cachedAttachments(),
+      handleFull: () => this.tabs.forEach((tab) => this.tellIfFull(tab)),
+    });
     this.storedChange = this.newestChange();
     this.driver = new Driver(core, disk, (events) => this.endTurn(events));
     this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));
@@ -123,6 +131,13 @@ export class Host {
       ...this.lists(),
       connectivity: this.core.connectivity() as Connectivity,
     });
+    this.tellIfFull(tab);
+  }
+
+  private tellIfFull(tab: Guest): void {
+    const { lackOfRoom } = this.driver.disk;
+    if (lackOfRoom)
+      tab.tell({ type: 'full', reason: `the device's writes wait for room: ${messageOf(lackOfRoom)}` });
   }
 
   private addTab(id: string): Guest {
@@ -171,7 +186,7 @@ export class Host {
     } catch (error) {
       rethrowTrap(error);
       // A write that has failed ends this host. Only the next can tell whether the call took effect.
-      await this.driver.disk.synced();
+      await this.driver.disk.syncedOrFull();
       tab.tell({ ...reply(), failure: failureOf(error) });
     }
   }

@@ -1,77 +1,98 @@
 // The device's store in a browser.
 
-import { type DBSchema, type IDBPDatabase, openDB, unwrap } from 'idb';
+import { unwrap } from 'idb';
 
 import { storageCleared } from '../errors.js';
-import { OTHER_RELEASE, type Start, type Term, names } from '../protocol.js';
+import {
+  COMMITS,
+  CURRENT,
+  type Connection,
+  connect,
+  empty,
+  ignoreIfFull,
+  isFull,
+} from '../indexed-db-schema.js';
+import { type Start, type Term, names } from '../protocol.js';
 import { type KeyRange, type Row, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded } from './disk.js';
 
-const VERSION = 2;
-const CURRENT = 'current';
-const COMMITS = 'commits';
 /** A smaller chunk would not fill the file that it took. */
 const LEAST_FILE_BYTES = 4 << 10;
-
-interface Schema extends DBSchema {
-  rows: { key: BufferSource; value: Uint8Array | Blob };
-  late: { key: number; value: LateEdit };
-  /** The current host's term, a row for each earlier term, which fences that host out, and the number of commits. */
-  hosts: { key: Term | typeof CURRENT | typeof COMMITS; value: number };
-}
 
 export class IndexedDb implements Database {
   private hasRows = false;
   /** Safari's private windows are reported not to store one. */
   private takesBlobs = true;
+  /** Fences the earlier hosts out, if there has been no room for that yet. */
+  private fence: (() => Promise<void>) | undefined;
 
   /** `onLost` is called if the database is closed from outside, as when the site's data is cleared. */
-  static async claim(
-    { store, device, job, knownCommits = 0 }: Start,
-    onLost: () => void,
-  ): Promise<IndexedDb> {
-    const database = await open(store, onLost);
-    const tabs = (await heldLocks()).filter((name) => name.startsWith(names.tab(device, '')));
-    const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
-    const hosts = transaction.objectStore('hosts');
-    const [last = 0, stored = 0, anyRow] = await Promise.all([
-      hosts.get(CURRENT),
-      hosts.get(COMMITS),
-      transaction.objectStore('rows').getKey(everyKey()),
-    ]);
+  static async claim({ store, device, knownCommits = 0 }: Start, onLost: () => void): Promise<IndexedDb> {
+    const database = await connect(store, onLost);
+    const look = async () => {
+      const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
+      const hosts = transaction.objectStore('hosts');
+      const [last = 0, stored = 0, anyRow] = await Promise.all([
+        hosts.get(CURRENT),
+        hosts.get(COMMITS),
+        transaction.objectStore('rows').getKey(everyKey()),
+      ]);
+      return { hosts, done: transaction.done, last, stored, isEmpty: anyRow === undefined };
+    };
+    const countTabs = async () =>
+      (await heldLocks()).filter((name) => name.startsWith(names.tab(device, ''))).length;
+    const [tabs, found] = [await countTabs(), await look()];
     // The clock keeps terms rising when the database is deleted.
-    const [term, commits] = [Math.max(last + 1, Date.now()), Math.max(stored, knownCommits)];
-    // With no other tab, no earlier host can wake up.
-    if (tabs.length <= 1) await hosts.clear();
-    const puts = [hosts.put(last, last), hosts.put(term, CURRENT), hosts.put(commits, COMMITS)];
-    await Promise.all([...puts, transaction.done]);
+    const [term, commits] = [Math.max(found.last + 1, Date.now()), Math.max(found.stored, knownCommits)];
+    const claimed = new IndexedDb(database, term, commits);
+    const fence = async ({ hosts, done, last }: typeof found, isAlone: boolean) => {
+      // With no other tab, no earlier host can wake up.
+      const clearing = isAlone && hosts.clear();
+      await Promise.all([
+        clearing,
+        hosts.put(last, last),
+        hosts.put(term, CURRENT),
+        hosts.put(commits, COMMITS),
+        done,
+      ]);
+      claimed.fence = undefined;
+    };
+    claimed.fence = async () => {
+      const now = await look();
+      if (now.last !== found.last || now.stored !== found.stored) throw new Superseded();
+      await fence(now, false);
+    };
+    await fence(found, tabs <= 1).catch(ignoreIfFull);
     // A browser takes damage in its log for the log's end. It has dropped the rest, so this is said only once.
-    if (job === 'host' && anyRow !== undefined && stored < knownCommits)
+    if (!found.isEmpty && found.stored < knownCommits)
       throw new Error(
         'the store is damaged: its latest writes are missing; open it again to go on without them',
       );
-    return new IndexedDb(database, term, commits);
+    return claimed;
   }
 
   /** Leaves any host as it is. */
   static async read({ store }: Start): Promise<IndexedDb> {
-    return new IndexedDb(await open(store), 0, 0);
-  }
-
-  /** Deletes unfinished downloads and `cached` rows. A browser that is out of room allows nothing but deletions. */
-  static async makeRoom({ store }: Start, cached: Uint8Array<ArrayBuffer>[]): Promise<void> {
-    const database = await openDB<Schema>(store, VERSION);
-    const keys = (await database.getAllKeys('rows')).map((key) => new Uint8Array(key as ArrayBuffer));
-    const { store: rows, done } = database.transaction('rows', 'readwrite');
-    const doomed = [...new Rows(keys).unfinishedDownloads(), ...cached];
-    await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
+    return new IndexedDb(await connect(store), 0, 0);
   }
 
   private constructor(
-    private readonly database: IDBPDatabase<Schema>,
+    private readonly database: Connection,
     readonly term: Term,
     public commits: number,
   ) {}
+
+  /**
+   * Deletes unfinished downloads and `cached` rows, and says whether there were any. The device must then start again.
+   * A browser that is out of room allows nothing but deletions.
+   */
+  async makeRoom(cached: Uint8Array<ArrayBuffer>[]): Promise<boolean> {
+    const keys = (await this.database.getAllKeys('rows')).map((key) => new Uint8Array(key as ArrayBuffer));
+    const doomed = [...new Rows(keys).unfinishedDownloads(), ...cached];
+    const { store: rows, done } = this.database.transaction('rows', 'readwrite');
+    await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
+    return doomed.length > 0;
+  }
 
   async readKeys(): Promise<Uint8Array[]> {
     const keys = await this.database.getAllKeys('rows');
@@ -115,7 +136,7 @@ export class IndexedDb implements Database {
     this.commits++;
     // Emptying an object store, unlike deleting the database, raises no event.
     if (this.hasRows && anyRow.result === undefined) {
-      await this.erase();
+      await empty(this.database);
       throw storageCleared();
     }
     this.hasRows = true;
@@ -125,15 +146,12 @@ export class IndexedDb implements Database {
     await this.transact((_rows, late) => late.clear());
   }
 
-  async erase(): Promise<void> {
-    await this.transact((rows, late) => [rows.clear(), late.clear()]);
-  }
-
   /**
-   * Fails if this host is fenced out. Nothing in it waits for an answer, so a tab that freezes cannot leave a
-   * transaction open and block the next host. That is why the fence is tested by adding it, not by reading it.
+   * Fails if this host is fenced out. Nothing in it waits for an answer, so a tab that freezes between two tasks
+   * leaves no transaction open. That is why the fence is tested by adding it, not by reading it.
    */
   private async transact<T>(write: (rows: IDBObjectStore, late: IDBObjectStore) => T): Promise<T> {
+    if (this.fence) await this.fence();
     const stores = ['hosts', 'rows', 'late'];
     const transaction = unwrap(this.database).transaction(stores, 'readwrite', { durability: 'strict' });
     const isDone = new Promise<boolean>((resolve) => {
@@ -151,7 +169,7 @@ export class IndexedDb implements Database {
       throw error;
     }
     if (await isDone) return result;
-    if ((await this.database.get('hosts', CURRENT)) !== this.term) throw new Superseded();
+    if (await this.database.getKey('hosts', this.term)) throw new Superseded();
     throw transaction.error ?? new Error('the database refused a write');
   }
 }
@@ -159,30 +177,6 @@ export class IndexedDb implements Database {
 export async function heldLocks(): Promise<string[]> {
   const { held = [] } = await navigator.locks.query();
   return held.map(({ name = '' }) => name);
-}
-
-export function isFull(error: unknown): boolean {
-  return error instanceof DOMException && error.name === 'QuotaExceededError';
-}
-
-function open(store: string, onLost?: () => void): Promise<IDBPDatabase<Schema>> {
-  return openDB<Schema>(store, VERSION, {
-    upgrade(database, oldVersion) {
-      if (oldVersion < 1) {
-        database.createObjectStore('rows');
-        database.createObjectStore('late', { autoIncrement: true });
-      }
-      database.createObjectStore('hosts');
-    },
-    blocked() {
-      throw new Error(OTHER_RELEASE);
-    },
-    blocking: onLost,
-    terminated: onLost,
-  }).catch((error: unknown) => {
-    if (!(error instanceof DOMException && error.name === 'VersionError')) throw error;
-    throw new Error(`the database "${store}" is from a newer release; this one reads format ${VERSION}`);
-  });
 }
 
 function everyKey(): IDBKeyRange {

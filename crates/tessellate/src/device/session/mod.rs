@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The deadline passed. Whatever was asked for stays on the device and goes out later.
 #[derive(Debug, thiserror::Error)]
 #[error("not confirmed yet: {0}")]
-pub struct NotConfirmed(String);
+pub struct NotConfirmed(pub String);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the relays refuse this device: {0}")]

@@ -74,7 +74,8 @@ impl Postponed {
 
 impl Session {
     /// Moves the group's postponed edits to the outbox, or keeps them as refused if the device may not write.
-    /// Returns whether it could. Without a majority, a deletion of a key that the device has not seen stays postponed.
+    /// Returns whether it could. Without a majority, a deletion of a key that the device has not seen stays postponed,
+    /// and so does an edit of a key that is contested.
     pub(super) async fn send_postponed(&self, group: GroupId, needs_majority: bool) -> anyhow::Result<bool> {
         let mut edits = self.postponed.edits(group)?;
         if edits.is_empty() {
@@ -95,7 +96,9 @@ impl Session {
             }
             if !board.status()?.is_synced {
                 edits.retain(|edit| {
-                    matches!(edit, Edit::Set { .. }) || edit.is_shown(&board).is_ok_and(|is_gone| !is_gone)
+                    edit.is_contested(&board).is_ok_and(|is_contested| !is_contested)
+                        && (matches!(edit, Edit::Set { .. })
+                            || edit.is_shown(&board).is_ok_and(|is_gone| !is_gone))
                 });
             }
             board.edit(|change| edits.iter().for_each(|edit| edit.apply(change)))?;
