@@ -123,16 +123,20 @@ impl Journal {
             rows.put_bytes(Table::Journal.numbered(topic, number), row);
         }
         let mut extent = self.extent.clone();
-        if std::mem::take(&mut replica.has_pending_changed) {
+        let confirmed = cursor.confirmed();
+        let has_more_to_keep = confirmed != self.stored_cursor && !replica.pending.waiting.is_empty();
+        if std::mem::take(&mut replica.has_pending_changed) || has_more_to_keep {
+            // The others are read again. In a backfill they are many, and change with each large edit.
+            let mut pending = replica.pending.clone();
+            pending.keep_places(|place| cursor.is_confirmed(place));
             extent.has_pending = true;
-            rows.put(Table::Waiting.of_topic(topic), &replica.pending);
+            rows.put(Table::Waiting.of_topic(topic), &pending);
         }
         extent.rows = self.rows.end - self.rows.start;
         if extent != self.extent {
             rows.put(Table::Extent.of_topic(topic), &extent);
             self.extent = extent;
         }
-        let confirmed = cursor.confirmed();
         if confirmed != self.stored_cursor {
             rows.put(Table::Cursor.of_topic(topic), &confirmed);
             self.stored_cursor = confirmed;

@@ -72,9 +72,9 @@ impl<D: Document> Board<D> {
         Board::with(group, None)
     }
 
-    /// The records that own edits on a closed board may build on.
-    pub fn stored_kept<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<Bytes> {
-        Kept::stored(rows, group)
+    /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
+    pub fn stored_kept<S: Store>(rows: &Rows<S>, group: GroupId, heads: &Heads) -> Vec<Bytes> {
+        Kept::stored(rows, group, heads)
     }
 
     pub fn document(&self) -> Option<&D> {
@@ -181,6 +181,9 @@ impl<D: Document> Board<D> {
     pub fn close<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         self.full.iter_mut().for_each(|full| full.content.advance_premises(core, outbox, &self.feed));
         self.checkpoint(core);
+        if self.feed.is_subscribed() {
+            outbox.note_held(self.feed.topic, self.feed.cursor.heads());
+        }
         core.context.agenda.touch(self.feed.topic);
     }
 

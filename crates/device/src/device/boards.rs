@@ -275,7 +275,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn hold_back_unchecked(&mut self, group: GroupId, edit: EditId) {
         if !self.outbox.light.contains(&group)
             && self.outbox.held_back(group).is_none()
-            && !Board::<D>::stored_kept(&self.core.context.rows, group).is_empty()
+            && !Board::<D>::stored_kept(&self.core.context.rows, group, &Vec::new()).is_empty()
         {
             self.outbox.hold_back(&mut self.core.context, group, Some(edit));
         }

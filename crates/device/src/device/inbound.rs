@@ -250,6 +250,7 @@ impl<S: Store, D: Document> Device<S, D> {
         };
         core.membership.handle_relay_epoch(&mut core.context, group, epoch);
         self.outbox.touch_uploads(&mut core.context);
+        self.outbox.note_held(topic, heads.clone());
         if let Some(board) = self.boards.get_mut(&group) {
             board.handle_heads(&mut self.outbox, heads, trimmed, snapshots);
             // Only a member is answered, so this says as much as an invitation that the relay may be hiding.

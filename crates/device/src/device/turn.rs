@@ -278,7 +278,7 @@ impl<S: Store, D: Document> Device<S, D> {
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
             Some(board) => board.missing_at_relay(),
             None if self.outbox.has_entries(topic) => {
-                Some(Board::<D>::stored_kept(&self.core.context.rows, group))
+                Some(Board::<D>::stored_kept(&self.core.context.rows, group, &self.outbox.held(topic)))
             }
             None => None,
         };

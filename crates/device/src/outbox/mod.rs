@@ -19,6 +19,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
+use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
@@ -246,6 +247,17 @@ impl Outbox {
         self.queues.get(&topic).is_none_or(Queue::starts_pass)
     }
 
+    /// What the own relay is known to hold of a closed board. Others' records up to there are not handed in.
+    pub fn held(&self, topic: Topic) -> Heads {
+        self.queues.get(&topic).map(|queue| queue.held.clone()).unwrap_or_default()
+    }
+
+    pub fn note_held(&mut self, topic: Topic, heads: Heads) {
+        if let Some(queue) = self.queues.get_mut(&topic).filter(|queue| !queue.entries.is_empty()) {
+            queue.held = heads;
+        }
+    }
+
     pub fn rewind(&mut self, topic: Topic) {
         self.queues.get_mut(&topic).map(Queue::rewind);
     }
@@ -255,6 +267,7 @@ impl Outbox {
         self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
+            queue.held = Vec::new();
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
@@ -53,6 +53,8 @@ pub(super) struct Queue {
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
+    /// See [`super::Outbox::held`]. It is of this session.
+    pub held: Heads,
     /// Entries before this index have been sent in this pass.
     sent: usize,
     /// Entries before this index are saved.
@@ -97,6 +99,7 @@ impl Queue {
             room: Room::default(),
             has_backlog: false,
             recall: Recall::default(),
+            held: Vec::new(),
             sent: 0,
             saved: 0,
             gate: None,

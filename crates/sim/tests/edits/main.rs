@@ -43,6 +43,7 @@ mod starved_nodes;
 mod stories;
 mod swapped_blobs;
 mod synced;
+mod written_twice;
 
 use std::cell::Cell;
 use std::rc::Rc;

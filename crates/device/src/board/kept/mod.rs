@@ -161,7 +161,7 @@ impl Kept {
     pub fn missing(&self, heads: &Heads) -> Vec<Bytes> {
         let is_missing = |merged: &&Merged| {
             self.orphans.contains_key(&merged.digest)
-                && merged.place.is_none_or(|(log, position)| position > head_of(heads, log).position)
+                && lies_beyond(merged.place, heads)
         };
         self.records.iter().filter(is_missing).map(|merged| merged.record.clone()).collect()
     }
@@ -258,4 +258,8 @@ impl Kept {
         self.records.shrink_to(2 * self.records.len());
         self.doubted_at.take_if(|_| self.records.iter().all(|merged| merged.lost_in.is_none()));
     }
+}
+
+fn lies_beyond(place: Option<Place>, heads: &Heads) -> bool {
+    place.is_none_or(|(log, position)| position > head_of(heads, log).position)
 }

@@ -1,10 +1,11 @@
 //! Kept records in the device's store: a row for those that each checkpoint adds.
 
 use bytes::Bytes;
+use tessellate_wire::log::Heads;
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Map, Topic};
 
-use super::Kept;
+use super::{Kept, lies_beyond};
 use crate::Store;
 use crate::context::Core;
 use crate::reading::cursor::{Cursor, Place};
@@ -31,10 +32,11 @@ impl Kept {
         kept
     }
 
-    /// The stored records of a board that is not open.
-    pub fn stored<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<Bytes> {
+    /// The stored records of a board that is not open, which a relay with these heads lacks.
+    pub fn stored<S: Store>(rows: &Rows<S>, group: GroupId, heads: &Heads) -> Vec<Bytes> {
         let rows = rows.scan::<Row>(&Table::Kept.of_group(group)).into_iter();
-        rows.flat_map(|(_, _, row)| row).map(|(record, _)| record).collect()
+        let missing = rows.flat_map(|(_, _, row)| row).filter(|(_, place)| lies_beyond(*place, heads));
+        missing.map(|(record, _)| record).collect()
     }
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
