@@ -223,6 +223,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - **Partly open:** [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
 - **Partly open:** [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
+- [With two relays, each start of a device stored others' edits again](bugs/record-closed-board-stored-again.md)
+- [Reading a board with large edits wrote the square of its size](bugs/record-large-edits-quadratic-read.md)
 - [No board synced while two relays each had one node down](bugs/record-no-sync-two-nodes-down.md)
 - [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
 - **Partly open:** [An editor could swap a snapshot after it was checked](bugs/merge-snapshot-swapped-after-check.md)

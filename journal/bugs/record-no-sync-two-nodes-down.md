@@ -5,6 +5,8 @@
 **How it showed.** Two relays had two nodes each, and lost the one that owned the board. `board show` exited with 3 until they returned, though three sound relays were up.
 Full nodes did the same, and so did two whole relays that were down, at a node that was only a gateway.
 
+The tester then found the other side. With all five owners sound and two other nodes down, a sync settled for three witnesses and lacked a saved edit.
+
 **Cause.** The device needed four witnesses whenever its gateway had four relays in reach. A gateway calls a relay in reach if any of its nodes answers, and knows nothing of the board's shard.
 
 **Fix.** The owner that passes the question on says so if fewer than four owners can answer (`FewWitnesses`). Only that lets a device settle for three.

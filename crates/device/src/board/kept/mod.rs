@@ -159,10 +159,8 @@ impl Kept {
     /// The records that a relay with these heads lacks. A removed writer's are among them, since an own
     /// edit that builds on one makes it count.
     pub fn missing(&self, heads: &Heads) -> Vec<Bytes> {
-        let is_missing = |merged: &&Merged| {
-            self.orphans.contains_key(&merged.digest)
-                && lies_beyond(merged.place, heads)
-        };
+        let is_missing =
+            |merged: &&Merged| self.orphans.contains_key(&merged.digest) && lies_beyond(merged.place, heads);
         self.records.iter().filter(is_missing).map(|merged| merged.record.clone()).collect()
     }
 
