@@ -22,7 +22,7 @@ The second made one relay's refusal enough to stop a revocation. So a device bel
 
 ## What is left
 
-A thief with changed code can still send a refused revocation straight to a group, and wins there if it is first.
+A thief with changed code could still send a refused revocation straight to a group, which was [closed later](bugs/revoked-device-bars-its-revoker.md).
 Invitations written by earlier releases name nobody, so a device in dispute gets them all.
 
 A new test showed that a disowned device could ask for a seat in a group where its linker had prevailed. The old one stopped before the third attempt.

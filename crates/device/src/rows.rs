@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Epochs = b'E',
     /// By group: the little that stays in memory.
     Groups = b'G',
+    /// By group: invitations that newer ones have displaced.
+    Parked = b'I',
     Keyring = b'K',
     /// By group and invite: the secrets of the links that this device made.
     Links = b'L',

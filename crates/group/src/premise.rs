@@ -4,8 +4,8 @@
 //! valid for good. So the rules only list these assumptions, and relays check them before they vote.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::UserId;
 use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, UserId};
 
 use crate::{Action, Directory, Intent, KeyPackage, PackageKind, Revocation, Role, Roster};
 
@@ -16,6 +16,8 @@ pub enum Premise {
     Holder { credential: Credential, code_expiry: Option<u64> },
     /// This revocation is in force.
     Revocation(Revocation),
+    /// No revocation disowns this seated device, which is the last of these keys.
+    Author { user: UserId, chain: Vec<DeviceId> },
 }
 
 /// A premise, and whether an epoch took it to be true.
@@ -26,6 +28,7 @@ impl Premise {
         match self {
             Premise::Holder { credential, .. } => credential.user,
             Premise::Revocation(revocation) => revocation.user(),
+            Premise::Author { user, .. } => *user,
         }
     }
 
@@ -45,6 +48,7 @@ impl Directory {
                     && published.is_none_or(|published| Some(published.expires_unix_s) == *code_expiry)
             }
             Premise::Revocation(revocation) => self.in_force().any(|(known, _)| known == revocation),
+            Premise::Author { chain, .. } => self.trust.revoked.trusts(chain),
         }
     }
 }
@@ -63,8 +67,23 @@ impl Roster {
             Action::Revoke(revocation) if self.is_hearsay(intent) => {
                 vec![Premise::Revocation(revocation.clone())]
             }
-            _ => Vec::new(),
+            _ => Vec::from_iter(self.author_premise(intent)),
         }
+    }
+
+    /// A roster never takes a device back unasked, so one that is revoked must not bar another while its seat lasts.
+    /// Only a recovery key's word needs no such backing, and a device's use of its own link code.
+    pub fn author_premise(&self, intent: &Intent) -> Option<Premise> {
+        let bars_a_device = match intent.action() {
+            Action::RemoveDevice(_) => true,
+            Action::Revoke(revocation) => {
+                let is_harmless = revocation.is_of_code() && !revocation.disowns(&revocation.signer);
+                !(is_harmless || revocation.is_by_user() || self.is_hearsay(intent))
+            }
+            _ => false,
+        };
+        let seat = self.seat(intent.author()).filter(|_| bars_a_device)?;
+        Some(Premise::Author { user: seat.user, chain: seat.chain(intent.author()) })
     }
 
     /// Whether the intent brings a revocation, and its author is no seated device of that user.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use serde::{Deserialize, Serialize};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{GroupId, Map, Time};
 
@@ -11,7 +12,7 @@ use crate::rows::Table;
 
 /// Loaded groups may weigh this much in all. See [`Group::weight`].
 const MAX_LOADED_WEIGHT: usize = 40_000;
-/// Anyone can send invitations, so only the newest are waited on. A genuine one is honoured long before it is old.
+/// Anyone can send invitations, so only this many are waited on at once. The rest are *parked* in the store.
 const MAX_INVITATIONS: usize = 12_000;
 
 #[derive(Default)]
@@ -24,6 +25,12 @@ pub(super) struct Groups {
     alarms: BTreeSet<(Time, GroupId)>,
     loaded_weight: usize,
     turn: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Parked {
+    since_unix_s: u64,
+    invited_unix_s: u64,
 }
 
 struct Entry {
@@ -77,13 +84,25 @@ impl Groups {
         self.touch(group).expect("just inserted")
     }
 
-    pub fn invite(&mut self, group: GroupId, unix_s: u64) {
+    pub fn invite(&mut self, host: &mut dyn Host, group: GroupId, unix_s: u64) {
         self.invited.extend(Some(group).filter(|group| !self.all.contains_key(group)));
         self.touch_or_add(group).handle_invitation(unix_s);
         if self.invited.len() > MAX_INVITATIONS
             && let Some(oldest) = self.invited.pop_front().and_then(|oldest| self.touch(oldest))
+            && let Some(invited_unix_s) = oldest.take_invitation()
         {
-            oldest.forget_invitation();
+            let parked = Parked { since_unix_s: host.clock().unix_s, invited_unix_s };
+            host.rows_mut().put(Table::Parked.of(&oldest.id()), &parked);
+        }
+    }
+
+    /// Gives the invitations that have been parked longest another turn, since their adds may have committed by now.
+    pub fn retry_parked(&mut self, host: &mut dyn Host) {
+        let mut parked: Vec<(GroupId, Parked)> = host.rows().all(Table::Parked);
+        parked.sort_by_key(|(_, parked)| parked.since_unix_s);
+        for (group, Parked { invited_unix_s, .. }) in parked.into_iter().take(MAX_INVITATIONS / 2) {
+            host.rows_mut().delete(Table::Parked.of(&group));
+            self.invite(host, group, invited_unix_s);
         }
     }
 

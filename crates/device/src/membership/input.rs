@@ -73,7 +73,8 @@ impl Membership {
 
     /// An invitation only says where to look, so it does not matter who wrote it.
     pub fn handle_invitation(&mut self, host: &mut impl Host, group: GroupId) {
-        self.groups.invite(group, host.date().unwrap_or(u64::MAX));
+        let unix_s = host.date().unwrap_or(u64::MAX);
+        self.groups.invite(host, group, unix_s);
     }
 
     /// The device has all that a majority of relays held of a followed topic.

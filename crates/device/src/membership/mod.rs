@@ -168,13 +168,14 @@ impl Membership {
         self.shared.account.refill_at().map_or(self.upkeep_at, |at| at.min(self.upkeep_at))
     }
 
-    /// Refills key packages and rotates keys that have grown old, a few groups at a time.
+    /// Refills key packages, looks at parked invitations, and rotates keys that have grown old, a few groups at a time.
     fn upkeep(&mut self, host: &mut dyn Host) {
         const PERIOD: std::time::Duration = std::time::Duration::from_secs(600);
         const ROTATIONS: usize = 16;
         let clock = host.clock();
         self.upkeep_at = clock.now + PERIOD;
         self.shared.account.upkeep(host, &mut self.shared.changes);
+        self.groups.retry_parked(host);
         let Some(age) = self.shared.settings.rotate_after else { return };
         for group in self.groups.touch_where(|group| group.is_rotation_due(clock.unix_s, age)).take(ROTATIONS)
         {

@@ -141,7 +141,9 @@ impl Membership {
     /// Joins the group if the device has been added to it, and commits the intents that are waiting.
     /// [`Self::is_settled`] says when that is done.
     pub fn sync(&mut self, _host: &mut impl Host, group: GroupId) {
-        self.groups.touch_or_add(group).sync();
+        let group = self.groups.touch_or_add(group);
+        group.was_asked_to_sync = true;
+        group.sync();
     }
 
     /// Forgets a group that the device has left, or that was deleted. The caller erases its rows.

@@ -184,7 +184,7 @@ impl<'a> Draft<'a> {
             _ => (self.check_precedence(intent))
                 .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action())),
         };
-        if applied.is_ok() && self.before.is_hearsay(intent) {
+        if applied.is_ok() && matches!(intent.action(), Action::Revoke(_) | Action::RemoveDevice(_)) {
             self.assumptions.extend(self.before.premises(intent).into_iter().map(|premise| (premise, true)));
         }
         let outcome = match applied {

@@ -123,15 +123,19 @@ impl Roster {
     }
 
     fn seats_disowned(&self, user: UserId, revoked: &Revoked) -> Vec<DeviceId> {
-        let root = [recovery_name(user.key())];
-        let is_disowned = |(device, seat): &(DeviceId, &Seat)| {
-            !revoked.trusts(&[&root, &seat.linked_by[..], &[*device]].concat())
-        };
+        let is_disowned = |(device, seat): &(DeviceId, &Seat)| !revoked.trusts(&seat.chain(*device));
         self.seats_of(user).filter(is_disowned).map(|(device, _)| device).collect()
     }
 
     pub(super) fn seats_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Seat)> {
         self.seats().filter(move |(_, seat)| seat.user == user)
+    }
+}
+
+impl Seat {
+    /// The names by which revocations know the keys that lead to this seat's device, and the device itself.
+    pub(crate) fn chain(&self, device: DeviceId) -> Vec<DeviceId> {
+        [&[recovery_name(self.user.key())], &self.linked_by[..], &[device]].concat()
     }
 }
 

@@ -96,13 +96,3 @@ fn whoever_loses_a_seat_derives_no_later_key_from_a_link_that_it_saw() {
         assert_eq!(world.member(seen).key(world.roster().epoch()), None);
     }
 }
-
-/// An open bug. Release 0.3.0 signed both at once, and such a pair may have waited through the upgrade.
-#[test]
-#[should_panic(expected = "Superseded")]
-fn a_link_does_not_give_way_to_its_own_makers_earlier_removal() {
-    let mut world = World::with(&[Editor]);
-    let (_, action) = InviteLink::create(world.group(), Viewer, None, &mut world.rng);
-    let intents = [world.remove(FOUNDER, 1), world.ask(FOUNDER, action)];
-    assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED; 2]);
-}

@@ -4,13 +4,16 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use rand::SeedableRng;
 use tessellate_device::membership::{Enrolment, Revoking};
+use tessellate_group::{Action, KeyPackage, Revocation};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
-use tessellate_wire::{GroupId, Refusal, Topic};
+use tessellate_wire::{GroupId, Refusal, Rng, Topic};
 
 use crate::devices::{revoke, revoke_with};
 use crate::revoking::is_seated;
+use crate::seats::{identity, submit};
 use crate::support::{Membership, seconds};
 
 /// Loses those of the devices' requests that are about such topics.
@@ -78,10 +81,9 @@ fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group
     world.run_for(seconds(10));
     world.settle();
     assert!(linked.iter().all(|device| world.device(*device).membership().is_revoked()));
-    let winner = usize::from(world.is_member(rivals[1], group));
-    world.assert_members(group, &[rivals[winner], linked[winner], bob]);
-    world.await_key(linked[winner], group, "old");
-    assert!(!world.is_member(linked[1 - winner], group));
+    world.assert_members(group, &[rivals[0], rivals[1], linked[0], linked[1], bob]);
+    linked.into_iter().for_each(|device| world.await_key(device, group, "old"));
+    world.run_until("relays have brought both revocations", |world| world.members(group) == [bob]);
 
     // None of them hears of a new group.
     let during = world.group_of(bob, &[]);
@@ -119,7 +121,15 @@ fn a_revoked_device_that_prevailed_in_a_group_seats_no_device_there() {
 
     assert!(world.try_link_device(lost).is_err());
     let planted = world.add_device(Enrolment::Link(code.unwrap()));
-    world.run_for(seconds(60));
+    // Relays take its seat after 20 s. Until then only the directory stands in the way.
+    let (thief, stowaway) = (identity(&world, lost), identity(&world, planted));
+    let package = KeyPackage::unpublished(&stowaway, &mut Rng::seed_from_u64(1));
+    submit(&mut world, lost, &thief, group, Action::AddDevice(package));
+    world.act(planted, |core| core.with_membership(|groups, host| groups.sync(host, group)));
+    let epoch = world.epoch(bob, group);
+    assert!(!world.run_within(seconds(15), |world| is_seated(world, bob, group, planted)));
+    assert!(world.is_member(lost, group) && world.epoch(bob, group) > epoch, "the request was never decided");
+    assert!(!world.run_within(seconds(45), |world| is_seated(world, bob, group, planted)));
     world.settle();
     assert_eq!(world.members(group), [bob]);
     assert!(world.group(planted, group).is_none_or(|info| info.epoch == 0), "it never had a seat");
@@ -242,4 +252,33 @@ fn of_two_devices_that_race_to_revoke_each_other_only_a_trusted_one_keeps_its_se
         survivors.insert(trusted.first().map(|survivor| *survivor == first));
     }
     assert!(survivors.contains(&Some(true)) && survivors.len() > 1, "the race was never close");
+}
+
+#[test]
+fn a_revoked_device_cannot_take_its_revoker_out_of_a_group_where_it_still_has_its_seat() {
+    for is_by_revocation in [true, false] {
+        let mut world = World::new(1);
+        let ([lost, kept, bob], group) = shared_group(&mut world);
+        [lost, bob].into_iter().for_each(|device| world.kill(device));
+        drop_requests(&mut world, vec![kept], |topic| topic.group().is_some());
+        revoke(&mut world, kept, lost);
+        world.run_for(seconds(2));
+        world.kill(kept);
+        world.stop_tampering();
+
+        // It is alone in the group, and commits whatever it is prompted with.
+        world.start(lost);
+        world.deafen(lost);
+        let (thief, victim) = (identity(&world, lost), world.device_id(kept));
+        let revenge = match is_by_revocation {
+            true => Action::Revoke(Revocation::sign(&thief, victim, Vec::new())),
+            false => Action::RemoveDevice(victim),
+        };
+        world.run_for(seconds(2));
+        submit(&mut world, lost, &thief, group, revenge);
+        world.act(lost, |core| core.with_membership(|groups, host| groups.sync(host, group)));
+        world.run_for(seconds(10));
+        world.settle();
+        assert_eq!(world.members(group), [bob, kept]);
+    }
 }

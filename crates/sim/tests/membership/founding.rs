@@ -4,6 +4,7 @@ use tessellate_device::membership::{ChangeId, Error, Lookup, Role};
 use tessellate_sim::{Dev, World, relay};
 use tessellate_wire::{GroupId, UserId};
 
+use crate::revoking::{linked, lose};
 use crate::support::{Membership, seconds};
 
 #[test]
@@ -91,4 +92,19 @@ fn look_up(world: &mut World, device: Dev, users: &[(UserId, Role)]) -> Vec<(Loo
 
 fn create(world: &mut World, device: Dev, members: &[(Lookup, Role)]) -> Result<(GroupId, ChangeId), Error> {
     world.act(device, |core| core.with_membership(|groups, host| groups.create_group_with(host, "", members)))
+}
+
+/// A known issue: the group's id is the hash of an epoch that seats the revoked device.
+#[test]
+#[should_panic(expected = "has been revoked since the group was made")]
+fn a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let phone = linked(&mut world, bob);
+    let named = [(world.user(bob), Role::Editor)];
+    let members = look_up(&mut world, ann, &named);
+    lose(&mut world, bob, phone);
+    let (group, change) = create(&mut world, ann, &members).unwrap();
+    world.await_outcome(ann, change).unwrap();
+    world.assert_members(group, &[ann, bob]);
 }

@@ -6,12 +6,12 @@ use tessellate_device::membership::{Change, Role, Status};
 use tessellate_group::{Keyring, Mail, Reason};
 use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic, UserId, encode};
 
-use crate::support::{DAY_S, Membership, seconds};
+use crate::support::{DAY_S, Membership, epoch_request, seconds};
 
 /// The device publishes packages that `spoil` has changed.
 fn spoil_packages(world: &mut World, device: Dev, spoil: fn(&mut Vec<tessellate_group::KeyPackage>)) {
@@ -257,25 +257,52 @@ fn a_minority_that_is_behind_cannot_say_that_a_user_or_a_seat_does_not_exist() {
     world.assert_members(early, &[ann, bob]);
 }
 
-#[test]
-fn a_flood_of_false_invitations_hides_no_later_one() {
-    let mut world = World::new(1);
-    let [ann, bob] = world.add_users();
+fn flood(world: &mut World, bob: Dev, invitations: usize) {
     let inbox = Topic::Inbox(world.user(bob));
     let mut rng = Rng::seed_from_u64(1);
     let key = SecretKey::generate(&mut rng);
     let (author, stream) = (DeviceId(key.public().0), StreamId([0; 8]));
     let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
     world.act(bob, |device| {
-        for _ in 0..20_000 {
+        for _ in 0..invitations {
             let record =
                 Record::author(&inbox, header, &encode(&Mail::Invitation(GroupId(rng.random()))), &key);
             device.with_membership(|membership, host| membership.handle_mail(host, inbox, &record));
         }
     });
+}
+
+#[test]
+fn a_flood_of_false_invitations_hides_no_later_one() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    flood(&mut world, bob, 20_000);
     let group = world.group_of(ann, &[bob]);
     assert_eq!(world.device(bob).membership().group(group).unwrap().status, Status::Member);
     assert!(world.device(bob).membership().groups().count() <= 12_001);
+}
+
+#[test]
+fn a_flood_of_false_invitations_loses_none_that_waits_for_its_commit() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.tamper(move |packet| match epoch_request(packet) {
+        Some(EpochRequest::Accept { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let change = world.change(ann, group, world.adding(&[bob]));
+    world.run_until("Bob is invited", |world| world.group(bob, group).is_some());
+    world.isolate(bob);
+    flood(&mut world, bob, 12_000);
+    world.run_for(seconds(1));
+    assert!(world.group(bob, group).is_none());
+    world.kill(bob);
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
+    world.heal();
+    world.start(bob);
+    world.run_until("Bob joins", |world| world.is_member(bob, group));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! An outcome says what is so.
 
-use tessellate_device::membership::{Change, Role, Status};
-use tessellate_group::{CHAPTER_EPOCHS, INTENT_WINDOW_EPOCHS, Reason};
-use tessellate_sim::{Dev, Fate, World};
-use tessellate_wire::GroupId;
+use tessellate_device::membership::{self, Change, Host, Role, Status};
+use tessellate_group::{Action, CHAPTER_EPOCHS, INTENT_WINDOW_EPOCHS, Intent, Reason};
+use tessellate_sim::{Dev, Fate, Message, World};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::{GroupId, Topic};
 
 use crate::chapters::reach_chapter;
 use crate::devices::revoke;
@@ -165,4 +166,74 @@ fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
     age(&mut world, ann, group);
     world.start(bob);
     world.await_outcome(bob, change).unwrap();
+}
+
+#[test]
+fn a_device_that_hears_of_its_removal_late_is_not_in_step_before_it_has_looked_for_a_new_seat() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    // An app's sync of the board goes on after that of the epochs has ended.
+    sync(&mut world, bob, group);
+    world.isolate(bob);
+    world.commit(ann, group, world.removing(bob));
+    world.commit(ann, group, world.adding(&[bob]));
+    world.heal();
+    world.run_until("it is back", |world| {
+        let is_removed = world.group(bob, group).unwrap().status == Status::Removed;
+        assert!(
+            !(is_removed && world.device(bob).membership().is_in_step(group)),
+            "it is told that it is no member"
+        );
+        world.epoch(bob, group) == world.epoch(ann, group)
+    });
+}
+
+/// Release 0.3.0 signed both at once, and such a pair may have waited through the upgrade.
+#[test]
+fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_admins() {
+    for is_own in [true, false] {
+        let mut world = World::new(1);
+        let [ann, bob, cat, dan] = world.add_users();
+        let group = world.group_of(ann, &[bob, cat]);
+        world.promote(ann, group, cat);
+        // So that the removal is decided first.
+        let is_link = move |record: &[u8]| {
+            Intent::parse(group, record)
+                .is_ok_and(|intent| matches!(intent.action(), Action::CreateInvite { .. }))
+        };
+        world.tamper(move |packet| match packet.message {
+            Message::ToRelay(ToRelay::Request(Request::Submit {
+                topic: Topic::Intents(_),
+                ref records,
+                ..
+            })) if records.iter().any(is_link) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.isolate(ann);
+        let create = |groups: &mut membership::Membership, host: &mut _| {
+            groups.create_invite(host, group, Role::Editor, seconds(3600))
+        };
+        let (link, created) = world.act(ann, |core| core.with_membership(create)).unwrap();
+        world.change(ann, group, world.removing(bob));
+        world.run_for(seconds(1));
+        // This release would have held the link back, so the two wishes change places in the store.
+        world.act(ann, |core| {
+            core.with_membership(|_, host| {
+                let [(first, link), (second, removal)] = host.rows().scan_bytes(b"W").try_into().unwrap();
+                host.rows_mut().put_bytes(first.into(), removal.into());
+                host.rows_mut().put_bytes(second.into(), link.into());
+                host.sync_rows();
+            })
+        });
+        world.run_for(seconds(1));
+        world.restart(ann);
+        if !is_own {
+            world.commit(cat, group, world.removing(bob));
+        }
+        world.heal();
+        assert_eq!(world.await_outcome(ann, created).is_ok(), is_own);
+        let joining = accept(&mut world, dan, &link);
+        assert_eq!(world.await_outcome(dan, joining).is_ok(), is_own);
+    }
 }

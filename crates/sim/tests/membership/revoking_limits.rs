@@ -89,7 +89,7 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
         |world: &mut World| created.iter().filter(|(group, _)| is_seated(world, kept, *group, lost)).count();
     assert_eq!(count_seats(&mut world), 300);
 
-    // The first 256 groups to be asked get no answer.
+    // The first 256 groups to be asked get no answer. Without a confirmation, relays leave the rest to the device for now.
     let (mut stuck, asked) = (BTreeSet::new(), Rc::new(RefCell::new(BTreeSet::new())));
     let noted = asked.clone();
     world.tamper(move |packet| {
@@ -98,16 +98,17 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
             noted.borrow_mut().insert(*group);
             stuck.extend(Some(*group).filter(|_| stuck.len() < 256));
         }
-        match request.topic().group().is_some_and(|group| stuck.contains(&group)) {
+        let is_stuck = request.topic().group().is_some_and(|group| stuck.contains(&group));
+        match is_stuck || matches!(request, Request::Lookup { .. }) {
             true => Fate::Drop,
             false => Fate::Deliver,
         }
     });
     let change = revoke(&mut world, kept, lost);
     world.run_for(seconds(3));
-    assert_eq!(asked.borrow().len(), 256, "the others wait");
+    assert_eq!((asked.borrow().len(), count_seats(&mut world)), (256, 300), "the others wait");
     world.run_for(seconds(5));
-    assert_eq!(count_seats(&mut world), 256, "but not for long");
+    assert_eq!((asked.borrow().len(), count_seats(&mut world)), (300, 256), "but not for long");
 
     world.stop_tampering();
     world.restart(kept);

@@ -26,7 +26,7 @@ fn world(seed: u64) -> World {
     World::with(Setup { owners: [3, 1, 2, 3, 2], ..Setup::new(seed) })
 }
 
-fn identity(world: &World, device: Dev) -> Identity {
+pub fn identity(world: &World, device: Dev) -> Identity {
     world.device(device).membership().identity().clone()
 }
 
@@ -35,7 +35,7 @@ fn send(world: &mut World, device: Dev, request: Request) {
 }
 
 /// Changed code at `device` sends an intent by `author`.
-fn submit(world: &mut World, device: Dev, author: &Identity, group: GroupId, action: Action) {
+pub fn submit(world: &mut World, device: Dev, author: &Identity, group: GroupId, action: Action) {
     let intent = Intent::sign(author, group, world.epoch(device, group), action, &mut rng(world));
     let records = Records::one(intent.record());
     send(world, device, Request::Submit { topic: Topic::Intents(group), records, resend: true });

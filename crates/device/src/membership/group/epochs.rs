@@ -127,7 +127,7 @@ impl Group {
 
     pub(super) fn handle_unseated(&mut self, context: &mut Context, epoch: u64) {
         self.summary_mut().removed_unix_s = Some(context.host.date().unwrap_or(u64::MAX));
-        let is_awaited = self.nudge.is_some();
+        let is_awaited = self.nudge.is_some() || self.was_asked_to_sync;
         self.abandon_wishes(context);
         self.mail_skipped_keys(context);
         // The user may have been added again since, so a sync goes on as that of a removed device.

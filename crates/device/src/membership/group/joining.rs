@@ -177,10 +177,9 @@ impl Group {
             && self.seeking.as_deref().is_none_or(is_busy)
     }
 
-    pub fn forget_invitation(&mut self) {
-        if self.info().status == Status::Joining {
-            self.summary_mut().invited_unix_s = None;
-        }
+    /// Returns its date, if the device has never had a seat.
+    pub fn take_invitation(&mut self) -> Option<u64> {
+        (self.info().status == Status::Joining).then(|| self.summary_mut().invited_unix_s.take())?
     }
 
     /// It may be the device's own or a guest's, and the relay does not say which.

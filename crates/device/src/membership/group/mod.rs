@@ -69,6 +69,8 @@ pub(super) struct Group {
     /// Relays hold the user's request to leave, and the device can do no more for it.
     is_leave_lodged: bool,
     nudge: Option<Nudge>,
+    /// Since the store was opened. The app may still wait for the board long after the nudge has ended.
+    pub was_asked_to_sync: bool,
     /// Answers to lookups and when they came, kept only until the adds or the reset that wanted them have been made.
     directories: BTreeMap<UserId, (Directory, Time)>,
     upkeep: Upkeep,
@@ -130,6 +132,7 @@ impl Group {
             wishes: BTreeMap::new(),
             is_leave_lodged: false,
             nudge: None,
+            was_asked_to_sync: false,
             directories: BTreeMap::new(),
             upkeep: Upkeep::default(),
             lockout: None,

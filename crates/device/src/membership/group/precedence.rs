@@ -42,10 +42,25 @@ impl Group {
                 context.changes.note_ended_invites(change, &epoch.ended_links);
             }
         }
-        for id in self.wish_ids(|wish| wish.intent.is_none()) {
-            let is_later = |subject: &Subject| changed_by.get(subject).is_some_and(|by| *by > id);
-            if self.wishes[&id].goal.gives_way_to(user).iter().any(is_later) {
-                outcomes.entry(id).or_insert(Outcome::Refused(Reason::Superseded));
+        for id in self.wish_ids(|wish| wish.intent.is_none() || wish.goal.is_new_link()) {
+            let (group, Some(wish)) = (self.id(), self.wishes.get_mut(&id)) else { continue };
+            let subjects = wish.goal.gives_way_to(user);
+            let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+            let is_doomed = roster
+                .zip(wish.intent.as_ref())
+                .is_some_and(|(roster, intent)| wish.goal.is_superseded(user, roster, intent.epoch()));
+            let is_open =
+                outcomes.get(&id).is_none_or(|outcome| *outcome == Outcome::Refused(Reason::Superseded));
+            match subjects.iter().filter_map(|subject| changed_by.get(subject)).max() {
+                Some(by) if *by > id && (is_doomed || wish.intent.is_none()) => {
+                    _ = outcomes.entry(id).or_insert(Outcome::Refused(Reason::Superseded))
+                }
+                // Release 0.3.0 signed a link beside the removals that were asked before it.
+                Some(_) if is_open && is_doomed => {
+                    outcomes.remove(&id);
+                    wish.ask_anew(context.host, group, id);
+                }
+                _ => {}
             }
         }
         outcomes
@@ -72,6 +87,10 @@ impl Group {
 }
 
 impl Goal {
+    fn is_new_link(&self) -> bool {
+        matches!(self, Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. }))
+    }
+
     pub(super) fn is_superseded(&self, asker: UserId, roster: &Roster, known: u64) -> bool {
         self.gives_way_to(asker).into_iter().any(|subject| roster.has_changed_since(subject, known))
     }

@@ -58,9 +58,12 @@ impl Vetting {
         intents: &[Intent],
         Clock { now, unix_s }: Clock,
     ) -> Vec<UserId> {
-        let is_fresh = |date: u64| !self.is_wary && date.abs_diff(unix_s) < FRESH_FOR.as_secs();
-        let intents: Vec<_> =
-            intents.iter().filter(|intent| !intent.looked_up_unix_s().is_some_and(is_fresh)).collect();
+        let is_fresh = |date: u64| date.abs_diff(unix_s) < FRESH_FOR.as_secs();
+        // A revocation gives nobody a key, so it can be left to relays. It must not wait for a swollen directory.
+        let can_pass = |intent: &Intent| {
+            intent.looked_up_unix_s().is_some_and(is_fresh) || roster.author_premise(intent).is_some()
+        };
+        let intents: Vec<_> = intents.iter().filter(|intent| self.is_wary || !can_pass(intent)).collect();
         let wanted: Set<_> = intents.iter().map(|intent| intent.id()).collect();
         self.cases.retain(|intent, case| match case.answered_at {
             None => wanted.contains(intent),

@@ -210,6 +210,15 @@ impl Group {
                 {
                     Part::Done
                 }
+                // Relays held a thief's revenge, and not yet the confirmation that voids it.
+                (
+                    Some(Progress::Decided(Outcome::Refused(Reason::Revoked))),
+                    Goal::Act(Action::Revoke(_)),
+                ) if wish.remakes < MAX_REMAKES && context.account.is_trusted() => {
+                    wish.remakes += 1;
+                    wish.unsign(context.host, group, id);
+                    continue;
+                }
                 (Some(Progress::Decided(_)), Goal::SeatRecoveryKey(_) | Goal::Act(Action::AddDevice(_))) => {
                     Part::Done
                 }
@@ -339,6 +348,13 @@ impl Wish {
 
     fn withdraw(&self, host: &mut dyn Host, group: GroupId) {
         self.digest.into_iter().for_each(|digest| host.withdraw(Topic::Intents(group), digest));
+    }
+
+    /// For an intent that can only be refused. The next has another name, the same on every copy of the store.
+    pub(super) fn ask_anew(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
+        let hash = Hash::of("tessellate next request", &self.request);
+        self.request = Some(StreamId(std::array::from_fn(|index| hash.0[index])));
+        self.unsign(host, group, id);
     }
 
     fn unsign(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tessellate_group::{Assumption, Directory, InboxAccess, Mail};
+use tessellate_group::{Assumption, Directory, InboxAccess, Mail, Premise};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::listing::{Endorses, Listed, Listing};
 use tessellate_wire::log::{Head, Heads, Records};
@@ -197,6 +197,12 @@ impl Reading {
             Purpose::Submission(mail) => {
                 let verdict = mail.judge(None, &self.federation);
                 Answer::Submission(mail, verdict)
+            }
+            // A thief must not keep its seat by swelling the directory.
+            Purpose::Check { asker, check, assumptions }
+                if assumptions.iter().all(|(premise, _)| matches!(premise, Premise::Author { .. })) =>
+            {
+                Answer::Check { asker, check, assumptions, directory: Directory::new(self.user) }
             }
             Purpose::InboxFetch(_) | Purpose::Check { .. } | Purpose::Carry => {
                 Answer::TooLarge(self.user, None)
