@@ -17,6 +17,10 @@ Work is counted as the bytes that a store reads and writes, and as signatures. T
 
 **Wrong guess.** The profile of the first showed only hashing, which was put down to long appends: the store finds a hash by hashing from the start of one. Appends are now stored in pieces of 64 KiB, which bounds that cost, and the seed took as long as before.
 
-**What it does not try.** Hostile votes and values beyond a few messages, relays of several nodes, and memory as such, which shows only where it comes from the store.
+**Consensus.** Every third seed now also sends signed prepares, proposals, promises, votes, assents, reports and certificates, with extreme slots, rounds and repeats. They found nothing.
+Reading did: a relay applies the longest run of epochs on offer, and one forgery at its end made it drop the whole run. So a liar could keep a relay from an epoch, and so could any device once `Carry` took several.
+The job now falls back on the first. `forgeries_behind_a_real_epoch_do_not_keep_a_relay_from_it`, in `crates/relay/tests/epochs`, shows it.
+
+**What it does not try.** Proposals with valid values, which the consensus model covers, relays of several nodes, and memory as such, which shows only where it comes from the store.
 
 **Cost.** About 40 s in CI.

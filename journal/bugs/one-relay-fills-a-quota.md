@@ -19,7 +19,7 @@ A row remembers it, so a repeat is drawn again and then not counted.
 
 **The same mistake elsewhere.** A node below its reserve still copied any amount of intents and mail, until its disk was full and it could not vote. Each peer now gets 32 MiB of that. Answers to pulls that were on their way passed the reserve too, and now wait.
 
-**Test.** In `crates/relay/tests/hostile`: `a_relay_cannot_fill_a_groups_quota`, `what_a_member_has_stored_at_another_relay_counts_against_the_quota` and `a_relay_takes_only_a_share_of_anothers_reserve`. It was not run on the real programs.
+**Test.** In `crates/relay/tests/hostile`: `a_relay_cannot_fill_a_groups_quota`, `what_a_member_has_stored_at_another_relay_counts_against_the_quota` and `a_relay_takes_only_a_share_of_anothers_reserve`. On the real programs, a liar's 9 MB closed a group with a quota of 4 MB before the fix, and not after it.
 
 **Cost.** The count is off by about 3% at relays other than the writer's, and takes a row for each 10 MiB that a group has ever stored. A relay that is refilled does not count what former members wrote.
 A writer that signs badly on purpose is counted only where it hands records in, and so gets a quota at each relay.

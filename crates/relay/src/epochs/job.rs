@@ -28,6 +28,7 @@ pub struct JobDone {
 }
 
 /// The state that a job starts from.
+#[derive(Clone)]
 pub enum Base {
     Unborn,
     Stored(Bytes),
@@ -66,8 +67,16 @@ pub struct Step {
 }
 
 impl Job {
-    pub fn run(self) -> JobDone {
-        let result = advance(self.group, self.base, &self.work);
+    pub fn run(mut self) -> JobDone {
+        let mut result = advance(self.group, self.base.clone(), &self.work);
+        // The longest offer gets the job, so forgeries behind a real epoch could keep a relay from it for ever.
+        if let Work::Apply { epochs, .. } = &mut self.work
+            && result.is_err()
+            && epochs.len() > 1
+        {
+            epochs.truncate(1);
+            result = advance(self.group, self.base, &self.work);
+        }
         JobDone { group: self.group, work: self.work, started_at: self.started_at, result }
     }
 }

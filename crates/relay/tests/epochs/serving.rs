@@ -156,6 +156,19 @@ fn a_relay_takes_no_carried_epoch_without_a_full_certificate() {
 }
 
 #[test]
+fn forgeries_behind_a_real_epoch_do_not_keep_a_relay_from_it() {
+    let mut world = World::new(7, 5);
+    world.cut_off = vec![node(4)];
+    world.change(0).unwrap();
+    let real = newest_epoch(&world, 0);
+    let mut forged = real.clone();
+    forged.certificate.choice.slot += 1;
+    world.request(4, EpochRequest::Carry(vec![real, forged]));
+    world.run_for(ms(1000));
+    assert_eq!(world.epoch_at(node(4)), Some(1));
+}
+
+#[test]
 fn a_stranger_cannot_hold_up_commits_by_carrying_forgeries() {
     let mut world = World::new(10, 5);
     let mut forged = newest_epoch(&world, 0);

@@ -12,3 +12,4 @@ mod metered;
 #[path = "../edit_path/rig.rs"]
 mod rig;
 mod seeded;
+mod seeded_epochs;

@@ -39,8 +39,8 @@ fn hostile_seeds() {
     assert_eq!(failed, []);
 }
 
-struct Attacker {
-    arena: Arena,
+pub struct Attacker {
+    pub arena: Arena,
     /// A seed keeps to a few of each, so that its attacks build on each other.
     topics: Vec<Topic>,
     places: Heads,
@@ -68,22 +68,25 @@ fn attack(seed: u64) {
             3 => attacker.send_batch(topic),
             _ => attacker.tell_as_peer(topic),
         }
+        if seed % 3 == 2 {
+            attacker.attack_epochs();
+        }
         attacker.arena.rest_briefly();
     }
     attacker.arena.check_service();
 }
 
 impl Attacker {
-    fn pick<T: Clone>(&mut self, options: &[T]) -> T {
+    pub fn pick<T: Clone>(&mut self, options: &[T]) -> T {
         options.choose(&mut self.arena.rig.rng).unwrap().clone()
     }
 
-    fn number(&mut self) -> u64 {
+    pub fn number(&mut self) -> u64 {
         self.pick(&NUMBERS)
     }
 
     /// Mostly a few, and now and then `most`.
-    fn count(&mut self, most: usize) -> usize {
+    pub fn count(&mut self, most: usize) -> usize {
         self.pick(&[0, 1, 1, 1, 1, 1, 2, 2, 2, 3, most.min(40), most])
     }
 
@@ -117,7 +120,7 @@ impl Attacker {
         heads
     }
 
-    fn body(&mut self) -> Vec<u8> {
+    pub fn body(&mut self) -> Vec<u8> {
         vec![self.arena.rig.rng.random(); self.pick(&[0, 1, 100, 100, 60_000])]
     }
 
