@@ -223,6 +223,23 @@ fn what_a_member_has_stored_at_another_relay_counts_against_the_quota() {
 }
 
 #[test]
+fn usage_that_an_earlier_version_wrote_as_one_number_still_counts() {
+    let mut arena = with_quota();
+    let board = arena.board();
+    let mut store = arena.rig.take_out(node(0, 0)).store_mut().reopened();
+    for id in [&board.key()[..], &arena.group.0[..]] {
+        store.put(&[b"u", id].concat(), encode(&4_000_000u64).into());
+    }
+    arena.rig.start(node(0, 0), store, Boot::Current);
+    arena.run_ms(3000);
+    flood(&mut arena, board, |arena| arena.record(board, Kind::Edit, 0, &[1; 60_000]), 15);
+    let store = arena.rig.nodes.get_mut(&node(0, 0)).unwrap().store_mut();
+    let total: u64 = decode(&store.get(&[b"u", &arena.group.0[..]].concat()).unwrap()).unwrap();
+    let (stored, charged) = decode(&store.get(&[b"u", &board.key()[..]].concat()).unwrap()).unwrap();
+    assert!([total, stored, charged].iter().all(|bytes| (4_800_000..5_000_000).contains(bytes)));
+}
+
+#[test]
 fn a_relay_takes_only_a_share_of_anothers_reserve() {
     let mut arena = arena(Limits::default());
     arena.rig.nodes.get_mut(&node(0, 0)).unwrap().set_disk_nearly_full(true);

@@ -162,7 +162,11 @@ impl Attacker {
     }
 
     fn incarnation(&mut self) -> Incarnation {
-        Incarnation { key: self.pick(&[0, 0, u16::MAX]), count: self.number() as u32, node: self.number() as u16 }
+        Incarnation {
+            key: self.pick(&[0, 0, u16::MAX]),
+            count: self.number() as u32,
+            node: self.number() as u16,
+        }
     }
 
     fn announcement(&mut self) -> Announcement {
