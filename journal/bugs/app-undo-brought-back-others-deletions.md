@@ -19,4 +19,4 @@ Letters are still undone by copying. Each Undo notes its copies in `restored`, a
 - Any member erases deletions after a day. That would erase a shape whose deleter undid it while offline for longer.
 - Copies with ids that follow from the originals'. Overlapping deletions would still double, unless each letter were a Yjs client of its own.
 
-**Still open.** See [the same for letters](app-undo-retypes-deleted-words.md).
+[The same for letters](app-undo-retypes-deleted-words.md) has a fix of its own.

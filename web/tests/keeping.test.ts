@@ -127,9 +127,9 @@ test('refused edits stay on offer when their author may edit again, to be saved 
     await row(witness.page, 'Bo').getByText(label).waitFor();
     await ada.click('Close');
   };
-  const isRefused = async (words: string) => {
+  const isRefused = async (edit: () => Promise<void>) => {
     bo.line.cut();
-    await bo.type(words);
+    await edit();
     await bo.sees('On this device only');
     await makeBo('Can view');
     bo.line.mend();
@@ -143,12 +143,19 @@ test('refused edits stay on offer when their author may edit again, to be saved 
   };
   const witness = await arrive(world, 'Cy', link);
   await witness.click('Share');
-  await isRefused('Kept');
+  await isRefused(() => bo.type('Kept'));
   await bo.click('Save them now');
   assert.equal((await agree(both)).notes, 'Kept');
-  await isRefused(' and dropped');
+  await isRefused(() => bo.type(' and dropped'));
   await confirm(bo.page, 'Discard them');
   assert.equal((await agree(both)).notes, 'Kept');
+  await bo.pasteImage(AT, PICTURE, 'image/png');
+  await hasPictures(ada);
+  await press(bo, 'Delete');
+  await agree(both);
+  await isRefused(() => press(bo, 'Control+z'));
+  await bo.click('Save them now');
+  for (const person of both) await hasPictures(person);
   await witness.page.context().close();
 });
 
@@ -160,13 +167,14 @@ test('hiding the notes keeps their Undo', async () => {
   assert.equal((await agree(both)).notes, '');
 });
 
-test('an image as version 0.4 stored it shows, and can be deleted', async (t) => {
+test('an image as version 0.4 stored it shows, and its attachment is freed when its shape is erased', async () => {
   const { page } = await program(world, link);
-  await page.evaluate(async (bytes) => {
+  const attachment = await page.evaluate(async (bytes) => {
     const attachment = await provider.board.addAttachment(new Uint8Array(bytes));
     provider.doc.getMap('images').set('file', { attachment, mimeType: 'image/png' });
     const place = { x: 500, y: 300, width: 400, height: 300 };
     provider.doc.getMap('shapes').set('image', { id: 'image', type: 'image', fileId: 'file', ...place });
+    return attachment;
   }, Array.from(PICTURE));
   await hasPictures(ada);
   await ada.page.mouse.click(...AT);
@@ -175,8 +183,30 @@ test('an image as version 0.4 stored it shows, and can be deleted', async (t) =>
   await agree(both);
   await ada.page.reload();
   await page.waitForFunction(() => provider.doc.getMap('shapes').size === 0);
-  await t.test('its attachment is freed when its shape is erased', { todo: true }, async () => {
-    assert.equal(await page.evaluate(() => provider.doc.getMap('images').size), 0);
-  });
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 0);
+  await assert.rejects(page.evaluate((id) => provider.board.attachment(id), attachment));
+  await page.close();
+});
+
+test('an erased image’s attachment is freed, and a duplicate that was made offline keeps its picture', async () => {
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await hasPictures(bo);
+  await agree(both);
+  const { page } = await program(world, link);
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 1);
+  bo.line.cut();
+  await bo.page.mouse.click(...AT);
+  await press(bo, 'Control+d');
+  await bo.sees('On this device only');
+  const board = bo.page.url();
+  await bo.page.goto('about:blank');
+  await press(ada, 'Delete');
+  await ada.seesShapes([]);
+  await ada.sees('Saved');
+  await ada.page.reload();
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 0);
+  bo.line.mend();
+  await bo.page.goto(board);
+  for (const person of both) await hasPictures(person);
   await page.close();
 });

@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { after, beforeEach, test } from 'node:test';
 
 import { agree, apart, arrive, newBoard, press } from './support/canvas.js';
-import { World } from './support/world.js';
+import { World, eventually } from './support/world.js';
 
 const world = await World.start();
 after(() => world.stop());
@@ -56,16 +56,53 @@ test('bold made and unmade by key, and pasted Windows lines, are the same for bo
   assert.equal((await agree(both)).notes, '**Word** a\n<b>b</b>!');
 });
 
-test(
-  'words that the other deleted stay away when a deletion of the notes is undone',
-  { todo: true },
-  async () => {
-    await bo.type('Budget 100');
-    const board = await apart(both, async () => {
-      await ada.notes.focus();
-      await press(ada, 'Control+a', 'Delete', 'Control+z');
-      await press(bo, 'Backspace', 'Backspace', 'Backspace', '2', '5', '0');
-    });
-    assert.equal(board.notes, 'Budget 250');
-  },
-);
+const hasNotes = (notes: string) => eventually(async () => assert.equal((await agree(both)).notes, notes));
+
+async function deleteAllAndUndo(): Promise<void> {
+  await ada.notes.focus();
+  await press(ada, 'Control+a', 'Delete', 'Control+z');
+}
+
+test('words that the other deleted stay away when a deletion of the notes is undone, until both undo', async () => {
+  await bo.type('Budget 100');
+  await agree(both);
+  // Typing that follows at once would be part of the same step.
+  await bo.page.reload();
+  await apart(both, async () => {
+    await deleteAllAndUndo();
+    await deleteAllAndUndo();
+    await bo.type('');
+    await press(bo, 'Control+Shift+ArrowLeft', '2');
+  });
+  await hasNotes('Budget 2');
+  await press(bo, 'Control+z');
+  await hasNotes('Budget 100');
+});
+
+test('words that both delete and undo twice are there once', async () => {
+  await bo.type('Budget 100');
+  await agree(both);
+  await bo.page.reload();
+  await apart(both, async () => {
+    for (const person of both) {
+      await person.type('');
+      await press(person, 'Control+a', 'Delete', 'Control+z', 'Control+y', 'Control+z');
+    }
+  });
+  await hasNotes('Budget 100');
+});
+
+test('deleted words stay away if their deleter has closed the board before the Undo arrives', async () => {
+  await bo.type('Budget 100');
+  await agree(both);
+  ada.line.cut();
+  await deleteAllAndUndo();
+  await press(bo, 'Backspace', 'Backspace', 'Backspace', '2', '5', '0');
+  await bo.sees('Saved');
+  const board = bo.page.url();
+  await bo.page.goto('about:blank');
+  ada.line.mend();
+  await ada.sees('Saved');
+  await bo.page.goto(board);
+  await hasNotes('Budget 250');
+});

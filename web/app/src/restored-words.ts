@@ -1,72 +1,102 @@
-// Yjs undoes a deletion by typing the words again, so two people who delete the same words and both undo have them
-// twice. Each Undo therefore notes what it copied, and every editor deletes all copies of a letter but one.
+// Yjs undoes a deletion by typing the words again, so they come back even if someone else deleted them too, and twice
+// if both undo. Each Undo therefore notes what it copied. Every editor deletes all copies of a letter but one, and one
+// whose own deletion of the letter still stands deletes that too.
 
 import * as Y from 'yjs';
 
-type Copy = [client: number, clock: number, length: number, copyClient: number, copyClock: number];
+import { type Run, indexOfLetter, moved, overlap, runsIn, without, wordsIn } from './letter-runs';
 
-const copiesIn = (doc: Y.Doc) => doc.getArray<unknown>('restored');
+type Entry = [client: number, clock: number, length: number, copyClient: number, copyClock: number];
+
+interface Copy {
+  of: Run;
+  made: Run;
+}
+
+/** What the user of one Yjs client has deleted, whether or not that was undone. */
+export interface Deletions {
+  client: number;
+  runs: Run[];
+}
+
+const entriesIn = (doc: Y.Doc) => doc.getArray<unknown>('restored');
 
 export function noteRestoredWords(history: Y.UndoManager): void {
   const { doc } = history;
   history.on('stack-item-popped', ({ stackItem }) =>
     doc.transact((transaction) => {
-      const copies: Copy[] = [];
-      Y.iterateDeletedStructs(transaction, stackItem.deletions, (item) => {
-        if (isWords(item) && item.redone)
-          copies.push([item.id.client, item.id.clock, item.length, item.redone.client, item.redone.clock]);
-      });
-      if (copies.length > 0) copiesIn(doc).push(copies);
+      const items = runsIn(stackItem.deletions).flatMap((run) => wordsIn(transaction, run));
+      const entries = items.flatMap(({ id, length, redone }): Entry[] =>
+        redone ? [[id.client, id.clock, length, redone.client, redone.clock]] : [],
+      );
+      if (entries.length > 0) entriesIn(doc).push(entries);
     }),
   );
 }
 
-/** For a member who may write. Returns a way to stop. */
-export function dropDoubledWords(doc: Y.Doc): () => void {
+/** Returns a way to stop. */
+export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
   // An edit made inside an observer would count as part of the transaction that is observed.
-  const dropSoon = () => queueMicrotask(() => drop(doc));
-  copiesIn(doc).observe(dropSoon);
-  drop(doc);
-  return () => copiesIn(doc).unobserve(dropSoon);
+  const callSoon = () => queueMicrotask(listener);
+  entriesIn(doc).observe(callSoon);
+  return () => entriesIn(doc).unobserve(callSoon);
 }
 
-function drop(doc: Y.Doc): void {
-  const isCopy = (value: unknown): value is Copy => {
-    const isWhole =
-      Array.isArray(value) && value.length === 5 && value.every((n) => Number.isInteger(n) && n >= 0);
-    const [, , length, client, clock] = isWhole ? (value as Copy) : [0, 0, 0, 0, 0];
-    return length > 0 && clock + length <= Y.getState(doc.store, client);
-  };
+/**
+ * Nobody else may be able to undo `deletions`. Two people who each acted on the other's could cross with both Undos,
+ * and leave no copy.
+ */
+export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
+  const copies = copiesIn(doc);
+  if (copies.length === 0) return;
+  const standing = deletions.flatMap(({ client, runs }) =>
+    copies.filter(({ made }) => made[0] === client).reduce((runs, { of }) => without(runs, of), runs),
+  );
+  const settled = standing.flatMap((run) => traceBack(run, copies)).map(({ of }) => of);
   // All rank the copies alike. The longest wins, since a copy sits where its first letter was.
-  const ranked = copiesIn(doc)
-    .toArray()
-    .filter(isCopy)
-    .sort((a, b) => b[2] - a[2]);
-  const doubled = Y.createDeleteSet();
-  ranked.forEach(([client, clock, length, copyClient, copyClock], rank) => {
-    for (let above = 0; above < rank; above++) {
-      const better = ranked[above] as Copy;
-      const [from, to] = [Math.max(clock, better[1]), Math.min(clock + length, better[1] + better[2])];
-      if (better[0] !== client || from >= to) continue;
-      const ranges = doubled.clients.get(copyClient) ?? [];
-      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs does not export that class.
-      doubled.clients.set(copyClient, [...ranges, { clock: copyClock + from - clock, len: to - from }]);
+  const ranked = [...copies].sort((a, b) => b.made[2] - a.made[2]);
+  doc.transact((transaction) => {
+    const shown = (run: Run) => wordsIn(transaction, run).filter(({ deleted }) => !deleted);
+    const surplus: Run[] = [];
+    for (const { id, length } of ranked.flatMap(({ made }) => shown(made))) {
+      for (const { of, made } of traceBack([id.client, id.clock, length], copies)) {
+        for (const part of settled.map((run) => overlap(of, run)))
+          if (part) surplus.push(moved(part, of, made));
+        settled.push(of);
+      }
+    }
+    for (const run of surplus) {
+      for (const { id, length, parent } of shown(run))
+        if (parent instanceof Y.Text) parent.delete(indexOfLetter(doc, id), length);
     }
   });
-  if (doubled.clients.size === 0) return;
-  doc.transact((transaction) =>
-    Y.iterateDeletedStructs(transaction, doubled, (item) => {
-      if (!isWords(item) || item.deleted || !(item.parent instanceof Y.Text)) return;
-      item.parent.delete(indexOfLetter(doc, item.id), item.length);
-    }),
-  );
 }
 
-/** Where a letter is in its text, or where it was. With `side` -1, the place after it. */
-export function indexOfLetter(doc: Y.Doc, letter: Y.ID, side = 0): number {
-  const position = new Y.RelativePosition(null, null, letter, side);
-  return Y.createAbsolutePositionFromRelativePosition(position, doc, false)?.index ?? 0;
+function copiesIn(doc: Y.Doc): Copy[] {
+  const isEntry = (value: unknown): value is Entry =>
+    Array.isArray(value) && value.length === 5 && value.every((n) => Number.isInteger(n) && n >= 0);
+  const copies: Copy[] = [];
+  for (const [client, clock, length, copyClient, copyClock] of entriesIn(doc).toArray().filter(isEntry)) {
+    const made: Run = [copyClient, copyClock, length];
+    // A copy that is noted twice would count as its own double.
+    const isNew = !copies.some((copy) => overlap(copy.made, made));
+    if (isNew && length > 0 && copyClock + length <= Y.getState(doc.store, copyClient))
+      copies.push({ of: [client, clock, length], made });
+  }
+  return copies;
 }
 
-const isWords = (item: Y.Item | Y.GC): item is Y.Item =>
-  item instanceof Y.Item && item.content instanceof Y.ContentString;
+/** Splits the run by the letters that were first typed, through any number of Undos. */
+function traceBack(run: Run, copies: Copy[]): Copy[] {
+  let parts: Copy[] = [{ of: run, made: run }];
+  for (let at = copies.length - 1; at >= 0; at--) {
+    const copy = copies[at] as Copy;
+    parts = parts.flatMap(({ of, made }) => {
+      const shared = overlap(of, copy.made);
+      if (!shared) return [{ of, made }];
+      const rest = without([of], shared).map((side) => ({ of: side, made: moved(side, of, made) }));
+      return [...rest, { of: moved(shared, copy.made, copy.of), made: moved(shared, of, made) }];
+    });
+  }
+  return parts;
+}

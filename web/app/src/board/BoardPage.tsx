@@ -4,10 +4,10 @@ import * as Y from 'yjs';
 
 import { Changes, ofType, useAsking, useWaiting } from '../Changes';
 import { colourOf } from '../colours';
+import { bindDeletedWords } from '../deleted-words';
 import { useBoards, useLive } from '../hooks';
 import { Avatar, Logo, NameField, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
-import { dropDoubledWords } from '../restored-words';
 import type { Session } from '../session';
 import { Whiteboard } from '../whiteboard/Whiteboard';
 import { titleOf } from '../words';
@@ -95,7 +95,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
     onUnstored(info.id);
     return () => onUnstored(undefined);
   }, [onUnstored, isUnstored, info.id]);
-  useEffect(() => (writable ? dropDoubledWords(provider.doc) : undefined), [provider, writable]);
+  useEffect(() => (writable ? bindDeletedWords(client, provider) : undefined), [client, provider, writable]);
   const { ask, error } = useAsking(client);
   const isOver = hasEnded(info);
   const title = titleOf(info);

@@ -7,6 +7,7 @@ import type { TessellateProvider } from 'tessellate-sync';
 import { yCollab, yUndoManagerKeymap } from 'y-codemirror.next';
 import * as Y from 'yjs';
 
+import { noteDeletedWords } from '../deleted-words';
 import { carets } from '../notes/carets';
 import { markdown } from '../notes/markdown';
 import { oldNotesIn } from '../notes/old-notes';
@@ -50,6 +51,7 @@ function historyOf(text: Y.Text): Y.UndoManager {
     // The binding adds its own edits to the origins, so Undo takes back nobody else's.
     histories.set(text, (history = new Y.UndoManager(text, { trackedOrigins: new Set() })));
     noteRestoredWords(history);
+    noteDeletedWords(history);
   }
   return history;
 }

@@ -5,9 +5,10 @@ import type { ExcalidrawImperativeAPI, ExcalidrawProps } from '@excalidraw/excal
 import { type DragEvent, memo, useCallback, useLayoutEffect, useMemo, useRef, useState } from 'react';
 import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 
+import { newVisit } from '../board/visits';
 import { bindCursors } from './cursors';
 import { handleDrop } from './drop';
-import { bindErasing, newHistoryName } from './erasing';
+import { bindErasing } from './erasing';
 import { admitImage, bindImages } from './images';
 import { bindPointer } from './pointer';
 import { ShapeBinding } from './shapes';
@@ -49,15 +50,10 @@ export const Whiteboard = memo(function Whiteboard({
   // A later effect would end after Excalidraw has emptied its scene, with whatever was not yet written.
   useLayoutEffect(() => {
     if (!api || !isLoaded) return;
-    const shapes = (binding.current = new ShapeBinding(
-      api,
-      provider,
-      newHistoryName(client),
-      setHasUnwritten,
-    ));
+    const shapes = (binding.current = new ShapeBinding(api, provider, newVisit(client), setHasUnwritten));
     const unbinds = [
       bindUndo(api, provider.doc, shapes),
-      bindImages(api, provider, { onStoring: setStoringImage, onLoading }),
+      bindImages(api, provider, shapes.store.name, { onStoring: setStoringImage, onLoading }),
       bindPointer(api),
       bindCursors(api, provider),
       bindView(api, provider),

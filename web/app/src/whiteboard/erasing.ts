@@ -1,33 +1,28 @@
-// A deleted shape is only hidden while its deleter can still undo that. The same device erases it afterwards.
+// A deleted shape is only hidden while its deleter can still undo that. The same device erases it afterwards, and an
+// image's attachment is freed once no shape has its file.
 
 import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 
+import { afterOtherVisits } from '../board/visits';
+import { storedImages } from './images';
 import type { ShapeStore } from './store';
 
-/** Names one Undo history, and the lock that its page holds for as long as it lasts. */
-export const newHistoryName = ({ device }: Tessellate): string => `${device}/${crypto.randomUUID()}`;
-
 export function bindErasing(client: Tessellate, provider: TessellateProvider, store: ShapeStore): () => void {
-  let release = () => {};
-  const released = new Promise<void>((resolve) => (release = resolve));
-  void navigator.locks.request(store.name, () => released);
-
-  const erase = async () => {
-    if (!provider.synced || !provider.writable) return;
-    stopWaiting();
-    // Listed before the locks are, so that none belongs to a page that opened in between.
-    const own = store.deleters().filter((name) => name.startsWith(client.device) && name !== store.name);
-    if (own.length === 0) return;
-    const { held = [] } = await navigator.locks.query();
-    store.eraseDeletedBy(own.filter((name) => !held.some((lock) => lock.name === name)));
+  const images = provider.doc.getMap('images');
+  const holders = () => storedImages(provider.doc).flatMap(([, { heldBy }]) => heldBy ?? []);
+  const clearUp = (ended: string[]) => {
+    store.eraseDeletedBy(ended);
+    const used = store.files();
+    for (const [key, { heldBy, ...image }] of storedImages(provider.doc)) {
+      if (heldBy && !ended.includes(heldBy)) continue;
+      if (heldBy) images.set(key, image);
+      if (used.has(image.file ?? key)) continue;
+      // The entry goes last, so that the next visit tries again if this fails.
+      provider.board.removeAttachment(image.attachment).then(
+        () => provider.writable && images.delete(key),
+        () => {},
+      );
+    }
   };
-  const handleChange = () => void erase();
-  const events = ['synced', 'writable'] as const;
-  const stopWaiting = () => events.forEach((event) => provider.off(event, handleChange));
-  for (const event of events) provider.on(event, handleChange);
-  handleChange();
-  return () => {
-    stopWaiting();
-    release();
-  };
+  return afterOtherVisits(client, provider, store.name, () => [...store.deleters(), ...holders()], clearUp);
 }

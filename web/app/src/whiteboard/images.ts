@@ -1,5 +1,6 @@
 // Images are attachments. The map `images` says which attachments hold each of Excalidraw's files. There may be
-// several, since an attachment that someone else has named may never be uploaded.
+// several: a visit that makes a shape of a file stores it itself, since another's attachment may never be uploaded, or
+// may be freed before the new shape arrives.
 
 import { getDataURL } from '@excalidraw/excalidraw';
 import type { ExcalidrawImageElement } from '@excalidraw/excalidraw/element/types';
@@ -18,6 +19,8 @@ interface StoredImage {
   file?: string;
   attachment: string;
   mimeType: BinaryFileData['mimeType'];
+  /** The visit that stored it, while that may make more shapes of it. */
+  heldBy?: string;
 }
 
 export interface Transfers {
@@ -26,29 +29,37 @@ export interface Transfers {
   onLoading: (isLoading: boolean) => void;
 }
 
+/** With their keys. */
+export const storedImages = (doc: Y.Doc): [string, StoredImage][] =>
+  [...doc.getMap<StoredImage | null>('images')].filter(
+    (entry): entry is [string, StoredImage] => typeof entry[1]?.attachment === 'string',
+  );
+
 /** By file id. */
 export function imagesIn(doc: Y.Doc): Map<string, StoredImage[]> {
   const files = new Map<string, StoredImage[]>();
-  for (const [key, image] of doc.getMap<StoredImage | null>('images')) {
-    if (typeof image?.attachment !== 'string') continue;
+  for (const [key, image] of storedImages(doc))
     files.set(image.file ?? key, [...(files.get(image.file ?? key) ?? []), image]);
-  }
   return files;
 }
 
-/** A new image's shape waits for its file, if it has one. */
+/** A new image's shape waits until this visit has stored its file, if it has one. */
 export function isBeingStored(
   api: ExcalidrawImperativeAPI,
   doc: Y.Doc,
-  { fileId }: ExcalidrawImageElement,
+  visit: string,
+  { id, fileId }: ExcalidrawImageElement,
 ): boolean {
-  return !fileId || (fileId in api.getFiles() && !imagesIn(doc).has(fileId));
+  if (doc.getMap('shapes').has(id)) return false;
+  const isHeld = () => storedImages(doc).some(([, { file, heldBy }]) => file === fileId && heldBy === visit);
+  return !fileId || (fileId in api.getFiles() && !isHeld());
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
 export function bindImages(
   api: ExcalidrawImperativeAPI,
   provider: TessellateProvider,
+  visit: string,
   { onStoring, onLoading }: Transfers,
 ): () => void {
   const { board, doc } = provider;
@@ -57,6 +68,8 @@ export function bindImages(
   const onBoard = new Set<string>();
   /** By file id for storing, and by attachment for loading. */
   const [started, failed] = [new Set<string>(), new Set<string>()];
+  /** Attachments that have not come soon, so that the file's next one is tried too. */
+  const slow = new Set<string>();
   let isUploading = false;
   let isBound = true;
 
@@ -73,7 +86,7 @@ export function bindImages(
   const store = async ({ id, dataURL, mimeType }: BinaryFileData) => {
     const attachment = await board.addAttachment(new Uint8Array(await (await fetch(dataURL)).arrayBuffer()));
     if (!isBound) return board.removeAttachment(attachment);
-    images.set(attachment, { file: id, attachment, mimeType });
+    images.set(attachment, { file: id, attachment, mimeType, heldBy: visit });
     onBoard.add(id);
     isUploading = true;
     // The image's shape has waited for this, and is written at the scene's next change.
@@ -81,7 +94,11 @@ export function bindImages(
   };
 
   const load = async (id: string, image: StoredImage) => {
-    const file = await loadImage(board, id, image);
+    const timer = setTimeout(() => {
+      slow.add(image.attachment);
+      transfer();
+    }, RETRY_AFTER_MS);
+    const file = await loadImage(board, id, image).finally(() => clearTimeout(timer));
     onBoard.add(id);
     api.addFiles([file]);
   };
@@ -99,8 +116,9 @@ export function bindImages(
         for (const image of stored.get(id) ?? []) {
           start(image.attachment, () => load(id, image));
           isMissing ||= !failed.has(image.attachment);
+          if (!failed.has(image.attachment) && !slow.has(image.attachment)) break;
         }
-      } else if (provider.writable && !onBoard.has(id)) {
+      } else if (provider.writable && (!onBoard.has(id) || isBeingStored(api, doc, visit, element))) {
         isUnstored = true;
         start(id, () => store(file));
       }

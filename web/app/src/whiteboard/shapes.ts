@@ -47,11 +47,11 @@ export class ShapeBinding {
   constructor(
     private readonly api: ExcalidrawImperativeAPI,
     private readonly provider: TessellateProvider,
-    historyName: string,
+    visit: string,
     /** Hears whether the scene has changes that the document lacks. */
     private readonly onUnwritten: (hasUnwritten: boolean) => void,
   ) {
-    this.store = new ShapeStore(provider.doc, this.drawSoon, historyName);
+    this.store = new ShapeStore(provider.doc, this.drawSoon, visit);
     this.copies = new DraggedCopies(api);
     this.unsubscribe = api.onChange(this.handleChange);
     document.fonts.addEventListener('loadingdone', this.measureAgain);
@@ -220,7 +220,8 @@ export class ShapeBinding {
 
   /** Whether a new element has anything to show to others. */
   private isReady(element: ExcalidrawElement): boolean {
-    if (element.type === 'image' && isBeingStored(this.api, this.provider.doc, element)) return false;
+    if (element.type === 'image' && isBeingStored(this.api, this.provider.doc, this.store.name, element))
+      return false;
     return !isGone(element) && !isBlank(element);
   }
 

@@ -4,6 +4,7 @@
 
 import * as Y from 'yjs';
 
+import { noteDeletedWords } from '../deleted-words';
 import { noteRestoredWords } from '../restored-words';
 import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
@@ -47,7 +48,7 @@ export class ShapeStore {
   constructor(
     private readonly doc: Y.Doc,
     private readonly onChange: () => void = () => {},
-    /** Goes with each deletion, to say whose history can undo it. */
+    /** Goes with each deletion, to say which visit can undo it. */
     readonly name = '',
   ) {
     this.shapes = doc.getMap('shapes');
@@ -61,6 +62,7 @@ export class ShapeStore {
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
     noteRestoredWords(this.history);
+    noteDeletedWords(this.history);
     for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
   }
 
@@ -119,6 +121,13 @@ export class ShapeStore {
 
   deleters(): string[] {
     return [...new Set(this.deletionList().map(([deleter]) => deleter))];
+  }
+
+  /** The ids of the files that shapes have, hidden ones included. */
+  files(): Set<unknown> {
+    const changed = this.changes.toArray().filter(isChange);
+    const parts = [...this.shapes.values(), ...changed.map(([, properties]) => properties)];
+    return new Set(parts.filter(isObject).map(({ fileId }) => fileId));
   }
 
   /** For deletions that nobody can undo any more. */

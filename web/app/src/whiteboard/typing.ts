@@ -4,7 +4,7 @@
 import { simpleDiffString } from 'lib0/diff';
 import * as Y from 'yjs';
 
-import { indexOfLetter } from '../restored-words';
+import { indexOfLetter } from '../letter-runs';
 import { type ShapeStore, deleteWhere } from './store';
 
 export const EDITOR = 'textarea.excalidraw-wysiwyg';

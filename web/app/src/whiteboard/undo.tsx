@@ -54,8 +54,7 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
   const takeBackImage = () => {
     const all = api.getSceneElementsIncludingDeleted();
     const elements = all.filter(
-      (element) =>
-        element.type !== 'image' || !isBeingStored(api, doc, element) || doc.getMap('shapes').has(element.id),
+      (element) => element.type !== 'image' || !isBeingStored(api, doc, shapes.store.name, element),
     );
     if (elements.length < all.length) api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
     return elements.length < all.length;

@@ -1,0 +1,46 @@
+// Letters that follow each other in Yjs's numbering.
+
+import * as Y from 'yjs';
+
+export type Run = readonly [client: number, clock: number, length: number];
+
+export function overlap([client, clock, length]: Run, other: Run): Run | undefined {
+  const [from, to] = [Math.max(clock, other[1]), Math.min(clock + length, other[1] + other[2])];
+  return client === other[0] && from < to ? [client, from, to - from] : undefined;
+}
+
+/** The part of `to` that lies where `part` does in `from`. */
+export const moved = (part: Run, from: Run, to: Run): Run => [to[0], to[1] + part[1] - from[1], part[2]];
+
+export function without(runs: Run[], cut: Run): Run[] {
+  return runs.flatMap((run) => {
+    const [[client, clock, length], shared] = [run, overlap(run, cut)];
+    if (!shared) return [run];
+    const end = shared[1] + shared[2];
+    const sides: Run[] = [
+      [client, clock, shared[1] - clock],
+      [client, end, clock + length - end],
+    ];
+    return sides.filter((side) => side[2] > 0);
+  });
+}
+
+export const runsIn = ({ clients }: Y.Transaction['deleteSet']): Run[] =>
+  [...clients].flatMap(([client, ranges]) => ranges.map(({ clock, len }): Run => [client, clock, len]));
+
+/** The items of text in the run, deleted or not. The document must have all of the run. */
+export function wordsIn(transaction: Y.Transaction, [client, clock, len]: Run): Y.Item[] {
+  const [set, items] = [Y.createDeleteSet(), [] as Y.Item[]];
+  // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs does not export that class.
+  set.clients.set(client, [{ clock, len }]);
+  Y.iterateDeletedStructs(transaction, set, (item) => {
+    if (item instanceof Y.Item && item.content instanceof Y.ContentString) items.push(item);
+  });
+  return items;
+}
+
+/** Where a letter is in its text, or where it was. With `side` -1, the place after it. */
+export function indexOfLetter(doc: Y.Doc, letter: Y.ID, side = 0): number {
+  const position = new Y.RelativePosition(null, null, letter, side);
+  return Y.createAbsolutePositionFromRelativePosition(position, doc, false)?.index ?? 0;
+}
