@@ -51,6 +51,7 @@ pub(super) struct Window {
 
 struct Timed {
     end: u64,
+    bytes: usize,
     sent_at: Time,
     /// Itself included.
     in_flight: usize,
@@ -133,7 +134,7 @@ impl Window {
         let share = self.spread_over.mul_f64(bytes as f64 / self.bytes as f64);
         self.paced_until = (self.paced_until.max(now) + share).min(now + self.spread_over + QUEUE);
         if bytes > 0 && self.timed.len() < MAX_TIMED_PARTS {
-            self.timed.push_back(Timed { end: self.sent, sent_at: now, in_flight: self.in_flight() });
+            self.timed.push_back(Timed { end: self.sent, bytes, sent_at: now, in_flight: self.in_flight() });
         }
     }
 
@@ -148,6 +149,8 @@ impl Window {
         let delay = i128::from(took.at.0) - i128::from(part.sent_at.0);
         // A small part that went alone waited behind no other. If it was slow, so is the path by now.
         let earlier = self.least_delay.filter(|_| part.in_flight > LEAST_PART_BYTES);
+        // A short part crosses a narrow line sooner, and would make the full ones seem to have waited.
+        let delay = earlier.filter(|_| part.bytes < LEAST_PART_BYTES).map_or(delay, |least| least.max(delay));
         let least = *self.least_delay.insert(earlier.map_or(delay, |least| least.min(delay)));
         let round_trip = (now - part.sent_at).max(Duration::from_micros(1));
         self.queue = Duration::from_micros((delay - least) as u64).min(round_trip);
