@@ -245,6 +245,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Removal, revocation and consensus
 
 - [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
+- [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
+- [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
@@ -290,6 +292,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
 - **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
+- [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
 - [A lying relay could hide what happened on closed boards](bugs/liar-hides-closed-boards.md)
@@ -358,8 +361,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The whiteboard app
 
-- **Open:** [Deleting an image never frees its attachment](bugs/app-deleted-image-stays.md)
-- **Open:** [Undo brings back words that someone else deleted too](bugs/app-undo-retypes-deleted-words.md)
+- [Deleting an image never freed its attachment](bugs/app-deleted-image-stays.md)
+- [The app erased shapes that a refused Undo had brought back](bugs/browser-refused-undo-erased.md)
+- [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)
 - [A caret in a shared text became a selection, and the next key erased the text](bugs/app-caret-became-selection.md)
 - [An open label collapsed its box, and the two screens differed](bugs/app-label-collapsed-box.md)
 - [Images were not uploaded, had the wrong size, or were missing under "Saved"](bugs/app-images.md)

@@ -13,6 +13,7 @@ pub enum Table {
     Acceptors = b'A',
     Assents = b'B',
     Certificates = b'C',
+    OpenVotes = b'D',
     Standing = b'E',
     Forks = b'F',
     Seatings = b'G',

@@ -16,6 +16,7 @@ use super::learning::Learner;
 use super::load::Load;
 use super::memory::Memory;
 use super::merging::Merging;
+use super::open_vote::OpenVote;
 use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
 use super::rows;
@@ -33,6 +34,7 @@ pub struct Busy {
     pub roster: Option<Arc<Roster>>,
     pub voter: Voter,
     pub assents: Assents,
+    pub open_vote: Option<OpenVote>,
     pub clearance: Clearance,
     pub inquiry: Inquiry,
     pub learner: Learner,
@@ -72,6 +74,7 @@ impl Busy {
             roster: None,
             voter: Voter::new(&row.acceptor),
             assents: Assents::behind(&row.acceptor.state().voted),
+            open_vote: OpenVote::load(store, id, &row, now),
             clearance: Clearance::default(),
             inquiry: Inquiry::default(),
             learner: Learner::default(),
@@ -101,6 +104,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_learning();
         self.tend_merging();
         self.tend_voting();
+        self.tend_open_vote();
         self.tend_inquiry();
         self.tend_release();
         self.tend_pages();

@@ -341,9 +341,12 @@ impl<H: Host> Group<'_, H> {
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();
+        self.close_vote();
         (self.inquiry, self.clearance) = Default::default();
         let hears = self.host.relays_in_touch(id);
-        for peer in self.peers() {
+        // A release waits for this node's own disk too.
+        let own = self.audience.is_withholding().then(|| self.host.id());
+        for peer in self.peers().into_iter().chain(own) {
             let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value, hears };
             self.host.send_when_synced(peer, holds);
         }

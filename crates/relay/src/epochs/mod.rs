@@ -19,6 +19,7 @@ mod learning;
 mod load;
 mod memory;
 mod merging;
+mod open_vote;
 mod pages;
 mod pool;
 mod rows;
@@ -120,6 +121,9 @@ impl Epochs {
         };
         for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
             epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
+        }
+        for (group, _) in rows::OPEN_VOTES.across_groups(host.store(), &[], usize::MAX) {
+            epochs.visit_lazily(host, group, |_| {});
         }
         epochs
     }
@@ -229,7 +233,9 @@ impl Epochs {
                 self.visit(host, group, |group| group.clearance.note_verdict(from.relay, value, agrees))
             }
             Message::Holds { group, epoch, value, hears } => {
-                self.briefing.note_holder(from.relay, group, epoch);
+                if from != host.id() {
+                    self.briefing.note_holder(from.relay, group, epoch);
+                }
                 self.visit(host, group, |group| group.handle_holds(from, epoch, value, hears));
             }
             Message::Vacated { group, ballot } => {

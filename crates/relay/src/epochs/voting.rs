@@ -380,7 +380,8 @@ impl<H: Host> Group<'_, H> {
             if !pending.is_checked {
                 return true;
             }
-            if let Some(reason) = self.objection(value).filter(|_| is_free_choice(accept)) {
+            let may_object = is_free_choice(accept) && !self.has_voted_for(accept);
+            if let Some(reason) = self.objection(value).filter(|_| may_object) {
                 if let Some(session) = self.turns.session().filter(|_| pending.from == self.host.id()) {
                     self.deny_value(session, choice.slot, reason);
                     self.fail_turn();
@@ -419,6 +420,7 @@ impl<H: Host> Group<'_, H> {
         let mut acceptor = self.row.acceptor.clone();
         acceptor.vote(accept, assents).expect("it has just assented");
         self.set_acceptor(acceptor);
+        self.note_vote(accept);
         self.cast(choice);
         true
     }
@@ -465,6 +467,10 @@ impl<H: Host> Group<'_, H> {
     fn cast(&mut self, choice: Choice) {
         let whole = self.busy.learner.whole_value().expect("only a validated value gets a vote");
         rows::put_value(self.host.store(), self.id, &choice.value, whole);
+        self.send_vote(choice);
+    }
+
+    pub fn send_vote(&mut self, choice: Choice) {
         let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
         self.voter.verifier.trust(&vote);
         for to in self.peers().into_iter().chain([self.host.id()]) {

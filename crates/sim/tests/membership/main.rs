@@ -13,6 +13,7 @@ mod dates;
 mod devices;
 mod disputes;
 mod faulty;
+mod forgotten_epochs;
 mod former_groups;
 mod founding;
 mod getting_in;

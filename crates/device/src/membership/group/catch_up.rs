@@ -68,6 +68,11 @@ impl CatchUp {
         self.retry.answered(host);
     }
 
+    /// A seat in a checkpoint may be older than what the relay has offered.
+    pub fn handle_seated(&mut self, epoch: u64) {
+        *self = CatchUp { offer: self.offer.filter(|offered| *offered > epoch), ..CatchUp::default() };
+    }
+
     pub fn handle_entered(&mut self, epoch: u64) {
         self.offer.take_if(|offered| *offered <= epoch);
         self.checkpoints.forget_through(epoch);

@@ -30,7 +30,7 @@ pub struct Audience {
     withheld: VecDeque<Withheld>,
     /// Sessions that wait for an epoch's release.
     awaiting: BTreeMap<u64, u64>,
-    /// The newest epoch that each peer has said it holds.
+    /// The newest epoch that each relay has said it holds.
     holders: [Option<u64>; RELAYS],
     /// The relays that each peer was in touch with when it said so.
     heard_by: [RelaySet; RELAYS],
@@ -81,6 +81,10 @@ impl Audience {
     /// The first epoch that is not released.
     fn released(&self) -> u64 {
         self.withheld.front().map_or(self.announced, |first| first.epoch.min(self.announced))
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        !self.withheld.is_empty()
     }
 
     pub fn has_released(&self, epoch: u64) -> bool {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{DeviceId, RelayId, Set};
 
 use super::{Group, Host, Withheld};
@@ -61,6 +62,7 @@ impl<H: Host> Group<'_, H> {
     /// The node stopped while it was withholding the epochs from `first` on.
     pub fn resume_withholding(&mut self, first: u64) {
         let resumed = |epoch| Withheld { epoch, learned_at: self.now, is_resumed: true };
+        self.busy.audience.holders[self.host.id().relay.index()] = self.newest();
         self.busy.audience.withheld = (first..self.slot()).map(resumed).collect();
     }
 
@@ -111,7 +113,10 @@ impl<H: Host> Group<'_, H> {
         let has_had_time = |relay: RelayId| {
             waited >= WITHHOLDING + 2 * self.host.lag(self.host.federation().owner(relay, self.id.shard()))
         };
-        let may_release = peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
+        // However slow their disks are, a crash of them all must not erase it.
+        let is_durable = RelayId::ALL.into_iter().filter(holds).count() >= MAJORITY.min(in_touch.len() + 1);
+        let may_release =
+            is_durable && peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
         if !may_release {
             self.wake_by(self.now + POLL);
             if waited >= ASK_AGAIN_AFTER {

@@ -126,7 +126,11 @@ impl<H: Host> Group<'_, H> {
     /// A member's genuine request under this ballot has arrived.
     pub fn note_ballot(&mut self, via: NodeId, claim: &Claim, phase: Phase) {
         let turns = &mut self.busy.turns;
-        if claim.ballot < turns.seen.ballot {
+        // A voter may repeat what this node's own committer has proposed.
+        let is_own = claim.ballot == turns.seen.ballot
+            && turns.turn.is_some()
+            && turns.seen_via == Some(self.host.id());
+        if claim.ballot < turns.seen.ballot || is_own && via != self.host.id() {
             return;
         }
         if claim.ballot > turns.seen.ballot || phase == Phase::Two {

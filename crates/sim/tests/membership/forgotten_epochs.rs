@@ -1,0 +1,95 @@
+//! An epoch that a device was told of, while no relay had its certificate on disk. No member comes back to bring it.
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::support::{Membership, seconds};
+
+fn ann_and_bob(seed: u64) -> (World, GroupId, [Dev; 2]) {
+    let mut world = World::new(seed);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.run_for(seconds(6));
+    (world, group, [ann, bob])
+}
+
+fn slow_all_disks(world: &mut World, milliseconds: u64) {
+    RelayId::ALL.into_iter().for_each(|relay| world.slow_disk(relay, ms(milliseconds)));
+}
+
+/// Only Ann's relay counts the votes.
+fn add_and_leave(world: &mut World, group: GroupId, [ann, bob]: [Dev; 2]) {
+    world.tamper(|packet| {
+        use EpochPeerMessage::{Epochs, Holds, Vote};
+        let is_news = matches!(
+            packet.message,
+            Message::Peer(PeerMessage::Epoch(Vote(_) | Holds { .. } | Epochs { .. }))
+        );
+        if is_news && packet.to.relay() != Some(relay(0)) { Fate::Drop } else { Fate::Deliver }
+    });
+    world.kill(bob);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.kill(ann);
+}
+
+fn assert_joins(world: &mut World, group: GroupId, bob: Dev) {
+    world.start(bob);
+    assert!(
+        world.run_within(seconds(20), |world| world.is_member(bob, group)),
+        "the relays forgot the epoch"
+    );
+}
+
+#[test]
+fn relays_that_all_lose_power_learn_it_from_their_votes() {
+    // A power loss keeps some of what was not synced.
+    for (seed, wiped) in (1..6).map(|seed| (seed, None)).chain([(6, Some(relay(0)))]) {
+        let (mut world, group, [ann, bob]) = ann_and_bob(seed);
+        slow_all_disks(&mut world, 400);
+        add_and_leave(&mut world, group, [ann, bob]);
+        RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+        world.stop_tampering();
+        wiped.into_iter().for_each(|relay| world.wipe(relay));
+        slow_all_disks(&mut world, 1);
+        RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+        assert_joins(&mut world, group, bob);
+    }
+}
+
+#[test]
+fn relays_learn_it_when_the_only_one_that_counted_the_votes_is_gone() {
+    let (mut world, group, [ann, bob]) = ann_and_bob(2);
+    add_and_leave(&mut world, group, [ann, bob]);
+    world.kill(relay(0));
+    world.run_for(seconds(1));
+    world.stop_tampering();
+    assert_joins(&mut world, group, bob);
+}
+
+#[test]
+fn a_remover_is_not_told_before_a_majority_has_the_removal_on_disk() {
+    let (mut world, group, [ann, bob]) = ann_and_bob(3);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_until("Bob has joined", |world| world.is_member(bob, group));
+    world.open(bob, group);
+    world.settle();
+    world.isolate(bob);
+    slow_all_disks(&mut world, 2600);
+    world.commit(ann, group, world.removing(bob));
+    world.kill(ann);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    slow_all_disks(&mut world, 1);
+    // The votes would bring it too, but only after the removed device has had its chance.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let late = world.set(bob, group, "late", "1");
+    world.heal();
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(seconds(20));
+    assert!(!world.is_saved(late), "the removed device's edit was saved");
+}
