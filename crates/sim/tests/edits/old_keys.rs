@@ -98,6 +98,8 @@ fn a_remover_that_restarts_while_its_word_waits_still_gets_it() {
     let ([ann, _, eve], group) = team(&mut world);
     make_relay_4_say_it_is_busy(&mut world);
     keep_epochs_from_relay_4(&mut world);
+    // It could carry the epoch to relay 4, which would end the wait.
+    world.kill(eve);
     let change = world.change(ann, group, Change::Remove { user: world.user(eve) });
     world.run_for(ms(1500));
     world.restart(ann);

@@ -137,7 +137,7 @@ fn batches_to(world: &mut World, seat: usize) -> Rc<Cell<usize>> {
     })
 }
 
-fn step_aside_until(seed: u64, relieve: fn(&mut World)) {
+fn step_aside_until(seed: u64, settling_s: u32, relieve: fn(&mut World)) {
     let mut world = World::new(seed);
     let ([ann, bob, cat], group) = team(&mut world);
     move_to(&mut world, bob, relay(4));
@@ -154,7 +154,7 @@ fn step_aside_until(seed: u64, relieve: fn(&mut World)) {
     assert!(batches.get() == 0 && questions.get() <= 4 * 15, "{batches:?}, {questions:?}");
 
     relieve(&mut world);
-    type_for(&mut world, &[ann], bob, group, 4);
+    type_for(&mut world, &[ann], bob, group, settling_s);
     let edit = world.set(ann, group, "last", "1");
     let is_saved = world.run_within(Duration::from_secs(2), |world| world.is_saved(edit));
     assert!(is_saved, "the last edit took over 2 s to save");
@@ -163,15 +163,15 @@ fn step_aside_until(seed: u64, relieve: fn(&mut World)) {
 
 #[test]
 fn a_starved_node_leaves_live_work_to_the_others_until_it_has_its_processor_back() {
-    step_aside_until(5, |world| world.stop_starving(relay(4)));
+    step_aside_until(5, 4, |world| world.stop_starving(relay(4)));
 }
 
 /// A known issue: the batches that waited swamp it, in most runs.
 #[test]
 #[should_panic(expected = "the last edit took over 2 s to save")]
 fn a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay() {
-    for seed in 5..13 {
-        step_aside_until(seed, |world| (1..4).for_each(|seat| world.kill(relay(seat))));
+    for (seed, settling_s) in [(5, 4)].into_iter().chain((6..14).map(|seed| (seed, 1))) {
+        step_aside_until(seed, settling_s, |world| (1..4).for_each(|seat| world.kill(relay(seat))));
     }
 }
 
