@@ -80,6 +80,7 @@ impl Table {
     pub const BY_SHARD: &[Table] = &[
         Table::Acceptors,
         Table::Assents,
+        Table::OpenVotes,
         Table::Certificates,
         Table::Standing,
         Table::Forks,
