@@ -162,6 +162,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
 - [A tab that was frozen in the middle of a write kept the others out of the store](bugs/browser-frozen-tab-blocks-takeover.md)
+- [A recovery stalled when the tab that began it closed](bugs/browser-recovery-after-takeover.md)
 - [A change in flight at a takeover rejected, and still took effect](bugs/takeover-rejects-change-that-happens.md)
 - [`close()` rejects for a document that is wholly saved](bugs/fixboards-close-rejects-saved-document.md)
 - [Damage at the end of a store's log dropped `local` edits without an error](bugs/client-node-log-damage-silent.md)

@@ -27,4 +27,4 @@ A model tester of 6dba9c2 found it while testing the clients.
 - We do not send refused edits by ourselves after a promotion. They may be weeks old, and the right to write may have been taken away because of them.
 - Judging by content after every edit would cost a pass over the board for each keystroke, for as long as anything is refused.
 
-A model tester found that a home which release 0.4.0 had already emptied still exported nothing. `sync` now reads each board that has refused work, and an empty export says so. That has no test of its own.
+A model tester found that a home which release 0.4.0 had already emptied still exported nothing. `sync` now reads each board that has refused work, and an empty export says so. `a_refused_edit_whose_board_an_earlier_release_has_emptied_is_exported_after_a_sync` tests that, and `web/tests/export.test.ts` the refused edits that the package of 0.4.0 kept.

@@ -14,4 +14,4 @@ A model tester of 6dba9c2 found it while testing the clients.
 
 Failing offline would be stricter, but offline is where refused work is rescued. The wait exists because every device is offline just after `open()`.
 
-A model tester then showed that it waited for ever while relays answered but could not witness, as with full disks. So after five seconds it also makes do with all that the own relay holds. That bound has no test of its own.
+A model tester then showed that it waited for ever while relays answered but could not witness, as with full disks. So after five seconds it also makes do with all that the own relay holds. `web/tests/export.test.ts` tests that beside three full relays.

@@ -37,4 +37,4 @@ For the last point a disconnected provider keeps a view that only follows the sa
 It notes every state that is said of every edit and attachment, and kills the client. A newcomer must then have what was `saved` while its author is still gone, and the author's export what was `local` or `refused`.
 
 With the package of 6dba9c2 in Node.js, three of its four seeds fail: two for an edit that was called saved, and one for refused edits that the export lacked. With the fix they pass, as did 52 more seeds in Node.js.
-`crates/tessellate/tests/end_to_end/any_order.rs` does the same for the SDK. It uses `Client::stored`, which is new, so it has not been run against 6dba9c2.
+`crates/tessellate/tests/end_to_end/any_order.rs` does the same for the SDK. At 6dba9c2, with a wait of half a second in place of the new `Client::stored`, it fails at seed 1 for an edit that is missing.

@@ -68,21 +68,26 @@ test('old notes that are converted in any states, and edited on both sides, end 
   }
 });
 
-test('a board that is moved a hundred times is no larger than after the first, and a deleted one is small', () => {
-  const [doc, stored] = [new Y.Doc(), new Y.Doc()];
-  doc.on('update', (update: Uint8Array) => Y.applyUpdate(stored, update));
-  const store = new ShapeStore(doc);
-  const ids = Array.from({ length: 1000 }, () => crypto.randomUUID());
-  const at = (x: number) => ({ type: 'rectangle', x, y: 0, colour: 'x'.repeat(300) });
-  const move = (x: number) => store.write(ids.map((id) => ({ id, before: at(x - 1), after: at(x) })));
-  const size = () => Y.encodeStateAsUpdate(stored).length;
+for (const how of ['written away', 'deleted and erased'])
+  test(`a board that is moved a hundred times is no larger than after the first, and small once ${how}`, () => {
+    const [doc, stored] = [new Y.Doc(), new Y.Doc()];
+    doc.on('update', (update: Uint8Array) => Y.applyUpdate(stored, update));
+    const store = new ShapeStore(doc);
+    const ids = Array.from({ length: 1000 }, () => crypto.randomUUID());
+    const at = (x: number) => ({ type: 'rectangle', x, y: 0, colour: 'x'.repeat(300) });
+    const move = (x: number) => store.write(ids.map((id) => ({ id, before: at(x - 1), after: at(x) })));
+    const size = () => Y.encodeStateAsUpdate(stored).length;
 
-  store.write(ids.map((id) => ({ id, after: at(100) })));
-  move(101);
-  const first = size();
-  for (let x = 102; x <= 200; x++) move(x);
-  assert.ok(size() < first + 100);
-  store.delete(ids);
-  store.eraseDeletedBy(store.deleters());
-  assert.ok(size() < first / 5);
-});
+    store.write(ids.map((id) => ({ id, after: at(100) })));
+    move(101);
+    const first = size();
+    for (let x = 102; x <= 200; x++) move(x);
+    assert.ok(size() < first + 100);
+    if (how === 'written away') {
+      store.write(ids.map((id) => ({ id, before: at(200) })));
+    } else {
+      store.delete(ids);
+      store.eraseDeletedBy(store.deleters());
+    }
+    assert.ok(size() < first / 5);
+  });

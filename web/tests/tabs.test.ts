@@ -162,6 +162,25 @@ test('calls that are in flight when another tab takes over take effect once, and
   await becomes(bo.page, () => provider.board.info?.title, 'Unheard');
 });
 
+test('a recovery goes on in another tab that was given the key', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await save(ada.page, 'only', 'copy');
+  const recoveryKey = await ada.page.evaluate(() => client.recoveryKey);
+  await ada.context.close();
+
+  const visitor = await world.visitor(root);
+  const [first, second] = [await openTab(visitor), await openTab(visitor)];
+  visitor.line.cut();
+  for (const page of [first, second])
+    await page.evaluate((recoveryKey) => lib.start({ recoveryKey }), recoveryKey);
+  await first.close();
+  await second.evaluate(() => client.devices());
+  visitor.line.mend();
+  await second.evaluate((board) => lib.open(board), board);
+  await shows(second, { only: 'copy' });
+});
+
 test('a host that does not know that it was replaced can write nothing', async () => {
   const { ada, bo, second } = await twoTabsAndAPeer();
   // The page would stop its worker on losing the lock, so this keeps it from that.

@@ -101,7 +101,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     this.boards = welcome.boards;
     this.changes = welcome.changes;
     this.connectivity = welcome.connectivity;
-    void this.offerToken();
+    this.greetHost();
   }
 
   /** Makes a board with this user as its admin. It can be edited at once, even offline. */
@@ -168,7 +168,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     await this.confirmRecoveryKeyKept();
   }
 
-  /** The key of a recovery is never stored. Pass it again if the page closed before the boards were joined. */
+  /** The key of a recovery is never stored. Pass it again, here or to `open`, if the page closed before the boards were joined. */
   resumeRecovery(key: string): Promise<void> {
     return this.tab.call('resumeRecovery', key);
   }
@@ -239,7 +239,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
       this.emit('changes', [this.changes]);
     }
     if ('connectivity' in news) this.emit('connectivity', [(this.connectivity = news.connectivity)]);
-    if (news.type === 'welcome' || news.type === 'token-wanted') void this.offerToken();
+    if (news.type === 'welcome') this.greetHost();
+    if (news.type === 'token-wanted') void this.offerToken();
     if (news.type === 'changed') this.emit('changed', [news.board]);
     if (news.type === 'devices') this.emit('devices', []);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
@@ -251,6 +252,14 @@ export class Tessellate extends ObservableV2<ClientEvents> {
       this.goOffline();
       this.emit('error', [errorOf(news)]);
     }
+  }
+
+  /** Gives a host what the device does not store. */
+  private greetHost(): void {
+    void this.offerToken();
+    const { linkCode, recoveryKey } = this.tab.options;
+    // It fails if the key has been replaced, which the device's standing reports if it matters.
+    if (recoveryKey && !linkCode) this.resumeRecovery(recoveryKey).catch(() => undefined);
   }
 
   /** Every tab answers and the device keeps the best, so a tab with an expired token holds up no other. */

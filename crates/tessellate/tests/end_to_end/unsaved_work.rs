@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tessellate_sdk::yrs::undo::UndoManager;
 use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, WriteTxn};
-use tessellate_sdk::{Error, Role};
+use tessellate_sdk::{Error, Role, SqliteStorage, Store};
 
 use crate::harness::{Home, Outcome, Relays, contents, eventually, operator, set, soon, team};
 
@@ -179,6 +179,35 @@ fn a_postponed_edit_is_exported_while_it_waits_and_after_it_is_refused() {
     bob.ok(&["board", "discard", &group]);
     bob.ok(&["sync"]);
     assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"100"}"#);
+}
+
+#[test]
+fn a_refused_edit_whose_board_an_earlier_release_has_emptied_is_exported_after_a_sync() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    alice.set(&group, "price", "100");
+    bob.board(&group);
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "price", "5"]);
+    relays.restart(0..5);
+    alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
+    relays.wait_until_repaired();
+    bob.refused(&["sync"], "were refused");
+
+    // Release 0.4.0 erased the stored board for a rebuild, and had neither a former copy nor a census.
+    let mut store = SqliteStorage::open(&bob.path).unwrap();
+    let board = hex::decode(&group).unwrap();
+    let is_erased =
+        |key: &Vec<u8>| key == b"z" || (b"bchikmwx".contains(&key[0]) && key[1..].starts_with(&board));
+    store
+        .write(store.keys(&[]).unwrap().into_iter().filter(is_erased).map(|key| (key, None)).collect())
+        .unwrap();
+    drop(store);
+    let export = bob.run(&["board", "export", &group]);
+    assert!(export.stdout == "{}" && export.stderr.contains("only once `sync` has read"), "{export:?}");
+    bob.refused(&["sync"], "were refused");
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"5"}"#);
 }
 
 #[test]

@@ -144,4 +144,19 @@ mod tests {
         assert_eq!(woken(&mut parked, &[span(grown, 8), span(branch, 6)]), []);
         assert_eq!(woken(&mut parked, &[span(grown, 9), span(branch, 6)]), [4]);
     }
+
+    #[test]
+    fn an_entry_that_comes_after_a_story_has_reached_it_is_tried_once() {
+        let log = LogId { relay: RelayId::ALL[0], run: 1 };
+        let head = Head { position: 5, hash: Hash::ZERO };
+        let logs = [LogSpan { log: log.branch(&Hash::ZERO), base: Head::START, head }];
+        let slot = Slot { need: Need::Position(log, 5), batch: (log.relay, Hash::ZERO), index: 0 };
+        let mut parked = Parked::default();
+        assert_eq!(parked.take_ready(&logs), []);
+        parked.insert_new(slot);
+        parked.insert_new(Slot { need: Need::Revocation, index: 1, ..slot });
+        assert_eq!(parked.take_ready(&logs), [slot]);
+        parked.insert(slot);
+        assert_eq!(parked.take_ready(&logs), []);
+    }
 }
