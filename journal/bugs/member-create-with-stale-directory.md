@@ -20,3 +20,10 @@ The same mistake was in link codes: a code got seats only in the groups that its
 **A recovered device.** An app that created a group before `client.sync()` was still refused if a *recovered* device that it had never heard of had replaced the key. Nothing in its own copy hints at that.
 So a founder that has not read its directory in this session now acts as though it had siblings, which costs it a lookup and an epoch.
 `a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced` shows it.
+
+**Still open.** Epoch 0 also seats the first members of `create_group_with`, and a lone founder's recovery key. If one of those is revoked before the vote, the group can never exist, since its id is that epoch's hash.
+`a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile` is expected to fail.
+
+[Seating only the founder](../founder-alone.patch) fixes it. With that patch the test passes, and of the other 241 membership scripts only the one that expects members in epoch 0 fails.
+It has not been taken yet, because every new group then needs a lookup and a second epoch. By the SDK's own figures that about doubles the cost of `create_group_with`, with which the lab sets up all its groups,
+and nobody has yet measured whether its workloads would still end in time. That measurement is the next step.

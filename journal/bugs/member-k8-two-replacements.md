@@ -41,3 +41,6 @@ A relay judges the confirmation in a job, so it checks afterwards that the direc
 **Tests.** `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` and `a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded`.
 
 **Cost.** A replacement that follows an unfinished one waits while any relay is down. The old key works meanwhile.
+
+**Still open.** A lying relay can take the first confirmation and endorse the second handover too. Both devices must still be cut off at just that moment. Closing it needs relays that vote on handovers as they do on epochs.
+`a_lying_relay_cannot_let_a_second_replacement_undo_the_first` is expected to fail.

@@ -132,14 +132,29 @@ fn a_links_holder_leaves_seats_for_an_admin_to_give() {
     assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED; 2]);
 }
 
-#[test]
-fn a_member_who_takes_the_key_of_a_published_package_keeps_no_device_out() {
+/// A viewer's device asks for a seat with the keys of a newcomer's published package, just ahead of its add.
+fn with_a_squatter() -> (World, Who, [Intent; 2]) {
     let mut world = World::with(&[Viewer]);
     let (newcomer, seed) = (world.new_user(), tessellate_wire::crypto::Seed([7; 32]));
     let (squatter, victim) = (world.link(VIEWER), world.devices[newcomer].identity.clone());
     world.devices[newcomer].keyring = Keyring::from_seed(&victim, seed);
     world.devices[squatter].keyring = Keyring::from_seed(&world.devices[squatter].identity, seed);
     let intents = [world.add_self(squatter), world.add(newcomer, Editor)];
+    (world, newcomer, intents)
+}
+
+/// A known issue: nothing proves that a leaf's holder has its encryption key.
+#[test]
+#[should_panic(expected = "BadKeyPackage")]
+fn a_member_who_takes_the_key_of_a_published_package_keeps_no_device_waiting() {
+    let (mut world, _, intents) = with_a_squatter();
+    assert_eq!(world.commit(FOUNDER, &intents)[1], COMMITTED);
+}
+
+#[test]
+fn a_member_who_takes_the_key_of_a_published_package_keeps_no_device_out() {
+    let (mut world, newcomer, intents) = with_a_squatter();
+    let victim = world.devices[newcomer].identity.clone();
     let left_out = vec![(victim.device(), Reason::BadKeyPackage)];
     assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED, Outcome::Committed { left_out }]);
     let package = KeyPackage::unpublished(&victim, &mut world.rng);

@@ -1,10 +1,14 @@
 //! A member that changes the group as fast as it can.
 
-use tessellate_device::membership::{Change, Role};
+use rand::SeedableRng;
+use tessellate_device::membership::{Change, Enrolment, Identity, Role};
+use tessellate_group::{Action, KeyPackage};
 use tessellate_sim::{Dev, World, ms};
-use tessellate_wire::GroupId;
+use tessellate_wire::epoch::LeafProof;
+use tessellate_wire::{GroupId, Rng, SecretKey};
 
 use crate::invites::{accept, invite};
+use crate::seats::{identity, submit};
 use crate::support::{Membership, seconds};
 
 fn with_a_viewer() -> (World, [Dev; 2], GroupId) {
@@ -65,4 +69,45 @@ fn onboarding_one_by_one_never_waits_for_an_allowance() {
         assert!(world.now() - began < ms(5_000), "{:?}", world.now() - began);
         world.kill(user);
     }
+}
+
+/// A known issue: all of a user's devices draw on one allowance.
+#[test]
+#[should_panic(expected = "the new device waits behind the thief")]
+fn a_thief_who_spends_the_allowance_keeps_no_recovered_device_waiting() {
+    let mut world = World::new(1);
+    let (stolen, key) = world.add_user();
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[stolen]);
+    let identity = identity(&world, stolen);
+    for _ in 0..150 {
+        submit(&mut world, stolen, &identity, group, Action::Delete);
+        world.run_for(ms(100));
+    }
+    let found = world.add_device(Enrolment::Recover(key));
+    assert!(
+        world.run_within(seconds(30), |world| world.is_member(found, group)),
+        "the new device waits behind the thief"
+    );
+}
+
+/// A known issue: a link has no limit on its uses, and all its holders draw on one allowance.
+#[test]
+#[should_panic(expected = "the join waits behind the other holder")]
+fn a_links_holder_with_changed_code_delays_no_other_join() {
+    let (mut world, [ann, eve], group) = with_a_viewer();
+    let (link, [bob]) = (invite(&mut world, ann, group, Role::Viewer), world.add_users());
+    let rng = &mut Rng::seed_from_u64(1);
+    for _ in 0..150 {
+        let made_up = Identity::of_user(SecretKey::generate(rng));
+        let pass = LeafProof::new(&link.seat().0.key, group, made_up.device());
+        let package = KeyPackage::unpublished(&identity(&world, eve), rng);
+        submit(&mut world, eve, &made_up, group, Action::Join { pass, package });
+        world.run_for(ms(100));
+    }
+    accept(&mut world, bob, &link);
+    assert!(
+        world.run_within(seconds(30), |world| world.is_member(bob, group)),
+        "the join waits behind the other holder"
+    );
 }

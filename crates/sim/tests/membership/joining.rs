@@ -293,6 +293,8 @@ fn a_flood_of_false_invitations_loses_none_that_waits_for_its_commit() {
     });
     let change = world.change(ann, group, world.adding(&[bob]));
     world.run_until("Bob is invited", |world| world.group(bob, group).is_some());
+    // Its place in the inbox is stored by then.
+    world.run_for(seconds(15));
     world.isolate(bob);
     flood(&mut world, bob, 12_000);
     world.run_for(seconds(1));

@@ -82,6 +82,21 @@ fn of_two_devices_that_race_for_a_code_at_most_one_gets_it() {
     assert!(winners > 0);
 }
 
+/// A known issue: a relay that holds both claims endorses neither.
+#[test]
+#[should_panic(expected = "both were refused")]
+fn of_two_devices_that_use_a_code_at_once_one_gets_it() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let code = make_code(&mut world, ann);
+    let rivals = [code.clone(), code].map(|code| world.add_device(Enrolment::Link(code)));
+    world.run_for(seconds(20));
+    assert!(
+        rivals.iter().any(|rival| standing(&world, *rival) == DeviceStanding::Active),
+        "both were refused"
+    );
+}
+
 #[test]
 fn a_code_expires_by_the_relays_date_whatever_one_clock_says() {
     let mut world = World::new(1);

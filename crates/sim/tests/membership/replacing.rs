@@ -7,7 +7,7 @@ use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, Recover
 use tessellate_group::Mail;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 
 use crate::recovery_keys::{replace, replaced, resume_recovery};
 use crate::revoking::linked;
@@ -177,8 +177,8 @@ fn a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later
     }
 }
 
-#[test]
-fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
+/// Only relay 0 has the confirmation of the laptop's replacement, and it is cut off. The keys are the old and the new.
+fn with_a_lone_confirmation() -> (World, [Dev; 2], GroupId, [RecoveryKey; 2], ChangeId) {
     let (mut world, laptop, group, key) = with_a_diary();
     let phone = linked(&mut world, laptop);
     world.prefer_relay(laptop, relay(0));
@@ -192,6 +192,12 @@ fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
     world.start(laptop);
     world.run_for(ms(600));
     world.kill(laptop);
+    (world, [laptop, phone], group, [key, first], change)
+}
+
+#[test]
+fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
+    let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
     let (_, second) = replace(&mut world, phone, &key).unwrap();
     world.run_for(seconds(20));
     world.start(laptop);
@@ -200,5 +206,30 @@ fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
     world.heal();
     world.await_outcome(laptop, change).unwrap();
     assert!(world.await_outcome(phone, second).is_err());
+    assert_opens(&mut world, first, group);
+}
+
+/// A known issue: the relay that holds the first confirmation endorses the second replacement all the same.
+#[test]
+#[should_panic(expected = "reads diary")]
+fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
+    let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
+    world.distrust(relay(0));
+    let liar = world.signer(relay(0)).clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Directory(listing)) = &mut packet.message {
+            let forged: Vec<_> = listing.endorsements.iter().map(|by| liar.sign(by.statement)).collect();
+            listing.endorsements.extend(forged);
+        }
+        Fate::Deliver
+    });
+    replace(&mut world, phone, &key).unwrap();
+    kill_at(&mut world, phone, is_confirmation);
+    world.heal();
+    world.run_for(seconds(10));
+    world.start(laptop);
+    world.await_outcome(laptop, change).unwrap();
+    world.start(phone);
+    world.run_for(seconds(30));
     assert_opens(&mut world, first, group);
 }
