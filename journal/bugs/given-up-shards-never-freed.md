@@ -22,6 +22,6 @@ All three are about a shard that comes back.
 
 `operator vouch` ignores erased shards, or it would claim that the relay had never voted there.
 
-**Tests.** `a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_return`, `shards_that_an_earlier_release_left_behind_are_handed_over_and_freed`, `the_logs_files_shrink_after_a_burst_and_keep_what_is_not_flushed` and `space_that_died_in_the_index_is_given_back_after_a_restart`.
+**Tests.** `a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_return`, `a_node_that_gets_erased_shards_back_copies_them_from_its_peers_again`, `shards_that_an_earlier_release_left_behind_are_handed_over_and_freed`, `the_logs_files_shrink_after_a_burst_and_keep_what_is_not_flushed` and `space_that_died_in_the_index_is_given_back_after_a_restart`.
 
 **Cost.** Erasing takes about a thousand operations on the store in each tick, so an empty half of the shards takes 10 s. An index of over 8 MiB is read once more at each start and every six hours. A shard that comes back is fetched whole.

@@ -270,6 +270,27 @@ fn a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_retu
     assert_whole(&mut world, bob, group);
 }
 
+/// Its peers have had no news meanwhile, and the node in between is gone.
+#[test]
+fn a_node_that_gets_erased_shards_back_copies_them_from_its_peers_again() {
+    let mut world = World::new(12);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    save_and_vanish(&mut world, [ann, bob], group);
+    world.run_for(seconds(40));
+    world.move_shards(relay(0), &[1]);
+    tell_all(&mut world);
+    world.run_for(seconds(40));
+    assert_eq!(traces(&mut world, node(0, 0), group), 0);
+
+    world.wipe(node(0, 1));
+    world.move_shards(relay(0), &[0]);
+    tell_all(&mut world);
+    world.run_until("it has caught up", |world| world.status(node(0, 0)).unwrap().is_level);
+    let [own, peers] = [0, 1].map(|seat| world.store(node(seat, 0)).logs(&Topic::Board(group)));
+    assert!(!own.is_empty() && own == peers);
+}
+
 /// Such a disk has the shards' rows and no note of them. Its votes may be the way back, so it waits for an owner's word.
 #[test]
 fn shards_that_an_earlier_release_left_behind_are_handed_over_and_freed() {
