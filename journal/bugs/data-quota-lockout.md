@@ -22,6 +22,6 @@ another's waits for its confirmation, or none of its own does. A device takes no
   Those include oversized edits, whose content moves into the snapshot, so they count only when a snapshot is near.
 - The test that was expected to fail could never have passed: it asked the simulator whether the removal was saved, and that follows only edits. It now looks for the event. It also wrote one key over and over, which no longer fills a group.
 
-**Test.** In `crates/sim/tests/edits/space.rs`: `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment`, `a_removal_behind_its_authors_refused_edits_makes_room` and `a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns`.
+**Test.** In `crates/sim/tests/edits/space.rs`: `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment`, `a_removal_behind_its_authors_refused_edits_makes_room` and `a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns`. `seeded_full_groups_make_room` passed 40 seeds, and runs two in CI.
 
 **Cost.** A request of up to 32 KiB for each refusal. A writer with changed code can store four quotas through one relay, where it could store two.

@@ -207,6 +207,35 @@ fn a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_
     attach(&mut world, ann, group, 1_000);
 }
 
+/// Writers go on editing and restarting past the quota, until one of them removes the attachment that takes most of it.
+#[test]
+fn seeded_full_groups_make_room() {
+    for seed in 0..2 {
+        let (mut world, mut rng) = (with_quota(4 << 20), Rng::seed_from_u64(seed));
+        let (writers, group) = team::<3>(&mut world);
+        let blob = attach(&mut world, writers[0], group, 4_100_000);
+        let mut edits = Vec::new();
+        for key in 0..30 {
+            let writer = writers[rng.random_range(0..3)];
+            let bytes = [100, 30_000, 30_000, 90_000][rng.random_range(0..4)];
+            edits.push(world.set(writer, group, &key.to_string(), &"x".repeat(bytes)));
+            world.run_for(ms(rng.random_range(500..20_000)));
+            if rng.random_ratio(1, 8) {
+                world.restart(writer);
+                world.open(writer, group);
+            }
+        }
+        assert!(writers.iter().any(|writer| is_refused(&world, *writer)));
+        remove(&mut world, writers[rng.random_range(0..3)], group, blob);
+        let is_over = (0..15).any(|_| {
+            world.run_for(MINUTE);
+            edits.iter().all(|edit| world.is_saved(*edit))
+                && records_at(&mut world, 0, Topic::Blob(group, blob)) == 0
+        });
+        assert!(is_over, "seed {seed}: the group stays full");
+    }
+}
+
 #[test]
 fn more_removed_attachments_than_one_notice_names_are_all_freed() {
     let mut world = crate::snapshots::world(1, 1_200);
