@@ -21,7 +21,7 @@ Work is counted as the bytes that a store reads and writes, and as signatures. T
 Reading did: a relay applies the longest run of epochs on offer, and one forgery at its end made it drop the whole run. So a liar could keep a relay from an epoch, and so could any device once `Carry` took several.
 The job now falls back on the first. `forgeries_behind_a_real_epoch_do_not_keep_a_relay_from_it`, in `crates/relay/tests/epochs`, shows it.
 
-**The long run.** Seeds 5000 to 5799 pass with those attacks, and 1,500 others passed before they were added. The ten reproductions of the first testers pass on the real programs, with 2 GiB or less for each node.
+**The long run.** Seeds 5000 to 5799 pass with those attacks, and 1,500 others passed before they were added. The ten reproductions of the first testers pass on the real programs, with each node held to 2 GiB, or 3 in one case.
 
 **What it does not try.** Proposals with valid values, which the consensus model covers, relays of several nodes, and memory as such, which shows only where it comes from the store.
 
