@@ -202,6 +202,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### The command line
 
 - [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
+- [Four commands said or did more than the device knew](bugs/manual-commands-on-an-unread-board.md)
+- [A restored home made its postponed edits again](bugs/manual-backup-replays-postponed-edits.md)
+- [`group remove` exited with 0 while the user stayed](bugs/manual-remove-exits-0-user-stays.md)
 - [A right secret was called invalid after an editor had saved it](bugs/reports-secret-with-bom.md)
 - [`board export --yjs` silently applied refused edits](bugs/clients-export-yjs-applies-refused-edits.md)
 - [`board set` dropped its edit while the relays refused the release](bugs/ops-edit-dropped-between-versions.md)

@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
-use tessellate_sdk::{check_device_name, generate_recovery_key, next_recovery_key};
+use tessellate_sdk::{DeviceStanding, check_device_name, generate_recovery_key, next_recovery_key};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -153,7 +153,12 @@ impl DeviceCommand {
             DeviceCommand::Rename { name } => {
                 let rename = async |session: &Session| {
                     session.client.rename_device(&name)?;
-                    session.confirm(session.client.sync()).await.map_err(as_unconfirmed)
+                    session.confirm(session.client.sync()).await.map_err(as_unconfirmed)?;
+                    ensure!(
+                        session.client.standing()? != DeviceStanding::Revoked,
+                        "the name was not changed"
+                    );
+                    Ok(())
                 };
                 Session::resume(home, arguments, rename).await
             }
@@ -179,7 +184,7 @@ impl RecoveryKeyCommand {
             key_output.show(&new)?;
             let replaced = session.confirm(session.client.replace_recovery_key(&current, &new)?).await;
             if replaced.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
-                eprintln!("note: keep both keys until `sync` has succeeded");
+                eprintln!("note: keep both keys until `changes --all` lists the replacement as committed");
             }
             replaced.map(drop)
         };

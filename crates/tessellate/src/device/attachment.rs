@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use tessellate_sdk::yrs::{Map, WriteTxn};
@@ -78,10 +78,14 @@ fn list(board: &Board, format: Format) -> anyhow::Result<()> {
 
 async fn remove(session: &Session, group: GroupId, attachment: BlobId) -> anyhow::Result<()> {
     let (board, id) = (session.prepare_board(group).await?, attachment.to_string());
-    ensure!(
-        board.read(|document| entries(document, MAP))??.contains_key(&id),
-        "the board has no such attachment"
-    );
+    let is_listed = || anyhow::Ok(board.read(|document| entries(document, MAP))??.contains_key(&id));
+    // Only a majority shows that there is none.
+    if !is_listed()?
+        && let Err(cause) = session.confirm(board.sync()).await
+    {
+        bail!("cannot tell whether the board has that attachment, so nothing was changed ({cause})");
+    }
+    ensure!(is_listed()?, "the board has no such attachment");
     board.remove_attachment(attachment)?;
     save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).remove(edit, &id)).await
 }

@@ -178,7 +178,7 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
     };
     let mut is_synced = is_read && board.status()?.is_synced;
     let mut made = board.edit(|transaction| edit.apply(transaction))?;
-    session.postponed.forget(group, std::slice::from_ref(&edit))?;
+    session.postponed.give_way_to(&board, &edit)?;
     // Only a majority shows that there is nothing to delete.
     if made.is_none() && !is_synced {
         match session.confirm(board.sync()).await.map_err(as_unconfirmed) {

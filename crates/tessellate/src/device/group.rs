@@ -9,7 +9,7 @@ use serde_json::json;
 use tessellate_sdk::{Asked, Change, Group, GroupId, Role, Status, UserId};
 
 use super::output::{self, Format};
-use super::session::{Session, print_unless_failed};
+use super::session::{NotConfirmed, Session, print_unless_failed};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -167,16 +167,29 @@ async fn remove(session: &Session, group: GroupId, user: UserId, keep_invites: b
     });
     // A command that is run again after exit 3 waits for its first attempt. Another admin's removal of the user
     // cannot stand in for that, since it may have kept the links.
+    let is_about_user = |asked: &Asked| match asked {
+        Asked::Change(Change::Add { users, .. }) => users.contains(&user),
+        Asked::Change(Change::Remove { user: named } | Change::RemoveKeepingLinks { user: named }) => {
+            *named == user
+        }
+        _ => false,
+    };
     let mut waiting = session.client.changes()?.into_iter().filter(|change| change.outcome.is_none());
-    let earlier = waiting.find(|change| change.group == Some(group) && change.asked == asked);
+    let last = waiting.rfind(|change| change.group == Some(group) && is_about_user(&change.asked));
     let group = session.prepare(group).await?;
-    if let Some(earlier) = earlier {
-        session.confirm(session.client.outcome(earlier.id)).await?;
-    } else {
-        let removed = if keep_invites { group.remove_keeping_invites(user) } else { group.remove(user) };
-        session.confirm(removed?).await?;
+    if let Some(earlier) = last.filter(|last| last.asked == asked) {
+        let ended = session.confirm(session.client.outcome(earlier.id)).await;
+        if ended.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
+            return ended.map(drop);
+        }
+        // It may have ended long ago, and the user been added again.
+        session.confirm(group.sync()).await?;
+        if group.members()?.iter().all(|member| member.user != user) {
+            return ended.map(drop);
+        }
     }
-    Ok(())
+    let removed = if keep_invites { group.remove_keeping_invites(user) } else { group.remove(user) };
+    session.confirm(removed?).await.map(drop)
 }
 
 async fn leave(session: &Session, group: GroupId) -> anyhow::Result<()> {

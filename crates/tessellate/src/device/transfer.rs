@@ -49,6 +49,10 @@ pub async fn export(
         eprintln!("note: this device is no longer a member, so this is its last copy");
         synced = Ok(());
     }
+    if synced.is_err() && file.is_some_and(Path::is_file) {
+        eprintln!("note: this device's copy may be incomplete, so the file that is there was left alone");
+        return synced;
+    }
     // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.
     let omits_refused = !with_refused && board.status()?.is_synced;
     print_unless_failed(synced, || {

@@ -24,6 +24,7 @@ mod old_stores;
 mod operations;
 mod packaging;
 mod presence;
+mod repeated_commands;
 mod rotations;
 mod secrecy;
 mod slow_links;

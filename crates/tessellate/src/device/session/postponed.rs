@@ -1,6 +1,7 @@
 //! Edits that were asked for while no relay could say whether the device is in the group.
 //!
 //! They are kept as requests and not as Yjs updates, so that each is made on the board as a member reads it.
+//! A backup of the home holds them too, so the board itself records which have been made.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -8,13 +9,16 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
-use tessellate_sdk::{Error, GroupId};
+use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
+use tessellate_sdk::{Board, Error, GroupId};
 use tokio::time::Instant;
 
 use super::Session;
 use crate::device::board::Edit;
 
 const FILE: &str = "postponed.json";
+/// The board's map of the ids of requests that have been made, or replaced by one that has.
+const MADE: &str = "tessellate/postponed";
 
 /// Use it only while the home's storage is open, which makes commands take turns.
 pub struct Postponed {
@@ -25,6 +29,20 @@ pub struct Postponed {
 struct Entry {
     group: GroupId,
     edit: Edit,
+    /// Those of the requests that it has replaced, and last its own. Earlier releases gave none.
+    #[serde(default)]
+    ids: Vec<String>,
+}
+
+impl Entry {
+    fn is_made(&self, document: &impl ReadTxn) -> bool {
+        self.ids.last().zip(document.get_map(MADE)).is_some_and(|(id, made)| made.contains_key(document, id))
+    }
+
+    fn mark_as_made(&self, change: &mut TransactionMut) {
+        let made = change.get_or_insert_map(MADE);
+        self.ids.iter().for_each(|id| _ = made.insert(change, id.as_str(), true));
+    }
 }
 
 impl Postponed {
@@ -38,20 +56,33 @@ impl Postponed {
 
     /// Oldest first.
     pub fn edits(&self, group: GroupId) -> anyhow::Result<Vec<Edit>> {
-        Ok(self.load()?.into_iter().filter(|entry| entry.group == group).map(|entry| entry.edit).collect())
+        Ok(self.entries(group)?.into_iter().map(|entry| entry.edit).collect())
     }
 
     /// It replaces any earlier request for its key.
     pub fn push(&self, group: GroupId, edit: Edit) -> anyhow::Result<()> {
         let mut entries = self.load()?;
-        entries.retain(|entry| (entry.group, entry.edit.key()) != (group, edit.key()));
-        self.store(entries.into_iter().chain([Entry { group, edit }]).collect())
+        let replaced = entries.extract_if(.., |entry| (entry.group, entry.edit.key()) == (group, edit.key()));
+        let ids =
+            replaced.flat_map(|entry| entry.ids).chain([format!("{:016x}", rand::random::<u64>())]).collect();
+        self.store(entries.into_iter().chain([Entry { group, edit, ids }]).collect())
     }
 
-    /// Drops the requests for the keys of these edits.
-    pub fn forget(&self, group: GroupId, edits: &[Edit]) -> anyhow::Result<()> {
-        let is_named =
-            |entry: &Entry| entry.group == group && edits.iter().any(|edit| edit.key() == entry.edit.key());
+    /// The edit has been made directly, and takes the place of any request for its key.
+    pub fn give_way_to(&self, board: &Board, edit: &Edit) -> anyhow::Result<()> {
+        let group = board.group().id();
+        for entry in self.entries(group)?.iter().filter(|entry| entry.edit.key() == edit.key()) {
+            board.edit(|change| entry.mark_as_made(change))?;
+        }
+        self.forget(group, &[edit.key()])
+    }
+
+    fn entries(&self, group: GroupId) -> anyhow::Result<Vec<Entry>> {
+        Ok(self.load()?.into_iter().filter(|entry| entry.group == group).collect())
+    }
+
+    fn forget(&self, group: GroupId, keys: &[&str]) -> anyhow::Result<()> {
+        let is_named = |entry: &Entry| entry.group == group && keys.contains(&entry.edit.key());
         let (named, others): (Vec<_>, _) = self.load()?.into_iter().partition(is_named);
         if named.is_empty() { Ok(()) } else { self.store(others) }
     }
@@ -77,14 +108,14 @@ impl Session {
     /// Returns whether it could. Without a majority, a deletion of a key that the device has not seen stays postponed,
     /// and so does an edit of a key that is contested.
     pub(super) async fn send_postponed(&self, group: GroupId, needs_majority: bool) -> anyhow::Result<bool> {
-        let mut edits = self.postponed.edits(group)?;
-        if edits.is_empty() {
+        let mut entries = self.postponed.entries(group)?;
+        if entries.is_empty() {
             return Ok(true);
         }
         let board = self.client.group(group).open_board()?;
         let made = async {
             // A relay is also cut off for a moment as the others return, and may lack what they hold.
-            let sync_by = match edits.iter().any(|edit| matches!(edit, Edit::Set { .. })) {
+            let sync_by = match entries.iter().any(|entry| matches!(entry.edit, Edit::Set { .. })) {
                 _ if needs_majority => self.deadline,
                 true => self.halfway(),
                 false => Instant::now(),
@@ -95,19 +126,26 @@ impl Session {
                 return Ok(false);
             }
             if !board.status()?.is_synced {
-                edits.retain(|edit| {
+                entries.retain(|Entry { edit, .. }| {
                     edit.is_contested(&board).is_ok_and(|is_contested| !is_contested)
                         && (matches!(edit, Edit::Set { .. })
                             || edit.is_shown(&board).is_ok_and(|is_gone| !is_gone))
                 });
             }
-            board.edit(|change| edits.iter().for_each(|edit| edit.apply(change)))?;
+            board.edit(|change| {
+                for entry in &entries {
+                    if !entry.is_made(change) {
+                        entry.edit.apply(change);
+                        entry.mark_as_made(change);
+                    }
+                }
+            })?;
             anyhow::Ok(true)
         };
         let is_done = made.await.or_else(|error| match error.downcast_ref() {
             Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
                 eprintln!("note: an earlier edit was refused: {cause}");
-                board.keep_as_refused(|change| edits.iter().for_each(|edit| edit.apply(change)))?;
+                board.keep_as_refused(|change| entries.iter().for_each(|entry| entry.edit.apply(change)))?;
                 Ok(true)
             }
             _ => Err(error),
@@ -115,7 +153,8 @@ impl Session {
         if is_done {
             // Until then the file is the only copy that would outlast a crash.
             self.client.stored().await?;
-            self.postponed.forget(group, &edits)?;
+            self.postponed
+                .forget(group, &entries.iter().map(|entry| entry.edit.key()).collect::<Vec<_>>())?;
         }
         Ok(is_done)
     }
