@@ -5,6 +5,8 @@ use tessellate_group::Reason;
 use tessellate_sim::{Dev, World, ms};
 use tessellate_wire::{GroupId, RelayId};
 
+use crate::devices::revoke;
+use crate::revoking::linked;
 use crate::support::{DAY_S, Membership, refused, seconds};
 
 /// Good for a day.
@@ -143,4 +145,25 @@ fn a_holder_does_not_wait_because_the_last_one_gave_up_its_turn() {
         second
     });
     assert!(soon < later + ms(300), "{soon:?} after half a second, and {later:?} after ten");
+}
+
+#[test]
+fn a_revoked_devices_join_by_a_link_ends_whether_or_not_it_knew_and_a_member_is_online() {
+    for (is_aware, is_member_online) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        let link = invite(&mut world, ann, group, Role::Editor);
+        let lost = linked(&mut world, bob);
+        if !is_aware {
+            world.deafen(lost);
+        }
+        let change = revoke(&mut world, bob, lost);
+        world.await_outcome(bob, change).unwrap();
+        if !is_member_online {
+            world.kill(ann);
+        }
+        let joining = accept(&mut world, lost, &link);
+        assert_eq!(world.await_outcome(lost, joining), refused(Reason::Revoked));
+    }
 }
