@@ -112,6 +112,11 @@ test("a viewer cannot speak for another member's awareness client", async () => 
     );
     assert.deepEqual(await seen(page), [ada.id, { says: 'yes' }]);
   }
+  // Whoever is heard second is still shown, or the first could hide the other's cursor from a newcomer.
+  const voices = await cy.page.evaluate(() =>
+    [...provider.awareness.getStates()].flatMap(([id, { says }]) => (says ? [[provider.userOf(id), says as string]] : [])),
+  );
+  assert.deepEqual(Object.fromEntries(voices), { [ada.id]: 'yes', [bo.id]: 'no' });
 });
 
 test('a removed attachment is not handed out by a device that has no provider for the board', async () => {

@@ -1,7 +1,16 @@
 //! Yjs updates, which any writer can fill with anything.
 
-use tessellate_device::{BoardState, Document, YrsDocument};
+use tessellate_device::{BadUpdate, BoardState, Document, YrsDocument};
 use yrs::{Array, Map, MapPrelim, Text, WriteTxn};
+
+/// What docs/device.md says that no document is given.
+const WITHHELD: [&str; 5] = [
+    "types are nested more than 512 deep",
+    "it puts text into a type that holds none",
+    "it puts several letters under one key",
+    "an item has neighbours in two types",
+    "an item comes before a key's value",
+];
 
 /// Each builds on the one before.
 pub fn updates() -> Vec<Vec<u8>> {
@@ -24,9 +33,18 @@ pub fn apply(update: &[u8]) -> bool {
     document.apply(&updates()[0]).expect("the sample is valid");
     let mut state = BoardState::default();
     state.add(updates().remove(0).into()).expect("the sample is valid");
-    // A board takes from others some updates that it would refuse from its own app.
-    assert_eq!(state.news_in(update).is_ok(), state.check(update).is_ok());
-    if state.add(update.to_vec().into()).is_ok() {
+    state.take_showable();
+    let news = state.news_in(update);
+    assert_eq!(news.is_ok(), state.check(update).is_ok());
+    let is_taken = state.add(update.to_vec().into()).is_ok();
+    assert!(is_taken || news.is_err(), "an own edit passes that other members would skip");
+    if is_taken {
+        // Of all that it takes from others, a board may refuse from its own app only what it withholds from documents.
+        if let Err(BadUpdate(reason)) = news {
+            assert!(WITHHELD.contains(&reason.as_str()) && state.take_showable() != [update], "{reason}");
+        }
+        state.take_rivals();
+        YrsDocument::new(4).apply(&state.show_afresh()).expect("a document takes what it is shown");
         let folded = state.encode();
         let mut again = BoardState::default();
         again.add(folded.clone().into()).expect("a board's state is a valid update");

@@ -182,6 +182,28 @@ fn rival_copies_make_the_same_board_in_any_order_and_grouping() {
     }
 }
 
+/// No document would name neighbours that have others between them, and Yjs's order then depends on the arrival.
+#[test]
+#[should_panic(expected = "the texts differ")]
+fn crafted_neighbours_leave_letters_in_one_order() {
+    for seed in 0..200 {
+        let (rng, mut crafter) = (&mut Rng::seed_from_u64(seed), Crafter::default());
+        crafter.push(0, 0, &encode(&(1u8, "text")), (4, encode("ab"), 2));
+        for letter in ["c", "d", "e", "f"] {
+            let neighbours = [(); 2].map(|()| *crafter.ids.choose(rng).unwrap());
+            crafter.push(rng.random_range(0..3), 0xc0, &encode(&neighbours), (4, encode(letter), 1));
+        }
+        let [one, other] = [(); 2].map(|()| {
+            let (mut state, mut document) = (BoardState::default(), YrsDocument::new(8));
+            crafter.updates.shuffle(rng);
+            crafter.updates.iter().for_each(|update| state.add(update.clone().into()).unwrap());
+            state.take_showable().iter().for_each(|update| document.apply(update).unwrap());
+            document.doc().get_or_insert_text("text").get_string(&document.doc().transact())
+        });
+        assert_eq!(one, other, "the texts differ");
+    }
+}
+
 /// No update names a root's type, so the core cannot know that an app takes this one for an array.
 #[test]
 #[should_panic(expected = "it never ends")]

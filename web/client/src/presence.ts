@@ -15,8 +15,10 @@ const REPEAT_AFTER_MS = [500, 2000, 6000];
 export class Presence {
   /** Who signed each client's state. */
   readonly users = new Map<number, UserId>();
-  /** Who first spoke for each client. Like the awareness's clocks, it outlasts the state. */
-  private readonly owners = new Map<number, UserId>();
+  /** The id that each user's client has here, by both. Like the awareness's clocks, it outlasts the state. */
+  private readonly localIds = new Map<string, number>();
+  private readonly takenIds = new Set<number>();
+  private spareId = Number.MAX_SAFE_INTEGER;
   private sender: UserId | undefined;
   private repeats: ReturnType<typeof setTimeout>[] = [];
 
@@ -53,7 +55,7 @@ export class Presence {
     this.sender = user;
     for (const update of updates) {
       try {
-        applyAwarenessUpdate(this.awareness, this.ownPart(user, update), this.origin);
+        applyAwarenessUpdate(this.awareness, this.withLocalIds(user, update), this.origin);
       } catch (error) {
         console.warn('Skipped a presence message', error);
       }
@@ -66,16 +68,24 @@ export class Presence {
     this.awareness.off('update', this.handleUpdate);
   }
 
-  /** Leaves out what the user says of this client or another user's. Yjs would take any state with a higher clock. */
-  private ownPart(user: UserId, update: Uint8Array): Uint8Array {
+  /** Nothing ties an id to a user, so the second to use one gets a spare. Neither can then replace or hide the other. */
+  private localId(user: UserId, client: number): number {
+    const key = `${user} ${String(client)}`;
+    let id = this.localIds.get(key);
+    if (id !== undefined) return id;
+    for (id = client; id === this.awareness.clientID || this.takenIds.has(id); ) id = this.spareId--;
+    this.localIds.set(key, id);
+    this.takenIds.add(id);
+    return id;
+  }
+
+  private withLocalIds(user: UserId, update: Uint8Array): Uint8Array {
     const decoder = decoding.createDecoder(update);
     const entries: [client: number, clock: number, state: string][] = [];
     for (let left = decoding.readVarUint(decoder); left > 0; left--) {
       const [client, clock] = [decoding.readVarUint(decoder), decoding.readVarUint(decoder)];
       const state = decoding.readVarString(decoder);
-      if (client === this.awareness.clientID || (this.owners.get(client) ?? user) !== user) continue;
-      this.owners.set(client, user);
-      entries.push([client, clock, state]);
+      if (client !== this.awareness.clientID) entries.push([this.localId(user, client), clock, state]);
     }
     return encoding.encode((encoder) => {
       encoding.writeVarUint(encoder, entries.length);

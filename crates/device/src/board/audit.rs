@@ -6,9 +6,10 @@
 use bytes::Bytes;
 use tessellate_wire::log::Run;
 use tessellate_wire::record::SnapshotNotice;
-use tessellate_wire::{StreamId, Time, Topic};
+use tessellate_wire::{BlobId, StreamId, Time, Topic};
 
 use super::content::Content;
+use super::evidence::Evidence;
 use super::replica::{Replica, stream_of};
 use super::snapshot::{Fetched, Purpose, Snapshot};
 use super::timers::MATCH_WITHIN;
@@ -29,8 +30,11 @@ pub(super) struct Audit {
 struct Newcomer {
     feed: Feed,
     replica: Replica,
+    /// What the snapshot itself has.
+    evidence: Evidence,
     updates: Vec<Bytes>,
     has_matched: bool,
+    unreleased: Vec<BlobId>,
     expiry: Time,
 }
 
@@ -38,7 +42,8 @@ pub(super) enum Finding {
     Pending,
     /// It matches, but a majority has yet to show that it holds the covered records.
     NeedsWitnesses,
-    Sound,
+    /// It may still lack that these blobs are redundant, since release 0.4 passed over some removals.
+    Sound(Vec<BlobId>),
     /// It is not confirmed, and the next one would be no better unless this update is published.
     Lacks(Vec<u8>),
     Unsound,
@@ -96,7 +101,7 @@ impl Audit {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
                 {
-                    let mut replica = Replica::new(own.group);
+                    let (mut replica, evidence) = (Replica::new(own.group), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
                     if replica.awaits_blob(core) {
                         return Finding::Unsound;
@@ -104,7 +109,7 @@ impl Audit {
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
                     let updates = vec![snapshot.state];
                     let expiry = core.context.now() + MATCH_WITHIN;
-                    self.newcomer.insert(Newcomer { feed, replica, updates, has_matched: false, expiry })
+                    self.newcomer.insert(Newcomer { feed, replica, evidence, updates, has_matched: false, unreleased: Vec::new(), expiry })
                 }
                 Fetched::NotYet => return Finding::Pending,
                 Fetched::Ready(_) | Fetched::Unusable => return Finding::Unsound,
@@ -139,6 +144,10 @@ impl Audit {
             if !own.is_whole() || !newcomer.is_level_with(own, cursor) {
                 return Finding::Pending;
             }
+            // The snapshot's author may have had it confirmed sooner.
+            if !own.replica.hearsay.is_empty() && !newcomer.has_evidence_of(own, cursor) {
+                return Finding::NeedsWitnesses;
+            }
             let mut theirs = BoardState::default();
             let mut updates =
                 std::mem::take(&mut newcomer.updates).into_iter().filter(|update| !update.is_empty());
@@ -146,7 +155,11 @@ impl Audit {
                 return Finding::Unsound;
             }
             match own.state.compare(&theirs) {
-                Comparison::Same => newcomer.has_matched = true,
+                Comparison::Same => {
+                    let spent = own.replica.pending.spent.iter().copied();
+                    newcomer.unreleased = spent.filter(|blob| !newcomer.replica.pending.has_spent(*blob)).collect();
+                    newcomer.has_matched = true;
+                }
                 Comparison::Lacks(update) if !own.kept.has_doubts() && !own.is_tainted => {
                     return Finding::Lacks(update);
                 }
@@ -155,7 +168,7 @@ impl Audit {
         }
         let is_confirmed =
             self.notice.covers.iter().all(|(log, head)| cursor.is_confirmed((*log, head.position)));
-        if is_confirmed && !own.kept.has_doubts() { Finding::Sound } else { Finding::NeedsWitnesses }
+        if is_confirmed && !own.kept.has_doubts() { Finding::Sound(std::mem::take(&mut newcomer.unreleased)) } else { Finding::NeedsWitnesses }
     }
 }
 
@@ -171,9 +184,12 @@ impl Newcomer {
             && other.pending.spent.iter().all(|blob| own.pending.spent.contains(blob))
     }
 
+    /// With less, newcomers would leave out a removed writer's edit that counts. With more, they alone could count one.
     fn has_evidence_of<D>(&self, own: &Content<D>, cursor: &Cursor) -> bool {
         let mut needed = own.replica.pending.evidence.clone();
+        needed.locate(cursor);
+        let is_borne_out = needed.bears_out(&self.evidence);
         needed.prune(&Cursor::at(cursor.heads(), false), &own.replica.waiting_places().collect::<Vec<_>>());
-        self.replica.pending.evidence.includes(&needed)
+        is_borne_out && self.replica.pending.evidence.includes(&needed)
     }
 }

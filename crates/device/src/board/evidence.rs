@@ -167,6 +167,25 @@ impl Evidence {
         other.fences.iter().all(|fence| self.fences.contains(fence)) && other.proved.is_subset(&self.proved)
     }
 
+    /// Whether all that a snapshot's evidence says is known here. It carries no signatures.
+    pub fn bears_out(&self, other: &Evidence) -> bool {
+        let is_found = |(hash, logs): (&Hash, &Vec<LogId>)| {
+            let heads = || other.fences.iter().flat_map(|(_, fence)| &fence.heads).filter(|it| it.1.hash == *hash);
+            // A writer that cannot check a head goes by its name, and publishes whatever then counts.
+            let is_known = |log: &LogId| match self.found_in.get(hash) {
+                Some(known) => known.contains(log),
+                None => heads().any(|(name, _)| name == log),
+            };
+            heads().next().is_some() && logs.iter().all(is_known)
+        };
+        self.includes(other) && other.found_in.iter().all(is_found)
+    }
+
+    #[cfg(feature = "faults")]
+    pub fn make_up_proof(&mut self, digest: Hash) {
+        self.proved.insert(digest);
+    }
+
     fn covers(&self, cursor: &Cursor, places: &[Place], lost_in: u64) -> impl Iterator<Item = Cover> {
         let in_time = self.fences.iter().filter(move |(_, fence)| fence.epoch <= lost_in);
         let heads = in_time.flat_map(|(relay, fence)| fence.heads.iter().map(move |held| (*relay, *held)));

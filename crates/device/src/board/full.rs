@@ -1,5 +1,6 @@
 //! All that an open board does beyond reading its logs: the document and snapshots.
 
+use bytes::Bytes;
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{Time, Topic};
 
@@ -263,7 +264,13 @@ impl<D: Document> Full<D> {
         match audit.advance(core, outbox, &self.content, &feed.cursor) {
             Finding::Pending => return,
             Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
-            Finding::Sound => post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms),
+            Finding::Sound(unreleased) => {
+                post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms);
+                for blob in unreleased {
+                    let edits = outbox.push_release(core, self.content.group, blob);
+                    self.content.note_own(core, &edits, Bytes::new(), true);
+                }
+            }
             Finding::Lacks(update) => self.content.publish(core, outbox, update.into()),
             Finding::Unsound => tracing::warn!(group = ?self.content.group, "declined to confirm a snapshot"),
         }

@@ -90,6 +90,16 @@ impl<D: Document> Board<D> {
         self.full.as_mut().expect("it is not light").content.state.add(update).expect("it is valid");
     }
 
+    #[cfg(feature = "faults")]
+    pub fn make_up_proof(&mut self, digest: tessellate_wire::Hash) {
+        self.full.iter_mut().for_each(|full| full.content.replica.pending.evidence.make_up_proof(digest));
+    }
+
+    #[cfg(feature = "faults")]
+    pub fn forget_removals(&mut self) {
+        self.full.iter_mut().for_each(|full| full.content.replica.pending.spent.clear());
+    }
+
     pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
         self.full.iter_mut().for_each(|full| full.content.show_afresh(core));
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, SnapshotNotice};
-use tessellate_wire::{BlobId, GroupId, Map, Topic, decode, encode};
+use tessellate_wire::{BlobId, GroupId, Map, Set, Topic, decode, encode};
 
 use super::content::Content;
 use super::replica::{Pending, StreamKey, first_edits};
@@ -248,6 +248,7 @@ impl Offers {
                 if core.epoch(content.group).is_none() || !is_in_step && self.may_help(content, feed) {
                     return true;
                 }
+                self.heed_releases(core, content, feed);
                 self.loading = self.choose(core, content, feed);
             }
             let Some(Choice { notice, needs_vouchers }) = &mut self.loading else {
@@ -274,6 +275,26 @@ impl Offers {
             self.tried.extend(self.loading.take().map(|choice| choice.notice.blob));
         }
         false
+    }
+
+    /// Release 0.4 passed over the removal of an attachment if a snapshot counted it as merged. A later snapshot names it.
+    fn heed_releases<S: Store, D>(&self, core: &mut Core<S>, content: &mut Content<D>, feed: &Feed) {
+        let group = content.group;
+        let spent: Set<BlobId> = content.replica.pending.spent.iter().copied().collect();
+        let is_news = |record: &&[u8]| {
+            parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(|notice: SnapshotNotice| {
+                feed.cursor.distance_to(&notice.covers) == 0 && notice.releases.iter().any(|blob| !spent.contains(blob))
+            })
+        };
+        let mut notices: Vec<_> =
+            self.notices.iter().filter(is_news).filter_map(|record| parse_notice(group, record)).collect();
+        notices.retain(|(header, _)| core.authority(group, header) == Authority::Holds);
+        for (_, notice) in notices.iter().filter(|(header, _)| header.sequence == Stance::Confirms as u64) {
+            let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
+            if is_seconded(core, group, signers) {
+                notice.releases.iter().for_each(|blob| content.replica.spend(*blob));
+            }
+        }
     }
 
     /// Checks no signature, since it is asked in every turn of a wait.

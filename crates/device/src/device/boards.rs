@@ -154,6 +154,18 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&group).expect("the board is open").spoil(update.into());
     }
 
+    /// Has an open board take it as proved that the record with this digest was saved, as changed code might.
+    #[cfg(feature = "faults")]
+    pub fn make_up_proof(&mut self, group: GroupId, digest: tessellate_wire::Hash) {
+        self.boards.get_mut(&group).expect("the board is open").make_up_proof(digest);
+    }
+
+    /// Leaves an open board as release 0.4 did when a snapshot hid the removal of an attachment.
+    #[cfg(feature = "faults")]
+    pub fn forget_removals(&mut self, group: GroupId) {
+        self.boards.get_mut(&group).expect("the board is open").forget_removals();
+    }
+
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
     pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, Role};
-use tessellate_wire::{GroupId, RelayId, Rng, UserId};
+use tessellate_wire::{Topic, GroupId, RelayId, Rng, UserId};
 
 use super::{Plan, pick};
 use crate::checks::PLAINTEXT;
@@ -127,6 +127,7 @@ impl Work {
                 fetch(world).is_ok_and(|content| content.as_deref() == Some(PLAINTEXT.as_bytes()))
             });
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
+            world.await_copies(Topic::Blob(group, blob));
         }
     }
 

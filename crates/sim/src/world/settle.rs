@@ -72,6 +72,12 @@ impl World {
         listed.filter(|device| !self.has_orphaned_seat(*device, group)).collect()
     }
 
+    /// Every honest relay must get what any has taken.
+    pub(crate) fn await_copies(&mut self, topic: Topic) {
+        self.run_within(PATIENCE, |world| world.unmet_copies(topic).is_ok());
+        self.unmet_copies(topic).unwrap_or_else(|unmet| panic!("no progress: {unmet}"));
+    }
+
     pub fn skips(&self) -> Skips {
         self.checks.trims.skips
     }

@@ -114,6 +114,30 @@ fn an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_dis
     await_key(&mut world, bob, group, "late");
 }
 
+/// Each of the three is refilled before the removal, and so has the edit again but not the signatures.
+#[test]
+#[should_panic(expected = "the saved edit does not count")]
+fn an_edit_at_three_relays_counts_though_five_disks_are_lost_in_turn() {
+    let mut world = World::new(7);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.kill(bob);
+    [3, 4].into_iter().for_each(|seat| set_full(&mut world, seat, group, true));
+    world.run_for(Duration::from_secs(3));
+    let edit = world.set(eve, group, "late", "eve");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(Duration::from_secs(60));
+    world.destroy(eve);
+    (0..3).for_each(|seat| refill(&mut world, seat, group));
+    [0, 1].into_iter().for_each(|seat| world.power_off(relay(seat)));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.destroy(ann);
+    [3, 4].into_iter().for_each(|seat| set_full(&mut world, seat, group, false));
+    (0..2).for_each(|seat| refill(&mut world, seat, group));
+    world.start(bob);
+    let has_it = |world: &mut World| world.board(bob, group).contains_key("late");
+    assert!(world.run_within(Duration::from_secs(60), has_it), "the saved edit does not count");
+}
+
 #[test]
 fn relays_keep_signatures_only_until_a_fourth_has_the_edit() {
     let mut world = World::new(3);

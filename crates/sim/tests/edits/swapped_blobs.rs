@@ -116,6 +116,28 @@ fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotN
     SnapshotNotice { blob, ..notice }
 }
 
+/// Readers must take such ids, and cannot tell when one was made.
+#[test]
+#[should_panic(expected = "the attachment is swapped")]
+fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    let (author, epoch) = (world.device_id(bob), world.group(bob, group).unwrap().epoch);
+    let header = Header { kind: Kind::Chunk, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
+    let blob = BlobId(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
+    let chunk = Unsealed { header, count: 1, plaintext: PLAINTEXT.into() };
+    world.submit_forged(bob, Topic::Blob(group, blob), &[chunk], &mut Rng::seed_from_u64(1));
+    let read = |world: &mut World, reader: Dev| {
+        let read = |world: &mut World| world.act(reader, |core| core.attachment(group, blob)).unwrap();
+        world.run_within(Duration::from_secs(10), |world| read(world).is_some());
+        read(world)
+    };
+    let first = read(&mut world, ann);
+    swap(&mut world, bob, group);
+    let newcomer = newcomer(&mut world, ann, group);
+    assert!(read(&mut world, newcomer) == first, "the attachment is swapped");
+}
+
 #[test]
 fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
     let mut world = snapshots::world(4, 5000);

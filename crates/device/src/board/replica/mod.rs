@@ -182,7 +182,7 @@ impl Replica {
         }
     }
 
-    fn spend(&mut self, blob: BlobId) {
+    pub fn spend(&mut self, blob: BlobId) {
         if !self.pending.spent.contains(&blob) {
             self.pending.spent.push(blob);
             self.has_pending_changed = true;

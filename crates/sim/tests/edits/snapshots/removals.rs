@@ -42,3 +42,23 @@ fn a_newcomer_learns_of_a_removal_that_was_unsent_when_its_snapshot_was_taken() 
         world.run_until("it is freed", |world| world.store(owner).logs(&Topic::Blob(group, blob)).is_empty());
     }
 }
+
+#[test]
+fn a_device_that_has_passed_over_a_removal_learns_of_it_by_the_next_snapshot() {
+    for is_writer in [false, true] {
+        let mut world = world(3, 5000);
+        let ([ann, bob], group) = team(&mut world);
+        let viewer = add_member(&mut world, ann, group, 2, Role::Viewer);
+        let blob = world.act(ann, |core| core.add_attachment(group, b"removed")).unwrap();
+        world.settle();
+        world.act(ann, |core| core.remove_attachment(group, blob)).unwrap();
+        world.settle();
+        let device = if is_writer { bob } else { viewer };
+        world.act(device, |core| core.forget_removals(group));
+        ask_for_snapshot(&mut world, bob, 1, group);
+        await_trim(&mut world, group);
+        world.act(device, |core| core.sync_board(group));
+        world.run_for(Duration::from_secs(3));
+        assert!(world.act(device, |core| core.attachment(group, blob)).is_err(), "it is handed out");
+    }
+}

@@ -82,6 +82,15 @@ fn a_snapshot_with_another_value_under_the_same_id_is_never_confirmed() {
     assert_eq!(outcome, (1, 0, 0));
 }
 
+/// A lying relay could later show newcomers a removed writer's record with that digest.
+#[test]
+fn a_snapshot_with_a_made_up_proof_is_never_confirmed() {
+    let outcome = snapshot_after(|world, [ann, _], group| {
+        world.act(ann, |core| core.make_up_proof(group, tessellate_wire::Hash([7; 32])))
+    });
+    assert_eq!(outcome, (1, 0, 0));
+}
+
 #[test]
 fn what_happens_to_a_document_behind_the_devices_back_is_in_no_snapshot() {
     let (proposals, confirmations, records) = snapshot_after(|world, [ann, _], group| {
