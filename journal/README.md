@@ -221,12 +221,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
+- **Open:** [Crafted updates leave items in different orders](bugs/crafted-orders.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
 - [A writer that signed twice split boards](bugs/signing-twice.md)
 - **Partly open:** [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
-- **Partly open:** [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
-- **Partly open:** [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
-- **Partly open:** [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
+- [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
+- [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
+- [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
 - [With two relays, each start of a device stored others' edits again](bugs/record-closed-board-stored-again.md)
 - [Reading a board with large edits wrote the square of its size](bugs/record-large-edits-quadratic-read.md)
 - [No board synced while two relays each had one node down](bugs/record-no-sync-two-nodes-down.md)

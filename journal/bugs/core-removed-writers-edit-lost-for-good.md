@@ -19,6 +19,13 @@ In the first route the pledge waited for a review. In the second it had been dro
 is absent does not help once a trim has dropped the fences, since the liar can replay the others'.
 
 **What is left.** A relay that is refilled before the removal holds the edit again, but has no pledge. If two relays stay full while all three holders are refilled, and two of those then miss the removal and lose their disks again, one fence is left. That takes five lost disks during one spell of two full relays.
+`an_edit_at_three_relays_counts_though_five_disks_are_lost_in_turn` shows it, and is expected to fail. We weighed three fixes, and built none.
+
+| Option | Where it stops |
+|---|---|
+| Publish every pledge that is overdue | With two relays down that is a second record for each edit, just when room is short, and devices keep each proved digest for good. |
+| Publish them when a peer is being refilled | A peer that has merely rebooted looks the same, so each restart in such a spell would publish hours of them. |
+| Then publish one fence for each such board instead, ahead of any removal | We think that this works, since repair copies it. It needs a new kind of record: readers take a fence as word that its relay knows of the removal. |
 
 **Cost.** Nothing with four or five relays at work. With two relays down or full, the rows of about 100 bytes for each edit stay until a fourth returns, where that used to take three down. Each removal reads the pledge rows of the last half second.
 

@@ -11,6 +11,7 @@ An edit that was made while the board was closed never got on that list at all.
 
 We thought of opening every repeat that has the length of a release, which would need no list. But a removed writer's repeat would then count on devices that read it early and not on others, and those could no longer confirm each other's snapshots.
 
-**What is left.** A device that has already passed such a record over does not learn of the removal.
+**Devices that had already passed it over** learn of it by the next snapshot. One that has read all that a confirmed snapshot covers takes over its list of freed blobs, and a writer that confirms a snapshot
+which lacks a removal sends that again. Reading every board afresh at the upgrade would have done too, at the price of a storm. Repeats are now [opened after all](signing-twice.md), and judged by the fences.
 
 **Test.** `crates/sim/tests/edits/snapshots/removals.rs`. It costs nothing.

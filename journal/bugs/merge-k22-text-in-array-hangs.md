@@ -12,4 +12,12 @@ We meant to forbid all content that Yjs would not write there, such as values in
 **What is left.** No update names a root's type. An app that reads a root as an array with `yrs` still hangs if another has used that root as a text with such a letter. The command line reads only maps.
 `a_root_with_text_in_it_can_be_read_as_an_array` in `crates/fuzz/tests/update_sequences.rs` shows it, and is expected to fail.
 
+We looked for a way round it, and found none short of a new interface. The loop is in `BlockIter::slice` of `yrs` 0.28.2, the newest release, and the app calls that directly.
+
+| Option | Why not |
+|---|---|
+| Withhold text from a root that the app has taken for an array | The board is loaded before the app asks, and `get_array` leaves no trace. |
+| Count offsets in UTF-16 | It changes every index that apps pass, and an emoji is still two units and one letter. |
+| Patch `yrs` | A patch applies only in this workspace, and not to apps that use the SDK. |
+
 **Test.** `text_in_an_array_is_refused_and_where_it_is_saved_not_shown` in `crates/sim/tests/edits/odd_updates.rs`.

@@ -8,6 +8,7 @@
 
 **Fix.** The provider drops entries for its own client, and for one that another user was heard with first. That is remembered after the state has gone, as Yjs remembers its clock.
 
-**What is left.** Nothing ties a client id to a user. A member who gets to a newcomer first can hide Ada's cursor there, though `userOf` then names that member.
+That first fix let a member who got to a newcomer first hide Ada's cursor there, since nothing ties a client id to a user. The second user who is heard with an id is now shown under a spare one, so neither hides the other.
+Deriving every id from its user would have done too, but apps expect an awareness id to be the document's client id.
 
 **Test.** "a viewer cannot speak for another member's awareness client" in `web/tests/provider.test.ts`. Each message is copied once more.

@@ -21,6 +21,8 @@ drops one that does not lead to the id. Notices, edits and apps name blobs as be
 **Old blobs.** A chunk whose author and stream hash to the id is of the old kind, and is taken as before. That would let a writer with changed code go on making
 unbound snapshots, so no device confirms one any more. For those that are confirmed already, honest relays refuse further chunks.
 An old attachment or large edit stays open to its own author, and so does a new one that changed code names in the old way.
+`an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped` shows that, and is expected to fail. Nothing commits a true old id to its content, so no reader can tell which copy came first.
+To refuse only the new ones, members would have to agree on the epoch of the upgrade, and a device that was offline may still be uploading in the old way after it.
 
 **Tests.** `crates/sim/tests/edits/swapped_blobs.rs` swaps each kind, and plays both rules for old snapshots. In a quarter of the seeds, writers swap their blobs at random.
 The forger first sent through the device's own queue. Seed 32 then blamed the device for a chunk that had waited there past a removal, so it now writes to the socket.
