@@ -223,7 +223,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - **Open:** [Crafted updates leave items in different orders](bugs/crafted-orders.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
-- [A writer that signed twice split boards](bugs/signing-twice.md)
+- **Partly open:** [A writer that signed twice split boards](bugs/signing-twice.md)
 - **Partly open:** [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
 - [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)

@@ -29,7 +29,9 @@ Choosing by content has one danger that "the first wins" had not. An app that us
 A copy that says "collected" hides its place, so it is a rival only if the other copy lies in no deleted type. Honest documents send such copies all the time.
 
 **Limits.** Copies that differ only in spelling are no rivals, because releases up to 0.3 stored what their library wrote. That covers the order of keys, the last digits of a number in an attribute, and U+FFFD for half of a pair.
-If a writer is removed, added again and goes on with the same stream, a second version that it signed in between can count on some members only.
+
+**What is left.** A removed writer's record also counts if its author is added again and goes on with the stream. A member that reads a second version first takes it for that reason, and one that has the first judges it by the fences alone.
+Counting every such rival would let the writer add more after a second removal. `a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_its_removal` shows it, and is expected to fail.
 
 **Tests.** `crates/sim/tests/edits/signing_twice.rs`, and `rival_copies_make_the_same_board_in_any_order_and_grouping` in `crates/fuzz/tests/update_sequences.rs`. In an eighth of the seeds, writers sign twice at random.
 Two of the first 2,000 seeds failed in the simulator's own check, which took a forged record that a copy of the forger handed in for one that it had just sealed.

@@ -114,7 +114,9 @@ test("a viewer cannot speak for another member's awareness client", async () => 
   }
   // Whoever is heard second is still shown, or the first could hide the other's cursor from a newcomer.
   const voices = await cy.page.evaluate(() =>
-    [...provider.awareness.getStates()].flatMap(([id, { says }]) => (says ? [[provider.userOf(id), says as string]] : [])),
+    [...provider.awareness.getStates()].flatMap(([id, { says }]) =>
+      says ? [[provider.userOf(id), says as string]] : [],
+    ),
   );
   assert.deepEqual(Object.fromEntries(voices), { [ada.id]: 'yes', [bo.id]: 'no' });
 });

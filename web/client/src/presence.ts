@@ -73,7 +73,7 @@ export class Presence {
     const key = `${user} ${String(client)}`;
     let id = this.localIds.get(key);
     if (id !== undefined) return id;
-    for (id = client; id === this.awareness.clientID || this.takenIds.has(id); ) id = this.spareId--;
+    for (id = client; id === this.awareness.clientID || this.takenIds.has(id);) id = this.spareId--;
     this.localIds.set(key, id);
     this.takenIds.add(id);
     return id;

@@ -101,7 +101,8 @@ impl Audit {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
                 {
-                    let (mut replica, evidence) = (Replica::new(own.group), snapshot.pending.evidence.clone());
+                    let (mut replica, evidence) =
+                        (Replica::new(own.group), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
                     if replica.awaits_blob(core) {
                         return Finding::Unsound;
@@ -109,7 +110,15 @@ impl Audit {
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
                     let updates = vec![snapshot.state];
                     let expiry = core.context.now() + MATCH_WITHIN;
-                    self.newcomer.insert(Newcomer { feed, replica, evidence, updates, has_matched: false, unreleased: Vec::new(), expiry })
+                    self.newcomer.insert(Newcomer {
+                        feed,
+                        replica,
+                        evidence,
+                        updates,
+                        has_matched: false,
+                        unreleased: Vec::new(),
+                        expiry,
+                    })
                 }
                 Fetched::NotYet => return Finding::Pending,
                 Fetched::Ready(_) | Fetched::Unusable => return Finding::Unsound,
@@ -157,7 +166,8 @@ impl Audit {
             match own.state.compare(&theirs) {
                 Comparison::Same => {
                     let spent = own.replica.pending.spent.iter().copied();
-                    newcomer.unreleased = spent.filter(|blob| !newcomer.replica.pending.has_spent(*blob)).collect();
+                    newcomer.unreleased =
+                        spent.filter(|blob| !newcomer.replica.pending.has_spent(*blob)).collect();
                     newcomer.has_matched = true;
                 }
                 Comparison::Lacks(update) if !own.kept.has_doubts() && !own.is_tainted => {
@@ -168,7 +178,11 @@ impl Audit {
         }
         let is_confirmed =
             self.notice.covers.iter().all(|(log, head)| cursor.is_confirmed((*log, head.position)));
-        if is_confirmed && !own.kept.has_doubts() { Finding::Sound(std::mem::take(&mut newcomer.unreleased)) } else { Finding::NeedsWitnesses }
+        if is_confirmed && !own.kept.has_doubts() {
+            Finding::Sound(std::mem::take(&mut newcomer.unreleased))
+        } else {
+            Finding::NeedsWitnesses
+        }
     }
 }
 

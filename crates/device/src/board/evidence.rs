@@ -170,7 +170,8 @@ impl Evidence {
     /// Whether all that a snapshot's evidence says is known here. It carries no signatures.
     pub fn bears_out(&self, other: &Evidence) -> bool {
         let is_found = |(hash, logs): (&Hash, &Vec<LogId>)| {
-            let heads = || other.fences.iter().flat_map(|(_, fence)| &fence.heads).filter(|it| it.1.hash == *hash);
+            let heads =
+                || other.fences.iter().flat_map(|(_, fence)| &fence.heads).filter(|it| it.1.hash == *hash);
             // A writer that cannot check a head goes by its name, and publishes whatever then counts.
             let is_known = |log: &LogId| match self.found_in.get(hash) {
                 Some(known) => known.contains(log),

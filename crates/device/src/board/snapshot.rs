@@ -282,9 +282,12 @@ impl Offers {
         let group = content.group;
         let spent: Set<BlobId> = content.replica.pending.spent.iter().copied().collect();
         let is_news = |record: &&[u8]| {
-            parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(|notice: SnapshotNotice| {
-                feed.cursor.distance_to(&notice.covers) == 0 && notice.releases.iter().any(|blob| !spent.contains(blob))
-            })
+            parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(
+                |notice: SnapshotNotice| {
+                    feed.cursor.distance_to(&notice.covers) == 0
+                        && notice.releases.iter().any(|blob| !spent.contains(blob))
+                },
+            )
         };
         let mut notices: Vec<_> =
             self.notices.iter().filter(is_news).filter_map(|record| parse_notice(group, record)).collect();

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, Role};
-use tessellate_wire::{Topic, GroupId, RelayId, Rng, UserId};
+use tessellate_wire::{GroupId, RelayId, Rng, Topic, UserId};
 
 use super::{Plan, pick};
 use crate::checks::PLAINTEXT;

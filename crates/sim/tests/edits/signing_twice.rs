@@ -6,8 +6,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, YrsDocument};
-use tessellate_sim::{Dev, World, relay};
-use tessellate_wire::{GroupId, Rng, StreamId};
+use tessellate_sim::{Dev, Unsealed, World, relay};
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{GroupId, Rng, StreamId, Topic, encode};
 use yrs::{Map, ReadTxn, Transact, WriteTxn};
 
 use crate::snapshots::{self, ask_for_snapshot, await_trim};
@@ -164,6 +165,31 @@ fn a_removed_writer_cannot_edit_under_a_number_that_it_has_used() {
     world.run_for(Duration::from_secs(60));
     let newcomer = newcomer(&mut world, ann, group);
     assert_eq!(common_keys(&world, group, &[ann, newcomer]), ["early"]);
+}
+
+/// A newcomer takes whichever version it finds first for the start of the stream that goes on.
+#[test]
+#[should_panic(expected = "the boards differ")]
+fn a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_its_removal() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        let ([ann, eve], group) = team(&mut world);
+        let (user, epoch) = (world.user(eve), |world: &World| world.group(eve, group).unwrap().epoch);
+        let old = epoch(&world);
+        sign(&mut world, eve, group, 7, &setting(7, "early", "1"));
+        world.commit(ann, group, Change::Remove { user });
+        world.commit(ann, group, Change::Add { users: vec![user], role: Role::Editor });
+        world.run_for(Duration::from_secs(30));
+        let edits = [(old, 0, "rival"), (epoch(&world), 1, "next")].map(|(epoch, sequence, key)| {
+            let (author, stream) = (world.device_id(eve), StreamId([7; 8]));
+            let header = Header { kind: Kind::Edit, epoch, author, stream, sequence };
+            Unsealed { header, count: 1, plaintext: encode(&(0u8, setting(8 + sequence, key, "1"))) }
+        });
+        world.submit_forged(eve, Topic::Board(group), &edits, &mut Rng::seed_from_u64(seed));
+        world.run_for(Duration::from_secs(60));
+        let newcomer = newcomer(&mut world, ann, group);
+        common_keys(&world, group, &[ann, newcomer]);
+    }
 }
 
 #[test]
