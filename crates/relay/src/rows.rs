@@ -73,6 +73,8 @@ pub enum Table {
     Samples = b'v',
     /// A group whose snapshot waits out its grace period.
     Trims = b'w',
+    /// A snapshot's blob, to how much of the board it can cover.
+    Uploads = b'x',
 }
 
 impl Table {
@@ -99,6 +101,7 @@ impl Table {
         Table::Cuts,
         Table::Erasing,
         Table::Trims,
+        Table::Uploads,
         Table::Snapshots,
         Table::Released,
         Table::Usage,

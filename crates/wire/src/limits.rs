@@ -1,6 +1,6 @@
 //! Sizes that every implementation agrees on.
 
-use crate::Topic;
+use crate::{StreamId, Topic};
 
 pub const PROTOCOL_VERSION: u16 = 5;
 
@@ -24,6 +24,9 @@ pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
 pub const MAX_BLOB_PAGE_BYTES: u32 = 1024 * 1024;
 /// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.
 pub const SNAPSHOT_MARK: &[u8] = b"sn";
+/// The whole stream id of a snapshot's chunks since release 0.5. An attachment's may begin with the mark by chance,
+/// so only this lets relays free a blob that no notice names.
+pub const SNAPSHOT_STREAM: StreamId = StreamId(*b"snapshot");
 /// Begins the stream id of an oversized edit's chunks, which count towards a board's next snapshot.
 pub const EDIT_MARK: &[u8] = b"ed";
 /// Devices in a credential. It may have as many links again for link codes and replaced recovery keys.

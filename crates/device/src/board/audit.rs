@@ -18,6 +18,7 @@ use crate::document::Comparison;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
+use crate::reading::witnesses::Witnesses;
 use crate::{BoardState, Document, Showing, Store};
 
 pub(super) struct Audit {
@@ -87,6 +88,7 @@ impl Audit {
         outbox: &Outbox,
         own: &Content<D>,
         cursor: &Cursor,
+        witnesses: &Witnesses,
     ) -> Finding {
         match own.showing() {
             Showing::All => {}
@@ -97,6 +99,7 @@ impl Audit {
             Some(newcomer) => newcomer,
             // Edits go first. A check would share the line with their blobs, and then fetch those again.
             None if own.replica.is_fetching_blob => return Finding::Pending,
+            None if witnesses.wants_everyone => return Finding::Pending,
             None => match Snapshot::fetch(core, own.group, &self.notice, Purpose::Check) {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
@@ -104,7 +107,7 @@ impl Audit {
                     let (mut replica, evidence) =
                         (Replica::new(own.group), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
-                    if replica.awaits_blob(core) {
+                    if own.replica.awaits_blob(core, &replica, cursor, witnesses) {
                         return Finding::Unsound;
                     }
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
@@ -150,7 +153,7 @@ impl Audit {
                     newcomer.updates.push(update.clone());
                 }
             }
-            if !own.is_whole() || !newcomer.is_level_with(own, cursor) {
+            if !own.is_final() || !newcomer.is_level_with(own, cursor) {
                 return Finding::Pending;
             }
             // The snapshot's author may have had it confirmed sooner.

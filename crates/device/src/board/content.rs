@@ -147,14 +147,20 @@ impl<D: Document> Content<D> {
         self.unapplied.is_empty() && !self.replica.is_blocked
     }
 
-    /// Whether the state stands for exactly what the streams say.
     pub fn is_whole(&self) -> bool {
         self.unapplied.is_empty() && self.state.is_whole()
     }
 
+    /// Whether the state stands for exactly what the streams say. It may hold an update that builds on one which
+    /// never comes, once doubtful records have been searched for that.
+    pub fn is_final(&self) -> bool {
+        self.is_whole()
+            || (self.unapplied.is_empty() && !self.may_lack_needed() && !self.state.may_have_rivals())
+    }
+
     /// Whether one update may take the place of all that the state holds, here or at the relays.
     pub fn may_fold(&self) -> bool {
-        self.is_whole() && self.is_caught_up && self.showing() == Showing::All
+        self.is_final() && self.is_caught_up && self.showing() == Showing::All
     }
 
     /// Whether the document has taken every update so far.
@@ -478,7 +484,7 @@ impl<D: Document> Content<D> {
         let lost = self.kept.lost(core.context.now());
         let Some(update) = self.union(core, lost.iter().map(|lost| &lost.record)) else { return };
         self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
-        lost.iter().rev().for_each(|lost| self.replica.take_back(lost));
+        lost.iter().rev().for_each(|lost| self.replica.take_back(core, lost));
         self.publish(core, outbox, update);
         core.context.agenda.touch(Topic::Board(self.group));
     }

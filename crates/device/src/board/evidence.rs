@@ -136,8 +136,13 @@ impl Evidence {
 
     /// Whether the record counts if witnesses confirm all that is read.
     pub fn may_vouch_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
+        self.count_vouchers(cursor, digest, places, lost_in) >= SAVED_RELAYS
+    }
+
+    /// How many relays are known to have held the record in time, confirmed or not.
+    pub fn count_vouchers(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> usize {
         let relays: RelaySet = self.covers(cursor, places, lost_in).map(|cover| cover.relay).collect();
-        self.proved.contains(digest) || relays.len() >= SAVED_RELAYS
+        relays.len().max(if self.proved.contains(digest) { SAVED_RELAYS } else { 0 })
     }
 
     /// The relays with a fence of this epoch or a later one.

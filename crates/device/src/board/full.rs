@@ -140,7 +140,7 @@ impl<D: Document> Full<D> {
         if core.standing(group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
             outbox.offer_boards_room(&mut core.context, group, &self.content.replica.pending.spent);
-            self.advance_draft(core, outbox, feed);
+            self.advance_draft(core, outbox, feed, witnesses);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
             if matches!(self.draft, Draft::Uploading(_)) {
@@ -223,7 +223,13 @@ impl<D: Document> Full<D> {
     }
 
     /// Relays free only a snapshot that a notice names, so the notice is stored for as long as the upload is.
-    fn advance_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+    fn advance_draft<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        feed: &Feed,
+        witnesses: &Witnesses,
+    ) {
         let content = &self.content;
         let key = || Table::Draft.of_group(content.group);
         if !std::mem::replace(&mut self.has_resumed_draft, true)
@@ -238,7 +244,7 @@ impl<D: Document> Full<D> {
                     && content.replica.hearsay.is_empty()
                     && !content.is_tainted
                     && !content.must_read_afresh()
-                    && !content.replica.awaits_blob(core) =>
+                    && !content.replica.awaits_blob(core, &content.replica, &feed.cursor, witnesses) =>
             {
                 let notice = Snapshot::take(core, outbox, content, &feed.cursor);
                 notice.iter().for_each(|notice| core.context.rows.put(key(), notice));
@@ -261,7 +267,7 @@ impl<D: Document> Full<D> {
         witnesses: &mut Witnesses,
     ) {
         let Some(audit) = &mut self.audit else { return };
-        match audit.advance(core, outbox, &self.content, &feed.cursor) {
+        match audit.advance(core, outbox, &self.content, &feed.cursor, witnesses) {
             Finding::Pending => return,
             Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
             Finding::Sound(unreleased) => {

@@ -293,8 +293,17 @@ impl<D: Document> Board<D> {
         }
     }
 
-    pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
-        self.full.iter_mut().for_each(|full| full.handle_snapshot_wanted(outbox, confirm));
+    pub fn handle_snapshot_wanted<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        confirm: Option<&[u8]>,
+    ) {
+        let Some(full) = &mut self.full else { return };
+        full.handle_snapshot_wanted(outbox, confirm);
+        if full.content.replica.has_doubtful_blob(core) {
+            self.witnesses.ask_everyone();
+        }
     }
 
     pub fn handle_revocation<S: Store>(&mut self, core: &mut Core<S>) {

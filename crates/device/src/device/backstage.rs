@@ -27,7 +27,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         }
         if let Some(board) = self.boards.get_mut(&group) {
-            board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
+            board.handle_snapshot_wanted(&mut self.core, &self.outbox, confirm.as_deref());
         } else if confirm.is_some() {
             self.open_backstage(group, confirm);
         }
@@ -62,10 +62,12 @@ impl<S: Store, D: Document> Device<S, D> {
         let backstage = context.backstage.as_mut().filter(|backstage| backstage.group == group);
         let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&group)) else { return };
         if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
-            board.handle_snapshot_wanted(&self.outbox, Some(&notice));
+            board.handle_snapshot_wanted(&mut self.core, &self.outbox, Some(&notice));
             board.replace_stale_snapshot();
-            context.agenda.touch(Topic::Board(group));
+            self.core.context.agenda.touch(Topic::Board(group));
         }
+        let context = &mut self.core.context;
+        let Some(backstage) = &mut context.backstage else { return };
         let is_busy = backstage.notice.is_some() || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;

@@ -33,6 +33,10 @@ impl Rivals {
         are_new
     }
 
+    pub fn is_undecided(&self) -> bool {
+        self.undecided.is_some()
+    }
+
     /// The updates have become one.
     pub fn handle_fold(&mut self) {
         (self.unreviewed, self.undecided) = (None, None);

@@ -139,6 +139,11 @@ impl BoardState {
         self.rivals.are_found
     }
 
+    /// Whether that cannot be told until what is missing has come, and could not be told at all after a fold.
+    pub(crate) fn may_have_rivals(&self) -> bool {
+        self.rivals.is_undecided()
+    }
+
     /// Whether these updates, which have been checked, only repeat what the board holds.
     pub(crate) fn has_all(&self, updates: &[&[u8]]) -> bool {
         let (union, findings) = self.gather(updates);

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
+use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
@@ -104,7 +104,7 @@ impl Outbox {
         group: GroupId,
         update: Bytes,
     ) -> (Edits, Option<BlobId>) {
-        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_blob(core, group, EDIT_MARK, &update));
+        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_oversized(core, group, &update));
         (self.push_in_stream(core, group, update, blob), blob)
     }
 
@@ -145,18 +145,12 @@ impl Outbox {
     }
 
     pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
-        self.push_blob(core, group, SNAPSHOT_MARK, content)
+        self.push_chunks(core, group, SNAPSHOT_STREAM, content, ChunkHome::Outbox)
     }
 
-    fn push_blob<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        group: GroupId,
-        mark: &[u8],
-        content: &Bytes,
-    ) -> BlobId {
+    fn push_oversized<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let mut stream = core.context.new_stream();
-        stream.0[..mark.len()].copy_from_slice(mark);
+        stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
         self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Witnesses {
     pub is_in_use: bool,
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
+    /// Something waits for a round that asks every relay.
+    pub wants_everyone: bool,
     failures: u32,
     /// Rounds in a row that found the own relay out of step with the others.
     suspicions: u32,
@@ -75,6 +77,11 @@ impl Witnesses {
     pub fn ask_by(&mut self, at: Time) {
         self.is_awaited = true;
         self.plan(at);
+    }
+
+    pub fn ask_everyone(&mut self) {
+        self.wants_everyone = true;
+        self.ask_by(Time(0));
     }
 
     fn plan(&mut self, at: Time) {
@@ -188,7 +195,7 @@ impl Witnesses {
         // The own relay must not be blamed for the silence of one that it asks.
         let may_be_blamed =
             self.failures > 0 || self.suspicions > 0 || context.link.has_strikes(context.now());
-        if will_any_do && !may_be_blamed && reachable.len() >= MAJORITY {
+        if will_any_do && !may_be_blamed && !self.wants_everyone && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
@@ -300,6 +307,7 @@ impl Witnesses {
                 let is_suspect = round.answers.iter().any(is_stale)
                     || earlier.iter().any(|place| self.unconfirmed.contains(place));
                 self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
+                self.wants_everyone &= round.asked.len() < RELAYS;
                 (self.round, self.failures, self.is_synced) = (None, 0, true);
                 self.press_suspect_relay(context);
                 return true;

@@ -82,8 +82,9 @@ impl<S: Store> Owner<S> {
                     Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
                     _ => {}
                 },
-                Topic::Blob(group, _) => {
+                Topic::Blob(group, blob) => {
                     Header::of(bytes).inspect(|header| {
+                        self.shared.note_upload(group, blob, header, bytes);
                         self.snapshot_questions.inspect_chunk(&mut self.shared, group, header, bytes.len())
                     });
                 }

@@ -49,3 +49,26 @@ fn visits_that_end_before_a_snapshots_receipts_store_no_more_copies() {
         assert!(copies > 0, "the chunk has not arrived");
     }
 }
+
+/// Each visit ends as soon as the board is synced and its edit is saved.
+#[test]
+fn a_board_that_only_has_short_visits_is_trimmed() {
+    fn run<const WRITERS: usize>(seed: u64) {
+        let mut world = crate::snapshots::world(seed, 20);
+        let (writers, group) = team::<WRITERS>(&mut world);
+        writers.iter().for_each(|writer| world.kill(*writer));
+        for visit in 0..100 {
+            let writer = writers[visit % WRITERS];
+            world.start(writer);
+            world.open(writer, group);
+            world.run_until("it is synced", |world| world.device(writer).board_status(group).is_synced);
+            let edit = world.set(writer, group, &visit.to_string(), &"x".repeat(1_000));
+            world.run_until("it is saved", |world| world.is_saved(edit));
+            world.kill(writer);
+            world.run_for(ms(100));
+        }
+        let trimmed = crate::snapshots::trimmed_at(&mut world, relay(0), group);
+        assert!(trimmed >= 50, "{WRITERS} writers' visits get {trimmed} records trimmed");
+    }
+    (0..3).for_each(|seed| (run::<1>(seed), run::<2>(seed)).0);
+}

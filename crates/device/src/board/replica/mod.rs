@@ -3,6 +3,7 @@
 mod opening;
 mod repeats;
 mod waiting;
+mod waiting_blobs;
 
 use std::collections::BTreeMap;
 
@@ -152,7 +153,10 @@ impl Replica {
             waiting.places.iter().for_each(|place| self.hold(key, &waiting.record, *place));
         }
         self.pending.evidence.absorb(other.evidence);
-        other.spent.into_iter().for_each(|blob| self.spend(blob));
+        // Its order stands for notices that will not be read.
+        let own = std::mem::take(&mut self.pending.spent);
+        let mut seen = Set::default();
+        self.pending.spent = other.spent.into_iter().chain(own).filter(|blob| seen.insert(*blob)).collect();
         // The streams include these edits, so their records will be passed over unopened.
         other.unechoed.into_iter().for_each(|(edit, blob)| self.spend_on_echo(edit, blob));
         let Pending { spent, unechoed, .. } = &mut self.pending;

@@ -9,7 +9,7 @@ use crate::blob::{self, Availability};
 use crate::context::Core;
 use crate::document::outline;
 use crate::membership::{Authority, ContentKey};
-use crate::sealing::{Payload, parse_authored, unseal};
+use crate::sealing::{Payload, unseal};
 use crate::{Edits, Store};
 
 pub(super) struct Opened {
@@ -20,13 +20,6 @@ pub(super) struct Opened {
 }
 
 impl Replica {
-    /// Whether a waiting record's update may be in a blob. A snapshot must not carry such a record, since
-    /// another snapshot may release the blob.
-    pub fn awaits_blob<S: Store>(&self, core: &mut Core<S>) -> bool {
-        let mut records = self.pending.waiting.values().filter_map(|waiting| parse_authored(&waiting.record));
-        records.any(|record| self.open_inline(core, &record).is_none())
-    }
-
     /// The update of a record that was merged earlier, unless it came in a blob.
     pub fn open_inline<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
         match self.payload(record, &core.content_key(self.group, record.header.epoch)?) {

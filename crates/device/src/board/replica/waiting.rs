@@ -193,7 +193,7 @@ impl Replica {
 
     /// Makes a stream's last merged record wait again, as it does on devices that never merged it.
     /// Any other stays merged, as does one that is in no log: the stream would have a hole for good.
-    pub fn take_back(&mut self, lost: &Lost) {
+    pub fn take_back<S: Store>(&mut self, core: &mut Core<S>, lost: &Lost) {
         let (Some((_, edits)), Some(place)) = (parse_edit(&lost.record), lost.place) else { return };
         let stream = stream_of(&edits);
         if self.next(&stream) > edits.sequences().end || lost.sequence >= edits.sequences().end {
@@ -205,6 +205,7 @@ impl Replica {
         };
         self.changed_streams.insert(stream);
         self.hold((stream, edits.first.sequence, lost.digest), &lost.record, place);
+        self.unspend(core, &lost.record);
     }
 
     /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
@@ -238,7 +239,7 @@ impl Replica {
         }
     }
 
-    fn evidence_with_hearsay(&self) -> Evidence {
+    pub(super) fn evidence_with_hearsay(&self) -> Evidence {
         let mut evidence = self.pending.evidence.clone();
         self.hearsay.iter().for_each(|hearsay| evidence.absorb(hearsay.evidence.clone()));
         evidence
@@ -246,9 +247,18 @@ impl Replica {
 
     /// Whether the stream's author may write again and has gone on with it, building on what is in doubt.
     fn is_continued<S: Store>(&self, core: &mut Core<S>, stream: StreamKey) -> bool {
+        self.last_authority(core, stream) == Some(Authority::Holds)
+    }
+
+    /// Of the stream's last waiting record.
+    pub(super) fn last_authority<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        stream: StreamKey,
+    ) -> Option<Authority> {
         let last = self.pending.waiting.range((stream, 0, Hash::ZERO)..=end_of(stream)).next_back();
         let last = last.and_then(|(_, waiting)| parse_authored(&waiting.record));
-        last.is_some_and(|record| core.authority(self.group, &record.header) == Authority::Holds)
+        last.map(|record| core.authority(self.group, &record.header))
     }
 
     fn retry_evidence<S: Store>(

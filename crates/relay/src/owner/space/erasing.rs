@@ -24,6 +24,7 @@ impl Erasing {
         Table::Snapshots.delete(&mut shared.store, &group.0);
         Table::Cuts.delete(&mut shared.store, &group.0);
         shared.forget_oversized_edits(group);
+        shared.set_more_to_free(group, false);
         if let Some(next) = erase_from(shared, Topic::Board(group), TOPICS_AT_ONCE) {
             Table::Erasing.put(&mut shared.store, &group.0, &group);
             self.0.push_back(next);

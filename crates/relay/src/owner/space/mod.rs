@@ -5,6 +5,7 @@ pub mod cut_queue;
 mod cuts;
 mod endorsements;
 pub mod erasing;
+mod orphans;
 mod quota;
 pub mod reserve;
 pub mod reserve_share;

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
+use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::{Header, Kind};
@@ -43,6 +43,8 @@ struct Question {
     /// Or when an answer was last seen to be under way.
     asked_at: Time,
     repeat_at: Time,
+    /// The session that was asked, until an answer is seen to be under way.
+    asked: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,9 +75,9 @@ pub struct SnapshotWatch {
 }
 
 impl SnapshotQuestions {
-    fn open(&mut self, group: GroupId, stage: Stage, now: Time, wait: Duration) {
+    fn open(&mut self, group: GroupId, stage: Stage, asked: Option<u64>, now: Time, wait: Duration) {
         self.close(group);
-        self.open.insert(group, Question { stage, asked_at: now, repeat_at: now + wait });
+        self.open.insert(group, Question { stage, asked_at: now, repeat_at: now + wait, asked });
         self.timers.insert((now + wait, group));
     }
 
@@ -103,8 +105,10 @@ impl SnapshotQuestions {
         match self.open.get(&group).copied() {
             _ if !is_due => {}
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, group),
-            Some(Question { stage, asked_at, .. })
-                if now - asked_at < SNAPSHOT_WITHIN && (stage != Stage::Answered || is_quiet) => {}
+            Some(Question { stage, asked_at, asked, .. })
+                if now - asked_at < SNAPSHOT_WITHIN
+                    && (stage != Stage::Answered || is_quiet)
+                    && asked.is_none_or(|session| is_listening(shared, group, session)) => {}
             _ => {
                 let unconfirmed = unconfirmed.filter(|_| left > 0);
                 self.ask_open_boards(shared, group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
@@ -135,13 +139,13 @@ impl SnapshotQuestions {
         if self.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
             && !shared.audiences.listeners(&Topic::Board(group)).is_empty()
         {
-            self.open(group, Stage::Asked(0), shared.cx.now(), SNAPSHOT_WITHIN);
+            self.open(group, Stage::Asked(0), None, shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
     /// Records may have piled up while it was made, and no more may come to prompt a look.
     pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        self.open(group, Stage::Answered, shared.cx.now(), SNAPSHOT_WITHIN);
+        self.open(group, Stage::Answered, None, shared.cx.now(), SNAPSHOT_WITHIN);
         self.consider(shared, group);
     }
 
@@ -152,14 +156,14 @@ impl SnapshotQuestions {
         group: GroupId,
         unconfirmed: Option<&Snapshot>,
     ) {
-        let has_asked = ask_a_writer(shared, group, unconfirmed, |seat| seat == Seat::Live);
+        let asked = ask_a_writer(shared, group, unconfirmed, |seat| seat == Seat::Live);
         if let Some(snapshot) = unconfirmed {
             // A writer at another relay may be checking it, at about a megabyte a second.
             let extra_s = rank(shared, group) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
             let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
-            self.open(group, Stage::Proposed, shared.cx.now(), wait);
-        } else if has_asked {
-            self.open(group, Stage::Asked(1), shared.cx.now(), SNAPSHOT_WITHIN);
+            self.open(group, Stage::Proposed, asked, shared.cx.now(), wait);
+        } else if asked.is_some() {
+            self.open(group, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
@@ -176,16 +180,16 @@ impl SnapshotQuestions {
     fn repeat(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
         let stage = self.close(group).map(|question| question.stage);
         let Need { left, unconfirmed } = weigh_snapshots(shared, group);
-        let mut has_asked = unconfirmed.is_some_and(|(snapshot, _)| {
+        let mut asked = unconfirmed.and_then(|(snapshot, _)| {
             ask_a_writer(shared, group, Some(&snapshot), |seat| seat != Seat::Waiting)
         });
-        if left == 0 && !(has_asked && stage == Some(Stage::Proposed)) {
-            has_asked |= ask_a_writer(shared, group, None, |seat| seat == Seat::Live);
+        if left == 0 && !(asked.is_some() && stage == Some(Stage::Proposed)) {
+            asked = ask_a_writer(shared, group, None, |seat| seat == Seat::Live).or(asked);
         }
-        if has_asked {
+        if asked.is_some() {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
             let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
-            self.open(group, next, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
+            self.open(group, next, asked, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
         }
     }
 }
@@ -209,7 +213,8 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
     let edits = shared.oversized_edits(group);
     let oversized = edits.bytes - edits.largest;
     let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
-    let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota;
+    let has_more_to_free = total >= MAX_RELEASES as u64 && shared.has_more_to_free(group);
+    let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota && !has_more_to_free;
     let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(group) };
     let uncovered =
         snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
@@ -217,6 +222,7 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
         let later = since(&notice.covers);
         let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
         let wanted = match is_confirmed {
+            true if has_more_to_free && !shared.awaits_trim(group, notice.blob) => 0,
             // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
             true if is_over_quota && !shared.awaits_trim(group, notice.blob) => NOTICES + 1,
             true => threshold(usual),
@@ -254,13 +260,17 @@ fn rank(shared: &Shared<impl Store>, group: GroupId) -> u64 {
     (shared.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
 }
 
-/// Returns whether there was one to ask.
+fn is_listening(shared: &Shared<impl Store>, group: GroupId, session: u64) -> bool {
+    shared.audiences.listeners(&Topic::Board(group)).iter().any(|(caller, _)| caller.session == session)
+}
+
+/// Returns the session that it has asked, if there was one to ask.
 fn ask_a_writer(
     shared: &mut Shared<impl Store>,
     group: GroupId,
     unconfirmed: Option<&Snapshot>,
     is_fit: fn(Seat) -> bool,
-) -> bool {
+) -> Option<u64> {
     let board = Topic::Board(group);
     let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
     let fit = shared.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
@@ -270,11 +280,11 @@ fn ask_a_writer(
         let may_second = shared.seconders(group, *author);
         callers.retain(|caller| may_second(caller.device));
     }
-    let Some(caller) = callers.choose(&mut shared.cx.rng) else { return false };
+    let caller = callers.choose(&mut shared.cx.rng)?;
     let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
     shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
     shared.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
-    true
+    Some(caller.session)
 }
 
 impl SnapshotWatch {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, LogId, covers_base, head_of};
 use tessellate_wire::{BlobId, GroupId, Time, Topic};
 
@@ -61,6 +62,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
         return;
     };
     let mut applied = snapshots.0.remove(index);
+    shared.set_more_to_free(group, false);
     let logs = shared.topic(&board).logs.clone();
     // A device may have seen records that no relay kept. That log is left as it is.
     let stored = |span: &LogSpan| {
@@ -78,6 +80,10 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
     shared.cx.counters.records_trimmed += dropped;
     shared.shrink_usage(board, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
 
+    // A notice begins with the blobs that no earlier one has named.
+    let last = applied.notice.releases.get(MAX_RELEASES - 1).map(|last| Topic::Blob(group, *last));
+    shared.set_more_to_free(group, last.is_some_and(|last| !shared.is_released(&last)));
+
     let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
     // A peer's word alone frees nothing.
     let named = replaced.iter().flat_map(|old| {
@@ -91,7 +97,9 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, group: GroupId, blob: BlobId)
         }
     }
     shared.seek_endorsements(group, &mut applied);
+    let covers = applied.notice.covers.clone();
     snapshots.0.push(applied);
+    shared.free_orphans(group, &covers, &snapshots);
     shared.save_snapshots(group, snapshots);
 }
 

@@ -96,6 +96,17 @@ impl<S: Store> Shared<S> {
         }
     }
 
+    /// Whether the notice of the last trim had no room for all the blobs that the board may have released.
+    pub(super) fn has_more_to_free(&self, group: GroupId) -> bool {
+        Table::Usage.get(&self.store, &more_to_free_key(group)).unwrap_or(false)
+    }
+
+    pub(super) fn set_more_to_free(&mut self, group: GroupId, has_more: bool) {
+        if has_more != self.has_more_to_free(group) {
+            put_unless_zero(&mut self.store, &more_to_free_key(group), has_more);
+        }
+    }
+
     pub(super) fn group_usage(&self, group: GroupId) -> u64 {
         Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
@@ -129,6 +140,7 @@ impl<S: Store> Shared<S> {
     pub(super) fn erase(&mut self, topic: Topic) {
         self.store.remove(&topic);
         self.forget_samples(topic);
+        Table::Uploads.delete(&mut self.store, &topic.key());
         self.topics.swap_remove(&topic);
         self.shrink_usage(topic, |_| 0);
     }
@@ -137,6 +149,11 @@ impl<S: Store> Shared<S> {
 /// No topic's key has this length.
 fn oversized_edits_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"edits"].concat()
+}
+
+/// Nor this one.
+fn more_to_free_key(group: GroupId) -> Vec<u8> {
+    [&group.0[..], b"more"].concat()
 }
 
 fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {

@@ -1,6 +1,8 @@
 //! Snapshots and trimming never lose a saved edit.
 
 mod endorsements;
+mod freeing;
+mod loose_ends;
 mod questions;
 mod reading;
 mod removals;

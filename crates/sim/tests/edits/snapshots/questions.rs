@@ -148,3 +148,18 @@ fn large_records_call_for_a_snapshot_by_their_bytes() {
     }
     await_trim(&mut world, group);
 }
+
+#[test]
+fn a_writer_that_comes_online_is_asked_at_once_if_the_last_one_has_left() {
+    let (mut world, [ann, bob], group) = pair(6);
+    world.kill(bob);
+    let asked = lose(&mut world, Asks::ToTake, 0..1);
+    while asked.get() == 0 {
+        write(&mut world, ann, group, 1);
+    }
+    world.kill(ann);
+    world.start(bob);
+    world.prefer_relay(bob, relay(0));
+    world.open(bob, group);
+    assert!(world.run_within(Duration::from_secs(3), |_| asked.get() > 1), "nobody is asked");
+}

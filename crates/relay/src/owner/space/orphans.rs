@@ -1,0 +1,70 @@
+//! Freeing the blobs of snapshots that are not on their board's list: the notice never came, or was crowded out.
+//!
+//! Such a snapshot may yet be confirmed, and nothing here says what it covers. But its author had read no more than
+//! the board held when the upload began. So one trim notes the board's heads, and a later one that reaches them
+//! frees the blob, as it would any snapshot that it replaces.
+
+use tessellate_storage::Store;
+use tessellate_wire::limits::SNAPSHOT_STREAM;
+use tessellate_wire::log::{Heads, head_of};
+use tessellate_wire::record::{Header, Record};
+use tessellate_wire::{BlobId, GroupId, Topic};
+
+use super::snapshot_list::Snapshots;
+use crate::epochs::Access;
+use crate::owner::rows::{Table, parse};
+use crate::owner::shared::Shared;
+
+const BLOBS_PER_TRIM: usize = 256;
+
+/// A snapshot's blob, and heads that it cannot cover more than.
+type Upload = (BlobId, Option<Heads>);
+
+impl<S: Store> Shared<S> {
+    /// Only a writer's signature says that a blob is a snapshot, or a lying relay could have any attachment freed.
+    pub(in crate::owner) fn note_upload(
+        &mut self,
+        group: GroupId,
+        blob: BlobId,
+        header: &Header,
+        chunk: &[u8],
+    ) {
+        let topic = Topic::Blob(group, blob);
+        if header.stream == SNAPSHOT_STREAM
+            && header.sequence == 0
+            && self.access(group, header.author) == Access::Write
+            && Table::Uploads.get::<Upload>(&self.store, &topic.key()).is_none()
+            && matches!(Record::parse(chunk), Ok(Record::Authored(chunk)) if chunk.is_signed_for(&topic))
+        {
+            Table::Uploads.put(&mut self.store, &topic.key(), &(blob, None::<Heads>));
+        }
+    }
+
+    /// Call it on trimming by a snapshot with these `covers`, when this node has caught up with its peers.
+    pub(super) fn free_orphans(&mut self, group: GroupId, covers: &Heads, listed: &Snapshots) {
+        let [first, last] =
+            [0, u8::MAX].map(|byte| Table::Uploads.key(&Topic::Blob(group, BlobId([byte; 16])).key()));
+        for (_, row) in self.store.scan(&first[..]..&last[..], BLOBS_PER_TRIM) {
+            let (blob, bound): Upload = parse(&row);
+            match bound {
+                _ if listed.0.iter().any(|snapshot| snapshot.notice.blob == blob) => {}
+                Some(bound)
+                    if bound.iter().all(|(log, head)| head_of(covers, *log).position >= head.position) =>
+                {
+                    self.release_blob(group, blob)
+                }
+                Some(_) => {}
+                None => {
+                    // Devices know a liar's other stories by other names.
+                    let mut heads = self.topic(&Topic::Board(group)).heads();
+                    heads.retain(|(log, _)| !log.is_branch());
+                    Table::Uploads.put(
+                        &mut self.store,
+                        &Topic::Blob(group, blob).key(),
+                        &(blob, Some(heads)),
+                    );
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Trimming goes on although the board holds something that will never be merged or shown.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Error, YrsDocument};
+use tessellate_sim::{Dev, Fate, World, ms, relay};
+use tessellate_wire::device::Request;
+use tessellate_wire::{GroupId, Topic};
+use yrs::{Map, WriteTxn};
+
+use super::{absent_viewer, ask_for_snapshot, notices_from, open_from_snapshot, trimmed, world, write};
+use crate::{await_key, cut_from_peers, meter, move_to, pin, request_from, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn is_trimmed_after_more_edits(world: &mut World, writer: Dev, group: GroupId) -> bool {
+    let before = trimmed(world, group).1;
+    write(world, writer, group, 400);
+    world.run_within(3 * MINUTE, |world| trimmed(world, group).0 > before + 20)
+}
+
+#[test]
+fn a_board_is_trimmed_while_an_edit_builds_on_one_that_has_not_come() {
+    let mut world = world(1, 20);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    let set = |document: &YrsDocument, value| {
+        document.edit(|edit| edit.get_or_insert_map("map").insert(edit, "lost", value)).1.unwrap()
+    };
+    let (first, mut second) = (YrsDocument::new(7), YrsDocument::new(8));
+    let base = set(&first, "base");
+    tessellate_device::Document::apply(&mut second, &base).unwrap();
+    world.close(bob, group);
+    world.act(bob, |core| core.apply_edit(group, set(&second, "built"))).unwrap();
+    world.open(bob, group);
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the gap stops trimming");
+
+    open_from_snapshot(&mut world, newcomer, group);
+    assert!(!world.board(newcomer, group).contains_key("lost"));
+    world.act(ann, |core| core.apply_edit(group, base)).unwrap();
+    world.settle();
+    assert_eq!(world.board(newcomer, group)["lost"], "built");
+}
+
+/// Eve makes an edit whose record reaches relay 4 only once that is cut off and she may no longer write.
+/// Cat is there too, if the edit `is_seen`.
+fn with_a_doubtful_edit(
+    seed: u64,
+    is_seen: bool,
+    edit: impl FnOnce(&mut World, Dev, GroupId),
+) -> (World, [Dev; 4], GroupId) {
+    let mut world = world(seed, 20);
+    let ([ann, bob, cat, eve], group) = team(&mut world);
+    let apart = if is_seen { &[cat, eve][..] } else { &[eve] };
+    for device in apart {
+        move_to(&mut world, *device, relay(4));
+        pin(&mut world, *device, relay(4));
+    }
+    world.run_for(ms(2_000));
+    let held = Rc::new(RefCell::new(None));
+    let holder = held.clone();
+    world.tamper(move |packet| match request_from(packet, eve) {
+        Some(Request::Submit { topic: Topic::Board(_), .. }) => {
+            (holder.replace(Some(packet.clone())), Fate::Drop).1
+        }
+        _ => Fate::Deliver,
+    });
+    edit(&mut world, eve, group);
+    world.run_until("it is sent", |_| held.borrow().is_some());
+    world.pause(eve);
+    cut_from_peers(&mut world, relay(4));
+    world.commit(ann, group, Change::SetRole { user: world.user(eve), role: Role::Viewer });
+    world.stop_tampering();
+    world.inject(held.take().unwrap());
+    world.run_for(ms(1_000));
+    let owner = world.federation().owner(relay(4), group.shard());
+    assert!(!world.store(owner).logs(&Topic::Board(group)).is_empty(), "the relay has not taken it");
+    world.kill(eve);
+    world.heal();
+    world.run_for(ms(20_000));
+    (world, [ann, bob, cat, eve], group)
+}
+
+fn paste(world: &mut World, eve: Dev, group: GroupId) {
+    world.set(eve, group, "large", &"x".repeat(60_000));
+}
+
+#[test]
+fn a_board_is_trimmed_while_a_removed_writers_large_edit_stays_pending() {
+    let (mut world, [ann, ..], group) = with_a_doubtful_edit(2, false, paste);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    assert!(!world.board(ann, group).contains_key("large"));
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the pending edit stops trimming");
+    open_from_snapshot(&mut world, newcomer, group);
+    world.settle();
+}
+
+#[test]
+fn a_pending_large_edit_that_comes_to_count_after_a_trim_reaches_newcomers() {
+    for is_seen in [false, true] {
+        let (mut world, [ann, bob, cat, eve], group) = with_a_doubtful_edit(3, is_seen, paste);
+        let newcomer = absent_viewer(&mut world, ann, group);
+        world.kill(bob);
+        for writer in [cat, ann] {
+            assert!(is_trimmed_after_more_edits(&mut world, writer, group), "trimming stops");
+        }
+        world.commit(ann, group, Change::SetRole { user: world.user(eve), role: Role::Editor });
+        // She finds that she may write, and sends the record again. The blob has left her outbox.
+        world.start(eve);
+        world.run_for(ms(10_000));
+        open_from_snapshot(&mut world, newcomer, group);
+        await_key(&mut world, newcomer, group, "large");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_writer_that_saw_a_removed_writers_last_removal_still_gets_its_snapshots_confirmed() {
+    let mut blob = None;
+    let (mut world, [ann, _, cat, _], group) = with_a_doubtful_edit(4, true, |world, eve, group| {
+        let added = *blob.insert(world.act(eve, |core| core.add_attachment(group, &[7; 10])).unwrap());
+        world.run_for(ms(2_000));
+        world.act(eve, |core| core.remove_attachment(group, added)).unwrap();
+    });
+    move_to(&mut world, cat, relay(2));
+    let notices = meter(&mut world, notices_from(cat));
+    ask_for_snapshot(&mut world, cat, 2, group);
+    assert!(world.run_within(MINUTE, |world| trimmed(world, group).0 > 0), "nobody confirms the snapshot");
+    assert_eq!(notices.get(), 1);
+    for member in [ann, cat] {
+        let fetched = world.act(member, |core| core.attachment(group, blob.unwrap()));
+        assert_ne!(fetched, Err(Error::NoSuchAttachment));
+    }
+}
+
+#[test]
+fn a_board_whose_second_writer_never_connects_is_trimmed_once_that_is_a_viewer() {
+    let mut world = world(5, 20);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    assert!(!is_trimmed_after_more_edits(&mut world, ann, group));
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "trimming does not resume");
+}
