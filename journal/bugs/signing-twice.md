@@ -30,6 +30,9 @@ A copy that says "collected" hides its place, so it is a rival only if the other
 
 **Limits.** Copies that differ only in spelling are no rivals, because releases up to 0.3 stored what their library wrote. That covers the order of keys, the last digits of a number in an attribute, and U+FFFD for half of a pair.
 
+**A fault in the fix.** Seeds 6432119 and 6432152 at 5edd6ba showed a newcomer that read its board afresh every 3 s for ever, after the writer had been removed. Its first record counted only once the witnesses had agreed, and was then taken for one that might be recalled until their next round.
+So the rivals were sifted after the sync, which had meanwhile ended the dispute. A record that is not kept is now final at once. `a_newcomer_reads_a_removed_writers_rivals_before_it_is_synced_and_then_rests` shows it.
+
 **What is left.** A removed writer's record also counts if its author is added again and goes on with the stream. A member that reads a second version first takes it for that reason, and one that has the first judges it by the fences alone.
 Counting every such rival would let the writer add more after a second removal. `a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_its_removal` shows it, and is expected to fail.
 

@@ -248,6 +248,7 @@ impl<D: Document> Content<D> {
         is_synced: bool,
     ) {
         loop {
+            let mut has_final = false;
             for accepted in self.replica.retry(core, cursor) {
                 self.may_need_doubtful = true;
                 let is_behind_kept =
@@ -259,7 +260,14 @@ impl<D: Document> Content<D> {
                     || (authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place))
                 {
                     self.kept.push(cursor, arrival, sequence);
+                } else {
+                    has_final = true;
                 }
+            }
+            // Other records may wait under those numbers, and a sync must not end before they are sifted.
+            if has_final {
+                self.replica.recallable = self.kept.first_sequences();
+                continue;
             }
             let is_stuck = is_behind && self.state.is_missing_dependencies();
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {

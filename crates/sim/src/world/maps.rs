@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tessellate_relay::Boot;
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::ids::common_shards;
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, SecretKey};
 
 use super::nodes::Machine;
@@ -35,7 +36,12 @@ impl World {
         nodes.extend(new.iter().map(|number| gateway(**number)));
         for node in &mut nodes {
             let place = owners.iter().position(|number| *number == node.number);
-            node.shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
+            let shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
+            let before = std::mem::replace(&mut node.shards, shards);
+            if let Some(machine) = self.machines.get_mut(&NodeId { relay, number: node.number }) {
+                machine.unmoved =
+                    Some(common_shards(&machine.unmoved.take().unwrap_or(before), &node.shards));
+            }
         }
         operator.set_next_map(nodes);
         charter.sign_map(relay, &self.signers[relay.index()].secret);
@@ -81,6 +87,7 @@ impl World {
         let earlier = std::mem::replace(&mut self.machine(node).charter, charter.clone());
         let [before, after] =
             [&earlier, &charter].map(|charter| charter.federation.node(node).expect("nodes stay listed"));
+        let unmoved = self.machine(node).unmoved.take();
         let [old_key, new_key] =
             [&earlier, &charter].map(|charter| charter.federation.operator(node.relay).current_key());
         if before == after && old_key == new_key {
@@ -91,7 +98,7 @@ impl World {
         }
         let was_running = self.is_running(node);
         self.shut_down(node);
-        if before.gained_at != after.gained_at {
+        if unmoved.is_some_and(|unmoved| unmoved.len() < after.shards.len()) {
             self.machine(node).has_gained = true;
         }
         if was_running {

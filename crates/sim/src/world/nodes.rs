@@ -1,5 +1,6 @@
 //! Drives the relay core as a node's process does.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub struct Machine {
     pub boot: Boot,
     /// It has gained shards since its last sync, so the checks expect of it what they do of a lost disk.
     pub has_gained: bool,
+    /// The shards that every map has given it since the one that it has. `None` if there has been no other.
+    pub unmoved: Option<Range<u16>>,
     /// The disk's counter at the last sync that was reported.
     pub proven: u64,
     /// The maps that the node has been told of.
@@ -42,6 +45,7 @@ impl Machine {
             boot,
             charter,
             has_gained: false,
+            unmoved: None,
             proven: 0,
             sync_time: Duration::ZERO,
             processor: Processor::default(),

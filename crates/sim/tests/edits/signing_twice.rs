@@ -193,6 +193,21 @@ fn a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_it
 }
 
 #[test]
+fn a_newcomer_reads_a_removed_writers_rivals_before_it_is_synced_and_then_rests() {
+    let mut world = World::new(6);
+    let ([ann, eve], group) = team(&mut world);
+    ["a", "b"].into_iter().for_each(|key| sign(&mut world, eve, group, 7, &setting(7, key, "1")));
+    sign(&mut world, eve, group, 7, &setting(8, "c", "1"));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(10));
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_eq!(common_keys(&world, group, &[ann, newcomer]).len(), 2);
+    let at_first = resets(&world, newcomer);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(resets(&world, newcomer), at_first);
+}
+
+#[test]
 fn an_app_cannot_displace_content_by_using_a_client_id_again() {
     let mut world = World::new(5);
     let ([ann], group) = team(&mut world);
