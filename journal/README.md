@@ -253,6 +253,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
 - [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
+- [A removed writer's edit was shown after the news of the removal](bugs/gathered-edit-shown-after-a-removal.md)
 - **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
 - [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)

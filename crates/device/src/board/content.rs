@@ -228,6 +228,12 @@ impl<D: Document> Content<D> {
         }
     }
 
+    /// What was taken before the removal was known is also shown before it, though it was being gathered.
+    pub fn handle_revocation<S: Store>(&mut self, core: &mut Core<S>) {
+        self.apply(core);
+        self.kept.review_authors(core);
+    }
+
     pub fn handle_confirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) {
         self.kept.prune_confirmed(cursor);
         self.echoes.handle_confirmed(cursor, &self.replica);

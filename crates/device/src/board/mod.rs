@@ -307,7 +307,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_revocation<S: Store>(&mut self, core: &mut Core<S>) {
-        self.full.iter_mut().for_each(|full| full.content.kept.review_authors(core));
+        self.full.iter_mut().for_each(|full| full.content.handle_revocation(core));
     }
 
     /// Returns whether to subscribe again.
