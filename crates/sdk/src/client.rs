@@ -65,6 +65,12 @@ impl Client {
         }
     }
 
+    /// Waits for a snapshot of an open board, or a group's checkpoint, that the device has under way. Relays need
+    /// those to drop what is old. A program that runs for only a moment calls this, with a timeout, before it closes.
+    pub async fn finish_upkeep(&self) -> Result<()> {
+        self.shared.wait_for(|state| Ok((!state.device.has_upkeep()).then_some(()))).await
+    }
+
     /// Ends once all that the app has done so far is on this device's disk.
     pub async fn stored(&self) -> Result<()> {
         self.shared.act(|_| Ok(()))?;

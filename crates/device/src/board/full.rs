@@ -76,7 +76,11 @@ impl<D: Document> Full<D> {
     }
 
     pub fn is_busy_with_snapshot(&self) -> bool {
-        self.audit.is_some() || !matches!(self.draft, Draft::None)
+        self.is_sending_or_checking_snapshot() || matches!(self.draft, Draft::Wanted)
+    }
+
+    pub fn is_sending_or_checking_snapshot(&self) -> bool {
+        self.audit.is_some() || matches!(self.draft, Draft::Uploading(_))
     }
 
     /// A check reads all that follows the snapshot a second time, and may never catch up with a writer in a burst.

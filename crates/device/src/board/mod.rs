@@ -123,6 +123,10 @@ impl<D: Document> Board<D> {
         self.full.as_ref().is_some_and(|full| full.is_busy_with_snapshot())
     }
 
+    pub fn is_sending_or_checking_snapshot(&self) -> bool {
+        self.full.as_ref().is_some_and(|full| full.is_sending_or_checking_snapshot())
+    }
+
     pub fn replace_stale_snapshot(&mut self) {
         self.full.iter_mut().for_each(|full| full.replace_stale_snapshot(&self.feed));
     }

@@ -10,6 +10,7 @@ mod lost_attachments;
 mod refused;
 mod tokens;
 mod turn;
+mod upkeep;
 mod withheld;
 
 use std::collections::BTreeMap;

@@ -99,6 +99,10 @@ impl Membership {
         self.groups.get(group).is_some_and(Group::may_seal)
     }
 
+    pub(crate) fn is_making_checkpoint(&self) -> bool {
+        self.groups.iter().any(Group::is_making_checkpoint)
+    }
+
     /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.
     pub fn is_settled(&self, group: GroupId) -> bool {
         self.is_in_step(group) && self.shared.changes.count_in(group) == 0

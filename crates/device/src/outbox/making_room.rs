@@ -60,6 +60,16 @@ impl Outbox {
             && self.unsaved(group).any(is_notice)
     }
 
+    pub fn has_notice(&self, group: GroupId) -> bool {
+        let queue = self.queues.get(&Topic::Board(group));
+        queue.is_some_and(|queue| queue.entries.iter().any(|entry| is_notice(&entry.cargo)))
+    }
+
+    /// Whether a relay has refused something of the group's for good, as it does at the quota.
+    pub fn is_refused_in(&self, group: GroupId) -> bool {
+        self.queues.iter().any(|(topic, queue)| topic.group() == Some(group) && !queue.refused_at.is_empty())
+    }
+
     fn offer_room<S: Store>(&self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
         context.send(Request::MakeRoom {
             group,

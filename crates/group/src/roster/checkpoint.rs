@@ -22,7 +22,9 @@ impl Draft<'_> {
         let is_due = |device: &DeviceId| *device != self.committer && !self.added.contains_key(device);
         let due: Vec<_> = self.roster.seats().map(|(device, _)| device).filter(is_due).collect();
         for device in due {
-            let last_resort = brought.get(&device).copied().filter(|_| !self.leaves.is_updated(device));
+            // From version 3 on, the spare alone shows who has rotated.
+            let last_resort =
+                brought.get(&device).copied().filter(|_| self.rules >= 3 || !self.leaves.is_updated(device));
             require(self.rekey_from_spare(device, last_resort).is_ok(), "a checkpoint leaves out a seat")?;
         }
         Ok(())
@@ -41,10 +43,8 @@ impl Roster {
         lacking.map(|(device, _)| (!self.lacks_standby(leaves, device)).then_some(device)).collect()
     }
 
-    /// Whether the device has replaced its leaf and left no standby, which rules out checkpoints by others.
+    /// Whether the device may have rotated its keys and left no standby, which rules out checkpoints by others.
     pub(crate) fn lacks_standby(&self, leaves: &Leaves, device: DeviceId) -> bool {
-        self.seat(device).is_some_and(|seat| {
-            seat.spare == Spare::Lacking || seat.spare == Spare::Published && leaves.is_updated(device)
-        })
+        self.spare(leaves, device) == Spare::Lacking
     }
 }

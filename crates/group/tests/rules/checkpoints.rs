@@ -72,3 +72,18 @@ fn nobody_skips_to_another_branch_or_to_an_ordinary_welcome() {
         Err(Error::OtherHistory)
     ));
 }
+
+/// Its commit replaced its leaf, but with keys that a stolen store could derive.
+#[test]
+fn a_device_that_committed_a_removal_and_never_rotated_is_seated_while_it_is_away() {
+    let mut world = World::with(&[Role::Admin, Role::Editor]);
+    let removal = world.ask(1, Action::RemoveUser(world.user(2)));
+    world.commit(1, &[removal]);
+    let mut away = world.member(1).clone();
+    assert_eq!(world.member(FOUNDER).checkpoint_needs(), Some(vec![world.id(1)]), "it rules out checkpoints");
+    let checkpoint = propose_checkpoint(&mut world, &[1], Vec::new()).unwrap();
+    assert!(world.choose(&checkpoint).is_checkpoint);
+    world.assert_keys_follow_seats();
+    away.resume(&world.devices[1].keyring, &checkpoint).unwrap();
+    assert!((0..=away.epoch()).all(|epoch| away.key(epoch) == world.member(FOUNDER).key(epoch)));
+}

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use rand::SeedableRng;
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, World, ms, relay};
-use tessellate_wire::{GroupId, RelayId, Topic, encode};
+use tessellate_group::Mail;
+use tessellate_sim::{Dev, Message, Packet, Setup, World, keys_mail, ms, relay};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::{GroupId, RelayId, Rng, Topic, encode};
 
 use crate::support::{DAY_S, Membership, seconds};
 
@@ -75,6 +78,58 @@ fn what_no_snapshot_frees_is_small() {
         world.save(members[nth % 5], group, "key");
     });
     assert!(rotation < 3_500 && visit < 7_500 && start == 0 && crash - edit < 100);
+}
+
+#[test]
+#[should_panic(expected = "a membership that has ended leaves")]
+fn memberships_that_have_ended_leave_nothing_in_a_users_directory_and_inbox() {
+    let mut world = World::new(1);
+    let [ann, guest] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let mut held = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..20 {
+            world.commit(ann, group, world.adding(&[guest]));
+            world.run_for(seconds(12));
+            world.commit(ann, group, world.removing(guest));
+        }
+        RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 400 * DAY_S, ms(0)));
+        world.run_for(seconds(120));
+        let holdings = holdings(&mut world, relay(4), group);
+        held.push(holdings["keys"] + holdings["inbox"]);
+    }
+    let each = (held[1] - held[0]) / 20;
+    assert!(each < 100, "a membership that has ended leaves {each} bytes");
+}
+
+#[test]
+fn a_directory_that_has_taken_all_the_records_that_it_may_takes_more_later() {
+    let mut setup = Setup::new(1);
+    (setup.limits.group_records_per_s, setup.limits.device_bytes_per_s) = (u32::MAX, u32::MAX);
+    let mut world = World::with(setup);
+    let [ann] = world.add_users();
+    (1..5).for_each(|seat| world.kill(relay(seat)));
+    (1..5).for_each(|seat| world.cut(ann, relay(seat)));
+    world.run_for(seconds(10));
+    let identity = world.device(ann).membership().identity().clone();
+    let (topic, record) = keys_mail(&identity, &Mail::Invitation(GroupId([0; 32])), &mut Rng::seed_from_u64(1));
+    let owner = world.federation().owner(relay(0), topic.shard());
+    let takes = |world: &mut World, count: usize| {
+        let held = |world: &mut World| -> u64 {
+            world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum()
+        };
+        let (before, records) = (held(world), std::iter::repeat_n(&record[..], count).collect());
+        let message = Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, resend: true }));
+        world.inject(Packet { from: ann.into(), to: owner.into(), message });
+        world.run_for(seconds(6));
+        held(world) > before
+    };
+    let taken = (0..30).take_while(|_| takes(&mut world, 10_000)).count();
+    assert!((19..=21).contains(&taken), "{taken}");
+    (1..5).for_each(|seat| world.start(relay(seat)));
+    RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 10 * DAY_S, ms(0)));
+    world.run_for(seconds(30));
+    assert!(takes(&mut world, 10_000), "the directory is closed for good");
 }
 
 /// Default settings, with the clocks moved on a week at a time. One of the six devices is lost for good.

@@ -27,6 +27,7 @@ mod presence;
 mod repeated_commands;
 mod rotations;
 mod secrecy;
+mod single_commands;
 mod slow_links;
 mod snapshots;
 mod tokens;

@@ -40,6 +40,10 @@ impl Checkpoint {
 }
 
 impl Group {
+    pub fn is_making_checkpoint(&self) -> bool {
+        self.checkpoint.is_some()
+    }
+
     /// The device has just entered an epoch. What one attempt brings about must not call for the next.
     pub(super) fn consider_checkpoint(&mut self, context: &mut Context, epoch: &Transition, is_own: bool) {
         let (group, now) = (self.id(), context.host.clock().now);

@@ -10,7 +10,7 @@ use tessellate_wire::{GroupId, Refusal, Topic};
 
 use crate::epochs::Caller;
 use crate::owner::Owner;
-use crate::owner::space::allowances::{Lifetime, charge_for_good};
+use crate::owner::space::allowances::charge_proofs;
 
 /// Of one device on one board: about 2,500 proofs. It has one for each batch that lacked a third relay's receipt.
 const MAX_PROOF_BYTES: u64 = 1 << 20;
@@ -39,6 +39,6 @@ impl<S: Store> Owner<S> {
         {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
-        charge_for_good(&mut self.shared, caller, Lifetime::ProofBytes(group), bytes as u64, MAX_PROOF_BYTES)
+        charge_proofs(&mut self.shared, caller, group, bytes as u64, MAX_PROOF_BYTES)
     }
 }

@@ -21,7 +21,7 @@ const SMALL_INBOX_RECORDS: u64 = 1_000;
 const FLOODED_INBOX_RECORDS: u64 = 200_000;
 const FLOODED_WEIGHT: u64 = 200;
 const MAX_INVITATION_BYTES: usize = 512;
-const MAX_KEYS_RECORDS: u64 = 200_000;
+const KEYS_RECORDS_PER_MONTH: u64 = 200_000;
 /// Most users write a little every few seconds, and looking one up again costs more than storing the edit.
 const KEPT_FOR_SWEEPS: u8 = 4;
 
@@ -42,18 +42,11 @@ struct Payer {
     through: Option<RelayId>,
 }
 
-/// What is never freed, and so does not refill.
-#[derive(Clone, Copy)]
-pub enum Lifetime {
-    KeysRecords,
-    /// Of one device.
-    ProofBytes(GroupId),
-}
-
 #[derive(Clone, Copy)]
 enum Account {
     Bytes,
     Groups,
+    KeysRecords,
     InvitationsTo(UserId),
 }
 
@@ -75,7 +68,10 @@ impl Allowances {
             return Err(refusal(shared, "what one user may store in a month"));
         }
         if let Topic::Keys(_) = topic {
-            charge_for_good(shared, caller, Lifetime::KeysRecords, count, MAX_KEYS_RECORDS)?;
+            if is_spent(shared, user, Account::KeysRecords) {
+                return Err(refusal(shared, "a user's key packages in a month"));
+            }
+            spend(shared, user, Account::KeysRecords, count);
         } else if let Topic::Inbox(recipient) = topic {
             charge_invitations(
                 shared,
@@ -110,23 +106,18 @@ impl Allowances {
     }
 }
 
-pub fn charge_for_good(
+/// A device's proofs in a group. This allowance does not refill.
+pub fn charge_proofs(
     shared: &mut Shared<impl Store>,
     caller: Caller,
-    account: Lifetime,
+    group: GroupId,
     amount: u64,
     limit: u64,
 ) -> Result<(), Refusal> {
-    let (name, quota) = match account {
-        Lifetime::KeysRecords => (b"k".to_vec(), "a user's key packages"),
-        Lifetime::ProofBytes(group) => {
-            ([b"p", &group.0[..], &caller.device.0].concat(), "a removed writer's proofs")
-        }
-    };
-    let key = Payer::of(shared, caller).key(&name);
+    let key = Payer::of(shared, caller).key(&[b"p", &group.0[..], &caller.device.0].concat());
     let spent = Table::Allowances.get(&shared.store, &key).unwrap_or(0) + amount;
     if spent > limit {
-        return Err(Refusal::Quota(quota.into()));
+        return Err(Refusal::Quota("a removed writer's proofs".into()));
     }
     Table::Allowances.put(&mut shared.store, &key, &spent);
     Ok(())
@@ -194,6 +185,7 @@ fn limit(shared: &Shared<impl Store>, account: Account) -> u64 {
     let limit = match account {
         Account::Bytes => limits.user_bytes_per_month,
         Account::Groups => limits.user_groups_per_month,
+        Account::KeysRecords => KEYS_RECORDS_PER_MONTH,
         Account::InvitationsTo(_) => limits.invitations_per_month,
     };
     limit.max(1)
@@ -229,6 +221,8 @@ impl Account {
         match self {
             Account::Bytes => user.key(b"b"),
             Account::Groups => user.key(b"g"),
+            // Stores may have a plain count under `k`.
+            Account::KeysRecords => user.key(b"r"),
             Account::InvitationsTo(recipient) => user.key(&[b"i", &recipient.0[..]].concat()),
         }
     }

@@ -105,6 +105,12 @@ impl SnapshotQuestions {
         match self.open.get(&group).copied() {
             _ if !is_due => {}
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, group),
+            // A writer may have opened the board since, and not stay until the wait is over.
+            Some(Question { stage: Stage::Proposed, asked: None, .. }) => {
+                let is_live = |seat| seat == Seat::Live;
+                let asked = unconfirmed.and_then(|(one, _)| ask_a_writer(shared, group, Some(&one), is_live));
+                self.open.entry(group).and_modify(|question| question.asked = asked);
+            }
             Some(Question { stage, asked_at, asked, .. })
                 if now - asked_at < SNAPSHOT_WITHIN
                     && (stage != Stage::Answered || is_quiet)

@@ -19,6 +19,8 @@ const FEDERATION_FILE: &str = "federation.toml";
 const REVOKED: &str =
     "this device has been revoked; `recover` or `device join` can set up another in a new home";
 const STANDING_WAIT: Duration = Duration::from_secs(2);
+/// A large snapshot takes several commands, since its upload and download resume.
+const UPKEEP_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, clap::Args)]
 pub struct SessionArguments {
@@ -81,7 +83,7 @@ impl Session {
         notices: watch::Receiver<Notices>,
     ) -> Result<Session, Error> {
         let waiting_at_start = count_waiting(&client)?;
-        Ok(Session { client, postponed: Postponed::in_home(home), deadline, waiting_at_start, notices })
+        Ok(Session { client, postponed: Postponed::in_home(home), deadline, waiting_at_start, notices, boards: Default::default() })
     }
 
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
@@ -90,6 +92,9 @@ impl Session {
         if is_outside {
             // News of a revocation can come after that of the removal.
             _ = timeout_at(self.deadline.min(Instant::now() + STANDING_WAIT), self.client.sync()).await;
+        }
+        if result.is_ok() {
+            _ = timeout_at(self.deadline.min(Instant::now() + UPKEEP_WAIT), self.client.finish_upkeep()).await;
         }
         match self.client.standing() {
             Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),

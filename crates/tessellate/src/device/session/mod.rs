@@ -4,6 +4,7 @@ mod home;
 mod notices;
 mod postponed;
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -37,6 +38,8 @@ pub struct Session {
     deadline: Instant,
     waiting_at_start: usize,
     notices: watch::Receiver<Notices>,
+    /// They stay open to the end, since relays may have asked for a snapshot.
+    boards: Mutex<Vec<Board>>,
 }
 
 impl Session {
@@ -66,7 +69,7 @@ impl Session {
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
     /// Also says whether that has ended. `None` if the device cannot tell by the deadline whether it is in the group.
     pub async fn read_board(&self, group: GroupId) -> anyhow::Result<Option<(Board, bool)>> {
-        let board = self.client.group(group).open_board()?;
+        let board = self.open_board(group)?;
         if !self.knows_standing(board.group()).await? {
             return Ok(None);
         }
@@ -132,7 +135,7 @@ impl Session {
         group: GroupId,
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let board = self.client.group(group).open_board()?;
+        let board = self.open_board(group)?;
         print_unless_failed(self.sync_board(&board).await, || print(&board))
     }
 
@@ -173,11 +176,17 @@ impl Session {
         }
         // An earlier release may have erased what refused edits build on, and the export needs that.
         for group in self.client.groups_with_refused_work()? {
-            let board = self.client.group(group).open_board()?;
+            let board = self.open_board(group)?;
             _ = self.wait_until(self.deadline, board.sync()).await;
         }
         ensure!(self.client.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
+    }
+
+    fn open_board(&self, group: GroupId) -> Result<Board, Error> {
+        let group = self.client.group(group);
+        self.boards.lock().expect("nothing panics under it").push(group.open_board()?);
+        group.open_board()
     }
 
     /// `None` at the deadline.
