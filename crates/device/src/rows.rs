@@ -91,7 +91,7 @@ pub(crate) enum Table {
     Refused = b'r',
     /// How many own edits have left the outbox saved, by group and stream.
     Saved = b's',
-    /// The relays that have signed for a chunk in the outbox, once it is saved, and how it was sealed, by topic and number.
+    /// The relays that have signed for an entry of the outbox, once it is saved, and how a chunk was sealed, by topic and number.
     Holders = b't',
     /// Own attachments that were refused, by topic.
     RefusedUpload = b'u',

@@ -66,7 +66,7 @@ impl<D: Document> Full<D> {
     pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
         match confirm.map(|record| parse_notice(self.content.group, record)) {
             // Another would wait behind the same edits, and only take more of the group's quota.
-            None if outbox.has_notice_behind_quota(self.content.group) => {}
+            None if outbox.has_unsaved_notice(self.content.group) => {}
             None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
             Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
                 self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.group))));

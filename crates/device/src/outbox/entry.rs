@@ -54,6 +54,8 @@ pub(super) struct Entry {
     pub has_receipts: bool,
     /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
     pub holders: RelaySet,
+    /// Whether it has rows for its holders and stamp.
+    pub has_holder_rows: bool,
     /// Of a chunk that has been sent, for after a restart. Relays recognise only the same bytes.
     pub stamp: Option<SealStamp>,
     /// For edits, those receipts. Other members need them if this device is removed.
@@ -83,6 +85,7 @@ impl Entry {
             submission: 0,
             has_receipts: false,
             holders: RelaySet::default(),
+            has_holder_rows: false,
             stamp: None,
             proof: None,
         }
@@ -132,9 +135,11 @@ impl Entry {
     }
 
     /// Even one of only two relays in reach is worth a resend, since the other may have lost its copy.
+    /// Three are, even if each has signed for some copy.
     pub fn has_new_signer_in_reach(&self, link: &Link) -> bool {
         let storing = link.storing_relays();
-        storing.len() >= SAVED_RELAYS && storing.iter().any(|relay| !self.holders.contains(relay))
+        storing.len() >= SETTLED_RELAYS
+            || storing.len() == SAVED_RELAYS && storing.iter().any(|relay| !self.holders.contains(relay))
     }
 
     pub fn record_bytes(&self) -> usize {
@@ -147,9 +152,16 @@ impl Entry {
         let stamp = chunk.and_then(|parcel| stamp_of(&parcel.record));
         if stamp.is_some() && stamp != self.stamp {
             self.stamp = stamp;
-            let holders = if self.has_receipts { self.holders } else { RelaySet::default() };
-            context.rows.put(Table::Holders.numbered(topic, self.rows.start), &(holders, stamp));
+            self.store_holders(context, topic);
         }
+    }
+
+    pub fn store_holders<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        let holders = if self.has_receipts { self.holders } else { RelaySet::default() };
+        for row in self.rows.clone() {
+            context.rows.put(Table::Holders.numbered(topic, row), &(holders, self.stamp));
+        }
+        self.has_holder_rows = true;
     }
 
     /// A fresh parcel, unless the last one will do. Only verbatim records can do without a `key`.

@@ -55,9 +55,8 @@ impl Outbox {
         }
     }
 
-    pub fn has_notice_behind_quota(&self, group: GroupId) -> bool {
-        self.queues.get(&Topic::Board(group)).is_some_and(|queue| queue.room.offered.is_some())
-            && self.unsaved(group).any(is_notice)
+    pub fn has_unsaved_notice(&self, group: GroupId) -> bool {
+        self.unsaved(group).any(is_notice)
     }
 
     pub fn has_notice(&self, group: GroupId) -> bool {
@@ -75,7 +74,7 @@ impl Outbox {
             group,
             removed: self.unsaved(group).filter_map(removal_in).take(MAX_RELEASES).collect(),
             spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
-            has_notice: self.unsaved(group).any(is_notice),
+            has_notice: self.has_unsaved_notice(group),
         });
     }
 

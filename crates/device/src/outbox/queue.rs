@@ -193,13 +193,26 @@ impl Queue {
     }
 
     /// If these signers complete the entry's receipts, returns the entry.
-    pub fn credit(&mut self, row: u64, signers: RelaySet) -> Option<&mut Entry> {
+    pub fn credit<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        row: u64,
+        signers: RelaySet,
+    ) -> Option<&mut Entry> {
         let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
         let entry = &mut self.entries[index];
         let parcel = entry.parcel.as_mut()?;
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
-        entry.holders = entry.holders.iter().chain(signers.iter()).collect();
-        if entry.has_receipts || parcel.signers.len() < SAVED_RELAYS {
+        let (earlier, signers) = (entry.holders, parcel.signers);
+        entry.holders = earlier.iter().chain(signers.iter()).collect();
+        // It may go on waiting for a third receipt, and the next start must not send it to these relays again.
+        if (entry.proof.is_some() || entry.is_chunk() && entry.has_receipts)
+            && entry.holders != earlier
+            && !entry.is_settled()
+        {
+            entry.store_holders(context, self.topic);
+        }
+        if entry.has_receipts || signers.len() < SAVED_RELAYS {
             return None;
         }
         entry.has_receipts = true;
@@ -449,8 +462,8 @@ impl Queue {
         if entry.may_be_stored() {
             entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
         }
-        if entry.is_chunk() && (entry.has_receipts || entry.stamp.is_some()) {
-            context.rows.delete(Table::Holders.numbered(self.topic, entry.rows.start));
+        if entry.has_holder_rows {
+            entry.rows.clone().for_each(|row| context.rows.delete(Table::Holders.numbered(self.topic, row)));
         }
         if entry.proof.is_some() {
             context.rows.delete(Table::Proof.numbered(self.topic, entry.rows.end - 1));

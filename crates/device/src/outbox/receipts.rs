@@ -15,7 +15,6 @@ use crate::Store;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::rows::Table;
-use crate::sealing::stamp_of;
 
 /// A proof, and the outbox rows that it covers.
 type ProofRow = (SavedProof, Vec<Range<u64>>);
@@ -94,6 +93,7 @@ impl Outbox {
     }
 
     /// Marks the chunks that were sent before the device last stopped. Only saved ones have holders.
+    /// An edit has such a row if relays have signed for it besides those in its proof.
     pub(super) fn load_holders<S: Store>(&mut self, context: &mut Context<S>) {
         for (topic, row, (holders, stamp)) in
             context.rows.scan::<(RelaySet, Option<SealStamp>)>(&Table::Holders.key())
@@ -103,7 +103,9 @@ impl Outbox {
                 continue;
             };
             let entry = &mut queue.entries[index];
-            (entry.has_receipts, entry.holders, entry.stamp) = (!holders.is_empty(), holders, stamp);
+            (entry.holders, entry.stamp, entry.has_holder_rows) = (holders, stamp, true);
+            // Only its proof says that an edit is saved.
+            entry.has_receipts |= entry.is_chunk() && !holders.is_empty();
             queue.report_saved(context);
         }
     }
@@ -133,15 +135,14 @@ impl Outbox {
             {
                 core.hear_of_epoch(group, epoch + 1);
             }
-            let Some(entry) = queue.credit(row, signers) else { continue };
+            let Some(entry) = queue.credit(&mut core.context, row, signers) else { continue };
             let now = core.context.now();
             core.context.link.note_saved(now - entry.sent_at, now);
             if matches!(topic, Topic::Blob(..)) {
                 self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
             }
             if entry.is_chunk() {
-                let stamp = entry.parcel.as_ref().and_then(|parcel| stamp_of(&parcel.record));
-                core.context.rows.put(Table::Holders.numbered(topic, row), &(entry.holders, stamp));
+                entry.store_holders(&mut core.context, topic);
             }
             if entry.edits().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());

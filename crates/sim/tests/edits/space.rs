@@ -101,6 +101,30 @@ fn restarts_neither_send_nor_store_again_what_two_relays_have_saved() {
 }
 
 #[test]
+fn restarts_store_no_copies_in_a_second_spell_with_two_other_relays() {
+    let mut world = World::new(2);
+    let ([ann], group) = team(&mut world);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(ms(10_000));
+    let topics = [Topic::Blob(group, attach(&mut world, ann, group, 50_000)), Topic::Board(group)];
+    assert!(save(&mut world, ann, group, "1"));
+    world.kill(ann);
+    world.kill(relay(0));
+    world.start(relay(2));
+    let visit = |_| {
+        world.run_for(MINUTE);
+        world.start(ann);
+        world.open(ann, group);
+        world.run_for(ms(5_000));
+        world.kill(ann);
+        topics.map(|topic| records_at(&mut world, 2, topic))
+    };
+    let after_each: Vec<_> = (0..4).map(visit).collect();
+    assert_eq!(after_each[0], after_each[3], "each start stores copies");
+    world.settle();
+}
+
+#[test]
 fn an_idle_writer_sends_nothing_while_three_relays_are_full() {
     let mut world = World::new(3);
     let ([ann, _], group) = team(&mut world);

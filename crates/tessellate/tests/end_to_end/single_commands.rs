@@ -4,8 +4,9 @@ use crate::harness::Relays;
 
 #[test]
 fn a_board_that_is_only_used_by_single_commands_is_trimmed() {
-    let mut relays =
-        Relays::start_with(1, |node| (node.limits.snapshot_after_records, node.limits.trim_grace_s) = (10, 0));
+    let mut relays = Relays::start_with(1, |node| {
+        (node.limits.snapshot_after_records, node.limits.trim_grace_s) = (10, 0)
+    });
     let [alice, bob] = ["alice", "bob"].map(|name| relays.user(name));
     let group = alice.group_with(&[&bob]);
     (0..20).for_each(|key| alice.set(&group, &key.to_string(), "1"));

@@ -1,12 +1,12 @@
 //! Refusing records for a group's quota. A full group must still be able to change its members and to free space.
 
 use tessellate_storage::Store;
-use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
+use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SETTLED_RELAYS, SNAPSHOT_MARK};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, DeviceId, GroupId, Refusal, Set, Topic};
 
-use crate::owner::Owner;
+use crate::owner::{Owner, Shared};
 
 /// Reading a small row takes about as long as reading this much of a large one.
 const ROW_BYTES: usize = 1024;
@@ -50,7 +50,7 @@ impl<S: Store> Owner<S> {
         has_notice: bool,
     ) -> Result<(), Refusal> {
         let (shared, board) = (&mut self.shared, Topic::Board(group));
-        if !shared.is_over_quota(group) {
+        if !shared.is_over_quota(group) || !shared.can_settle(group) {
             return Ok(());
         }
         shared.heavy_reads.check(group.0)?;
@@ -76,6 +76,15 @@ impl<S: Store> Owner<S> {
         let promised = shared.topic(&board).room_promised.entry(device).or_default();
         *promised = bytes.max(*promised);
         Ok(())
+    }
+}
+
+impl<S: Store> Shared<S> {
+    /// A snapshot needs three relays. Room that was promised without them would be used up before it could stand.
+    fn can_settle(&self, group: GroupId) -> bool {
+        let cx = &self.cx;
+        let peers = cx.id.relay.others().map(|relay| cx.federation.owner(relay, group.shard()));
+        1 + peers.filter(|peer| cx.peers.is_storing(*peer, cx.now() - cx.started)).count() >= SETTLED_RELAYS
     }
 }
 

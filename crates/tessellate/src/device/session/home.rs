@@ -83,7 +83,14 @@ impl Session {
         notices: watch::Receiver<Notices>,
     ) -> Result<Session, Error> {
         let waiting_at_start = count_waiting(&client)?;
-        Ok(Session { client, postponed: Postponed::in_home(home), deadline, waiting_at_start, notices, boards: Default::default() })
+        Ok(Session {
+            client,
+            postponed: Postponed::in_home(home),
+            deadline,
+            waiting_at_start,
+            notices,
+            boards: Default::default(),
+        })
     }
 
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
@@ -94,7 +101,8 @@ impl Session {
             _ = timeout_at(self.deadline.min(Instant::now() + STANDING_WAIT), self.client.sync()).await;
         }
         if result.is_ok() {
-            _ = timeout_at(self.deadline.min(Instant::now() + UPKEEP_WAIT), self.client.finish_upkeep()).await;
+            _ = timeout_at(self.deadline.min(Instant::now() + UPKEEP_WAIT), self.client.finish_upkeep())
+                .await;
         }
         match self.client.standing() {
             Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),
