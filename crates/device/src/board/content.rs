@@ -328,6 +328,8 @@ impl<D: Document> Content<D> {
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
         if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.group, &self.kept, feed)
             && core.standing(self.group) == Standing::Writer
+            // It would wait there too, and each start would add another.
+            && !outbox.has_edits_behind_quota(self.group)
             && let Some(update) = self.union(core, self.kept.records(serials.clone()))
         {
             self.publish(core, outbox, update);

@@ -3,10 +3,11 @@
 //! They free space, but a relay cannot tell a removal from an edit, and both wait behind the edits that it refuses.
 
 use tessellate_wire::device::Request;
-use tessellate_wire::limits::MAX_RELEASES;
+use tessellate_wire::limits::{MAX_RELEASES, SNAPSHOT_STREAM};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
 
+use super::queue::Queue;
 use super::{Cargo, Outbox};
 use crate::Store;
 use crate::context::Context;
@@ -27,12 +28,13 @@ impl Outbox {
         let (Topic::Board(group) | Topic::Blob(group, _), Some(relay)) = (topic, context.relay()) else {
             return false;
         };
-        let waiting =
-            self.unsaved(group).filter(|cargo| is_notice(cargo) || removal_in(cargo).is_some()).count();
+        let has_snapshot = self.has_snapshot(group);
+        let waiting = self.unsaved(group).filter_map(removal_in).count() + usize::from(has_snapshot);
         let board = Topic::Board(group);
-        let Some(queue) = self.queues.get_mut(&board).filter(|queue| queue.first_unsaved().is_some()) else {
+        if !has_snapshot && self.unsaved(group).next().is_none() {
             return false;
-        };
+        }
+        let queue = self.queues.entry(board).or_insert_with(|| Queue::new(board));
         let earlier = queue.room.offered.replace((relay, waiting));
         queue.room.awaits_board = true;
         context.agenda.touch(board);
@@ -55,6 +57,11 @@ impl Outbox {
         }
     }
 
+    pub fn has_edits_behind_quota(&self, group: GroupId) -> bool {
+        self.queues.get(&Topic::Board(group)).is_some_and(|queue| queue.room.offered.is_some())
+            && self.unsaved(group).next().is_some()
+    }
+
     pub fn has_unsaved_notice(&self, group: GroupId) -> bool {
         self.unsaved(group).any(is_notice)
     }
@@ -69,12 +76,20 @@ impl Outbox {
         self.queues.iter().any(|(topic, queue)| topic.group() == Some(group) && !queue.refused_at.is_empty())
     }
 
+    /// Whether a snapshot's chunks or its notice wait.
+    fn has_snapshot(&self, group: GroupId) -> bool {
+        let uploads = self.uploads.keys().filter(|topic| topic.group() == Some(group));
+        let mut firsts = uploads.filter_map(|topic| self.queues.get(topic)?.entries.front());
+        self.has_unsaved_notice(group)
+            || firsts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
+    }
+
     fn offer_room<S: Store>(&self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
         context.send(Request::MakeRoom {
             group,
             removed: self.unsaved(group).filter_map(removal_in).take(MAX_RELEASES).collect(),
             spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
-            has_notice: self.has_unsaved_notice(group),
+            has_notice: self.has_snapshot(group),
         });
     }
 
@@ -91,6 +106,6 @@ fn removal_in(cargo: &Cargo) -> Option<BlobId> {
     }
 }
 
-fn is_notice(cargo: &Cargo) -> bool {
+pub(super) fn is_notice(cargo: &Cargo) -> bool {
     matches!(cargo, Cargo::Record(record) if Header::of(record).is_some_and(|header| header.kind == Kind::Snapshot))
 }

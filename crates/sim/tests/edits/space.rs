@@ -25,7 +25,7 @@ fn saved_attachments(world: &World, device: Dev) -> usize {
     count_events(world, device, |event| matches!(event, Event::AttachmentSaved { .. }))
 }
 
-fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobId {
+pub fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobId {
     let before = saved_attachments(world, device);
     let blob = world.act(device, |core| core.add_attachment(group, &vec![7; bytes])).unwrap();
     let is_saved = world.run_within(MINUTE, |world| saved_attachments(world, device) > before);
@@ -33,7 +33,7 @@ fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobI
     blob
 }
 
-fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
+pub fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
     let removal = world.act(device, |core| core.remove_attachment(group, blob)).unwrap();
     let is_saved = |event: &Event| matches!(event, Event::Edits { edits, state: EditState::Saved, .. } if edits.contains(removal));
     assert!(
@@ -42,12 +42,12 @@ fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
     );
 }
 
-fn save(world: &mut World, device: Dev, group: GroupId, value: &str) -> bool {
+pub fn save(world: &mut World, device: Dev, group: GroupId, value: &str) -> bool {
     let edit = world.set(device, group, "key", value);
     world.run_within(MINUTE, |world| world.is_saved(edit))
 }
 
-fn with_quota(bytes: u64) -> World {
+pub fn with_quota(bytes: u64) -> World {
     let mut setup = Setup::new(1);
     (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (bytes, 2);
     World::with(setup)
@@ -190,7 +190,7 @@ fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
 }
 
 /// Each edit has a key of its own, so no snapshot is smaller than they are.
-fn fill(world: &mut World, writer: Dev, group: GroupId) -> EditId {
+pub fn fill(world: &mut World, writer: Dev, group: GroupId) -> EditId {
     let mut edits = (0..200).map(|key| {
         let edit = world.set(writer, group, &format!("{writer:?} {key}"), &"x".repeat(30_000));
         (edit, world.run_within(MINUTE, |world| world.is_saved(edit)))

@@ -16,6 +16,7 @@ use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{GroupId, RelayId, Topic};
 
+pub use self::freeing::blobs;
 use crate::{count_events, message_to, request_from};
 
 /// Relays trim soon. They ask for a snapshot after this many records.
