@@ -38,13 +38,13 @@ fn two_relays_save_small_edits_of_far_more_than_the_rate_limits_burst() {
 fn a_group_far_over_its_quota_gets_the_snapshot_that_frees_what_was_removed() {
     let mut world = with_quota(1 << 20);
     let ([ann], group) = team(&mut world);
-    let blob = attach(&mut world, ann, group, 900_000);
-    fill(&mut world, ann, group);
+    let blob = attach(&mut world, ann, group, 1_000_000);
     world.tamper(|packet| match packet.message {
         Message::ToDevice(ToDevice::SnapshotWanted { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
-    (0..30).for_each(|_| _ = world.set(ann, group, "key", &"x".repeat(30_000)));
+    fill(&mut world, ann, group);
+    (0..33).for_each(|_| _ = world.set(ann, group, "key", &"x".repeat(30_000)));
     remove(&mut world, ann, group, blob);
     // The relay has forgotten its promise, and no edit is left to renew it.
     world.restart(relay(0));
