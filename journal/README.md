@@ -326,8 +326,12 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Space and quotas
 
-- **Partly open:** [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
-- **Partly open:** [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
+- [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
+- [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
+- [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
+- **Partly open:** [Trimming stopped for good](bugs/trimming-stops.md)
+- **Partly open:** [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
+- **Partly open:** [A directory closed for good, and only grows](bugs/directories-only-grow.md)
 - [A group whose edits were refused could not make room](bugs/data-quota-lockout.md)
 - [After a new epoch, every command stored a saved attachment again](bugs/fixremoval-commands-store-saved-blob-again.md)
 - [An idle writer filled the last two relays](bugs/data-idle-writer-fills-last-relays.md)

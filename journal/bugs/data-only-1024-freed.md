@@ -8,8 +8,11 @@ A model tester of 6dba9c2 found it, while testing data and storage. After 1,033 
 
 **Test.** `space::more_removed_attachments_than_one_notice_names_are_all_freed`.
 
-**What remains.** One snapshot still frees at most 1,024, and the rest wait for later ones, which come only with more edits. The tester's script waits for one snapshot only. The list still grows by 16 bytes for each removal.
+**That was not enough.** Later snapshots came only with more edits, so the tester's script still failed. A model tester judged the script right, and saw no further snapshot within 135 more edits and 90 s.
 
-**Cost.** One signature check and one sort for each notice read.
+**Second fix.** A notice begins with the blobs that no earlier one has named. So if it is full and its last blob was not freed before, the relay notes that there may be more, and asks for the next snapshot as soon as it has trimmed.
+Asking after every full notice would never end, since the list does not shrink. A reader that loads a snapshot now takes the list's order from it, because it will not read the notices under it.
 
-**A second opinion.** A model tester judged the original case right, since the manual promises to free an attachment after the next snapshot. On real processes it also saw no further snapshot within 135 more edits and 90 s, in one run of two. So the bug is open.
+**Test.** `snapshots::freeing::more_removed_attachments_than_one_notice_names_are_freed_without_further_edits`: 2,100 are freed by exactly three snapshots. The tester's script passes on real processes.
+
+**Cost.** One signature check and one sort for each notice read, and a snapshot for each 1,024 removals. The list still grows by 16 bytes for each removal.

@@ -17,10 +17,23 @@ A model tester of 6dba9c2 found it, while testing data and storage. Reading a bo
 
 **Wrong guesses.** `Snapshots::make_room` was suspected, but it acts only past 16 unconfirmed snapshots, and the logged runs had two proposals during the commands. Slow reclaiming of the store's files was suspected too, but nothing had been trimmed while the store grew. `space::short_visits_without_edits_leave_few_snapshots` passed all along because it counts blobs, and not the records in them.
 
-**What remains.** No test shows these, which are known from reading the code.
-- Snapshots that are orphaned already stay, as does one whose author never opens the board again, loses its rights or rebuilds the board in mid-upload. Freeing those needs a rule at the relay.
-- `Snapshots::make_room` forgets the oldest of over 16 unconfirmed snapshots without freeing its blob, unless a confirmed one replaces it. Freeing it there is not safe, since another relay may have seen it confirmed and trimmed by it.
-- Commands do not wait to upload or confirm a snapshot, so a board that has only short visits may be trimmed late, and each visit may send a few chunks again.
-- A chunk is still stored again after a change of epoch, a power cut that loses its stamp, or once a relay has dropped the topic from its cache.
-
 **Cost.** One row for each upload, and one more small write on the device, with no sync, for each chunk sent.
+
+## Snapshots that no notice names
+
+Two kinds stayed for good: one whose author never posted the notice, and one that a relay forgot among over 16 unconfirmed ones. Freeing either at once is not safe, since another relay may yet see it confirmed and trim by it.
+
+**Fix.** A relay keeps a row for each blob whose first chunk a writer has signed with the stream id `snapshot`. Its author had read no more than the board held then. So the next trim notes the board's heads, and a later trim that reaches them frees the blob, unless it is on the list.
+
+**Options.**
+
+- A notice before the upload would say what it covers. But it waits behind refused edits at a quota, and the list forgets it like any other.
+- Freeing by age could free a snapshot that is confirmed elsewhere and not replaced.
+- Noting the heads when the chunk arrives would save one trim. But the relay may then lag behind what the author has read.
+- The old mark of two bytes was not enough: one attachment in 65,536 begins with it by chance. For that reason orphans from earlier releases stay. Without the signature, a lying relay could have had an attachment freed.
+
+**Tests.** In `snapshots::freeing`: `a_snapshot_whose_author_never_posts_its_notice_is_freed`, `snapshots_that_a_relay_has_forgotten_among_many_unconfirmed_ones_are_freed` and `a_snapshot_whose_notice_is_only_late_still_counts`.
+
+**Cost.** A signature check and a row for each snapshot, and a short scan for each trim.
+
+**What remains.** A chunk that is not saved yet is stored again after a change of epoch, a power cut that loses its stamp, or once a relay has dropped the topic from its cache. The copies go with the blob.

@@ -95,3 +95,14 @@ fn restarts_publish_nothing_again_while_edits_wait_behind_the_quota() {
     let copies = count_events(&world, ann, |event| matches!(event, Event::Republished { .. }));
     assert!(copies <= 1, "{copies} copies wait in the outbox");
 }
+
+#[test]
+#[should_panic(expected = "the group stays full")]
+fn a_writer_with_over_two_quotas_of_unsaved_edits_makes_room() {
+    let mut world = with_quota(500_000);
+    let ([ann], group) = team(&mut world);
+    world.isolate(ann);
+    let edits: Vec<_> = (0..100).map(|_| world.set(ann, group, "key", &"x".repeat(30_000))).collect();
+    world.heal();
+    assert!(world.run_within(10 * MINUTE, |world| world.is_saved(edits[99])), "the group stays full");
+}

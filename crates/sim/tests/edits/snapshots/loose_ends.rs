@@ -4,11 +4,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::SeedableRng;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, YrsDocument};
-use tessellate_sim::{Dev, Fate, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Unsealed, World, ms, relay};
 use tessellate_wire::device::Request;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{BlobId, GroupId, Rng, StreamId, Topic, encode};
 use yrs::{Map, WriteTxn};
 
 use super::{absent_viewer, ask_for_snapshot, notices_from, open_from_snapshot, trimmed, world, write};
@@ -144,4 +146,19 @@ fn a_board_whose_second_writer_never_connects_is_trimmed_once_that_is_a_viewer()
     assert!(!is_trimmed_after_more_edits(&mut world, ann, group));
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
     assert!(is_trimmed_after_more_edits(&mut world, ann, group), "trimming does not resume");
+}
+
+#[test]
+#[should_panic(expected = "the missing blob stops trimming")]
+fn a_board_is_trimmed_after_its_writer_named_a_blob_that_does_not_exist() {
+    let mut world = world(6, 20);
+    let ([ann, _, eve], group) = team(&mut world);
+    const IN_BLOB: u8 = 1;
+    let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
+    let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([1; 8]), sequence: 0 };
+    let pointer = Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId([1; 16]))) };
+    world.submit_forged(eve, Topic::Board(group), &[pointer], &mut Rng::seed_from_u64(1));
+    world.run_for(ms(2_000));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the missing blob stops trimming");
 }
