@@ -49,6 +49,8 @@ pub enum Table {
     Feed = b'f',
     /// A user whose revocations have yet to be brought to its groups.
     Carrying = b'h',
+    /// A user, to revocations that were carried before `Seatings` was complete, and so may have missed groups.
+    EarlyRounds = b'i',
     /// The log that a clean shutdown left ready to continue.
     Log = b'l',
     /// A peer, to how far its feed has been copied.

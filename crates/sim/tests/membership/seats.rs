@@ -348,8 +348,7 @@ fn a_seat_that_nobody_announced_is_found_after_every_relay_has_lost_its_disks_in
     assert_eq!(hidden.map(|group| is_seated(&mut world, bob, group, lost)), [false; 2]);
 }
 
-#[test]
-fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
+fn assert_a_hidden_seat_is_found_after_an_upgrade(revoke_by: impl FnOnce(&mut World, [Dev; 2])) {
     let mut world = World::new(14);
     let [ann, bob] = world.add_users();
     let lost = linked(&mut world, ann);
@@ -366,11 +365,34 @@ fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
     world.destroy(lost);
     world.run_for(seconds(5));
     restart_without_tables(&mut world, b"GJQ");
-
-    let change = revoke(&mut world, ann, lost);
-    world.await_outcome(ann, change).unwrap();
+    revoke_by(&mut world, [ann, lost]);
     world.run_for(seconds(60));
     assert!(!is_seated(&mut world, bob, hidden, lost));
+}
+
+#[test]
+fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
+    assert_a_hidden_seat_is_found_after_an_upgrade(|world, [ann, lost]| {
+        let change = revoke(world, ann, lost);
+        world.await_outcome(ann, change).unwrap();
+    });
+}
+
+#[test]
+fn it_is_also_found_if_nodes_restart_before_the_migration_has_reached_its_group() {
+    assert_a_hidden_seat_is_found_after_an_upgrade(|world, [ann, lost]| {
+        let change = revoke(world, ann, lost);
+        // A large store's migration outlasts the revocation's rounds. This one is kept at its first step.
+        for _ in 0..3300 {
+            for node in world.nodes() {
+                world.feed_node(node, |core| core.store_mut().delete(b"J"));
+            }
+            world.run_for(tessellate_sim::ms(190));
+        }
+        world.await_outcome(ann, change).unwrap();
+        world.nodes().into_iter().for_each(|node| world.shut_down(node));
+        world.nodes().into_iter().for_each(|node| world.start(node));
+    });
 }
 
 /// As after an upgrade from a format that lacks them.

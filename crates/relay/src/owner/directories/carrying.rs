@@ -26,8 +26,6 @@ pub struct Carrying {
     /// They take turns, so that a user with many groups holds up no other.
     rounds: VecDeque<Round>,
     has_all_seatings: bool,
-    /// Rounds that began before then, and may have missed groups.
-    to_repeat: BTreeMap<UserId, Bytes>,
     pub(super) old: OldRevocations,
 }
 
@@ -78,13 +76,13 @@ impl Carrying {
 
     pub fn start_round(
         &mut self,
-        store: &impl Store,
+        store: &mut impl Store,
         user: UserId,
         invited: Vec<GroupId>,
         revocations: Bytes,
     ) {
         if !self.has_all_seatings {
-            self.to_repeat.insert(user, revocations.clone());
+            Table::EarlyRounds.put(store, &user.0, &(user, &revocations));
         }
         // What an earlier round has left comes first, so that restarting rounds keeps no group waiting.
         let earlier = self.rounds.iter().position(|round| round.user == user);
@@ -98,9 +96,10 @@ impl Carrying {
 
     /// Takes a step of the migration, if the store needs it.
     pub fn note_old_seatings(&mut self, store: &mut impl Store) {
-        self.has_all_seatings = self.has_all_seatings || seatings::migrate(store);
-        if self.has_all_seatings {
-            for (user, revocations) in std::mem::take(&mut self.to_repeat) {
+        if !self.has_all_seatings && seatings::migrate(store) {
+            self.has_all_seatings = true;
+            for (user, revocations) in Table::EarlyRounds.values::<(UserId, Bytes)>(store) {
+                Table::EarlyRounds.delete(store, &user.0);
                 self.start_round(store, user, Vec::new(), revocations);
             }
         }

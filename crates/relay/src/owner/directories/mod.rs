@@ -26,7 +26,7 @@ impl<S: Store> Owner<S> {
                 self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, agrees))
             }
             DirectoryMessage::Carry { user, invited, revocations } => {
-                self.carrying.start_round(&self.shared.store, user, invited, revocations)
+                self.carrying.start_round(&mut self.shared.store, user, invited, revocations)
             }
         }
     }
