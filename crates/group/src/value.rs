@@ -1,16 +1,19 @@
 //! What consensus chooses for one epoch.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::epoch::{Seating, Value};
 use tessellate_wire::identity::Credential;
+use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, encode};
 
 use crate::chapter::Bookmark;
 use crate::error::require;
 use crate::history::History;
-use crate::{Action, Chapter, Chapters, Error, Intent, KeyLink, KeyPackage, RULES_VERSION, Roster};
+use crate::{Action, Chapter, Chapters, Error, Intent, KeyLink, KeyPackage, Progress, RULES_VERSION, Roster};
 
 /// Signed as a whole, since MLS's own signature leaves a commit's tags open to tampering.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,11 +234,28 @@ impl EpochValue {
 
     /// Whether it holds the committer's own request for a new root. That is how a copy which was left behind returns.
     pub fn rejoins_committer_afresh(&self) -> bool {
-        let EpochHeader { group, committer, .. } = self.header;
+        let mut rejoins = self.intents(|action| matches!(action, Action::RejoinAfresh(_)));
+        rejoins.any(|intent| intent.author() == self.header.committer)
+    }
+
+    /// The devices whose seats its waiting intents would end, by their authors' rights. It need not be valid.
+    pub fn would_unseat(&self, roster: &Roster) -> BTreeSet<DeviceId> {
+        use Action::{Leave, RemoveDevice, RemoveUser, RemoveUserKeepingLinks, Revoke};
+        let removals = self.intents(|action| {
+            matches!(action, RemoveUser(_) | RemoveUserKeepingLinks(_) | RemoveDevice(_) | Revoke(_) | Leave)
+        });
+        let waiting = removals.filter(|intent| matches!(roster.progress(intent), Progress::Waiting));
+        waiting.flat_map(|intent| roster.seats_ended_by(&intent)).collect()
+    }
+
+    /// Only those that are wanted cost a check of their signature.
+    fn intents(&self, is_wanted: impl Fn(&Action) -> bool) -> impl Iterator<Item = Intent> {
         let records = Body::from_bytes(&self.body).into_iter().flat_map(|body| body.intents);
-        let mut intents = records.filter_map(|record| Intent::parse(group, &record).ok());
-        intents
-            .any(|intent| intent.author() == committer && matches!(intent.action(), Action::RejoinAfresh(_)))
+        records.filter_map(move |record| {
+            let Ok(Record::Authored(authored)) = Record::parse(&record) else { return None };
+            decode(authored.body).ok().filter(&is_wanted)?;
+            Intent::from_authored(self.header.group, &authored).ok()
+        })
     }
 
     /// Unchecked, and without the cost of hashing the body.

@@ -299,8 +299,11 @@ impl Roster {
         // Working out a removal reads every seat.
         let is_of_another_user = matches!(intent.action(), Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user)
             if self.seat(device).is_none_or(|seat| seat.user != *user));
-        !is_of_another_user
-            && self.intended_removal(intent).is_some_and(|removal| removal.seats.contains(&device))
+        !is_of_another_user && self.seats_ended_by(intent).any(|seat| seat == device)
+    }
+
+    pub(crate) fn seats_ended_by(&self, intent: &Intent) -> impl Iterator<Item = DeviceId> + use<> {
+        self.intended_removal(intent).into_iter().flat_map(|removal| removal.seats)
     }
 
     /// What comes before epoch 0.

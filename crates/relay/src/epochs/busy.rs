@@ -21,6 +21,7 @@ use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
 use super::rows;
 use super::serving::Audience;
+use super::suspension::Suspension;
 use super::timers::LINGER;
 use super::turns::Turns;
 use super::voting::Voter;
@@ -37,6 +38,7 @@ pub struct Busy {
     pub open_vote: Option<OpenVote>,
     pub clearance: Clearance,
     pub inquiry: Inquiry,
+    pub suspension: Suspension,
     pub learner: Learner,
     pub audience: Audience,
     pub pages: Pages,
@@ -77,6 +79,7 @@ impl Busy {
             open_vote: OpenVote::load(store, id, &row, now),
             clearance: Clearance::default(),
             inquiry: Inquiry::default(),
+            suspension: Suspension::default(),
             learner: Learner::default(),
             audience: Audience::new(row.acceptor.slot()),
             turns: Turns::new(row.acceptor.state().promised.clone(), !pool.is_empty()),
@@ -106,6 +109,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_voting();
         self.tend_open_vote();
         self.tend_inquiry();
+        self.tend_suspension();
         self.tend_release();
         self.tend_pages();
         self.tend_welcomes();

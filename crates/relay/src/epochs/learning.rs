@@ -342,7 +342,7 @@ impl<H: Host> Group<'_, H> {
         learner.tally.forget_below(slot);
         self.voter.close_slot();
         self.close_vote();
-        (self.inquiry, self.clearance) = Default::default();
+        (self.inquiry, self.clearance, self.suspension) = Default::default();
         let hears = self.host.relays_in_touch(id);
         // A release waits for this node's own disk too.
         let own = self.audience.is_withholding().then(|| self.host.id());

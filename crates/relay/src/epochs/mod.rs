@@ -25,6 +25,7 @@ mod pool;
 mod rows;
 pub(crate) mod seatings;
 mod serving;
+mod suspension;
 mod sweep;
 pub(crate) mod timers;
 mod turns;
@@ -70,6 +71,7 @@ pub struct Epochs {
     busy: Map<GroupId, Box<Busy>>,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
+    suspended: VecDeque<GroupId>,
     questions: VecDeque<(DirectoryCheck, Vec<Assumption>)>,
     dropped: u64,
     pub time_to_commit: Histogram,
@@ -115,6 +117,7 @@ impl Epochs {
             busy: Map::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
+            suspended: VecDeque::new(),
             questions: VecDeque::new(),
             dropped: 0,
             time_to_commit: Histogram::default(),
@@ -454,6 +457,7 @@ impl Epochs {
         if group.merging.has_inherited || group.is_recovered() {
             self.inheriting.values_mut().for_each(|inheriting| inheriting.handle_merged(host, id));
         }
+        self.suspended.extend(std::mem::take(&mut busy.suspension.is_new).then_some(id));
         self.questions.extend(busy.clearance.questions.drain(..));
         if let Some(at) = busy.wake_at {
             self.timers.insert((at, id));

@@ -23,6 +23,9 @@ pub const LINGER: Duration = Duration::from_secs(4);
 pub const WITHHOLDING: Duration = Duration::from_millis(2000);
 /// After a time without a majority: a group is served again although the peers have not told its newest epoch.
 pub const LONGEST_BRIEFING: Duration = Duration::from_millis(2000);
+/// After a proposal that removes a device has led to no epoch: the device is served again. A commit by three relays
+/// has had its time.
+pub const LONGEST_SUSPENSION: Duration = LONG_SILENCE.saturating_mul(2);
 /// A group may tell another stranger that it has no seat, which takes a signature at each relay.
 pub const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 /// An intent that several epochs have passed over is being censored.

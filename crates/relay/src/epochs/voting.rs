@@ -380,6 +380,9 @@ impl<H: Host> Group<'_, H> {
             if !pending.is_checked {
                 return true;
             }
+            if choice.ballot >= self.row.acceptor.ballot() {
+                self.suspend_unseated(choice, value);
+            }
             let may_object = is_free_choice(accept) && !self.has_voted_for(accept);
             if let Some(reason) = self.objection(value).filter(|_| may_object) {
                 if let Some(session) = self.turns.session().filter(|_| pending.from == self.host.id()) {

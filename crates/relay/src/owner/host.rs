@@ -11,12 +11,13 @@ use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{
-    Clock, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic, encode,
+    Clock, DeviceId, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic, encode,
 };
 
-use super::Owner;
 use super::durable::WhenSynced;
+use super::revocations::SUSPENDED;
 use super::serving::audiences::{Audiences, Seat};
+use super::{Owner, Shared};
 use crate::context::Context;
 use crate::epochs::{self, Access, Caller, Epochs, FEW_EPOCHS, Host, Learned};
 use crate::job::Work;
@@ -41,6 +42,9 @@ impl<S: Store> Owner<S> {
         while let Some(learned) = self.shared.epochs.poll_learned() {
             self.enter_epoch(&learned);
         }
+        while let Some(group) = self.shared.epochs.poll_suspended() {
+            self.evict(group, SUSPENDED, |shared, device| shared.epochs.is_suspended(group, device));
+        }
         self.ask_directories();
     }
 
@@ -54,7 +58,8 @@ impl<S: Store> Owner<S> {
         self.feed.note_change(&mut self.shared, &board);
         if standing.is_deleted || revoked_in.is_some() {
             self.shared.topic(&board).access.clear();
-            self.evict_removed(group, standing.epoch);
+            let refusal = Refusal::NotMember { epoch: Some(standing.epoch) };
+            self.evict(group, refusal, |shared, device| shared.access(group, device) < Access::Read);
             self.copies.note_revoked(group);
             match revoked_in.filter(|_| !standing.is_deleted) {
                 Some(epoch) => self.raise_fence(group, epoch),
@@ -65,17 +70,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn evict_removed(&mut self, group: GroupId, epoch: u64) {
+    fn evict(&mut self, group: GroupId, refusal: Refusal, is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool) {
         let topic = Topic::Board(group);
         for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
-            if seat != Seat::Waiting && self.shared.access(group, caller.device) < Access::Read {
+            if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
                 self.shared.audiences.seat(topic, caller, Seat::Waiting);
-                self.shared.refuse(
-                    caller.session,
-                    topic,
-                    Operation::Subscribe,
-                    Refusal::NotMember { epoch: Some(epoch) },
-                );
+                self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal.clone());
             }
         }
     }

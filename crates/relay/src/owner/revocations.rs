@@ -14,6 +14,9 @@ use super::shared::Shared;
 use crate::epochs::Access;
 use crate::timers::SILENCE;
 
+/// For a reader whose removal may be committing.
+pub(super) const SUSPENDED: Refusal = Refusal::Later { retry_ms: 200 };
+
 impl<S: Store> Owner<S> {
     /// A node that may have missed a removal takes and serves none of the group's records until it has asked.
     pub(super) fn check_briefed(&mut self, group: GroupId) -> Result<(), Refusal> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
+use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::peer::PeerMessage;
 
 use crate::late_relays::{handed_to, is_epoch_news_for, with_eve_at_relay_4};
@@ -93,16 +94,42 @@ fn the_removed_device_cannot_fetch_the_cuts_edits_once_it_heals() {
     assert_eve_is_handed_nothing(world, [ann, bob, eve], group);
 }
 
-/// Relay 4 never loses its majority, and so asks nothing. Its peers' news of the epoch is late.
-#[test]
-#[should_panic(expected = "the removed device was handed edits")]
-fn a_relay_that_is_only_late_hands_the_removed_device_nothing_after_the_commit() {
+/// Relay 4 never loses its majority, and so asks nothing.
+fn remove_eve_while_relay_4_hears_late(is_late: fn(&EpochPeerMessage) -> bool) {
     let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(1);
-    world.tamper(
-        |packet| if is_epoch_news_for(packet, relay(4)) { Fate::Delay(ms(1500)) } else { Fate::Deliver },
-    );
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Epoch(news)) if is_epoch_news_for(packet, relay(4)) && is_late(news) => {
+            Fate::Delay(ms(1500))
+        }
+        _ => Fate::Deliver,
+    });
     let earlier = world.group(ann, group).unwrap().epoch;
     world.change(ann, group, Change::Remove { user: world.user(eve) });
     world.run_until("it has committed", |world| world.group(ann, group).unwrap().epoch > earlier);
     assert_eve_is_handed_nothing(world, [ann, bob, eve], group);
+}
+
+#[test]
+fn a_relay_that_has_the_proposal_hands_the_removed_device_nothing_however_late_it_learns_the_epoch() {
+    remove_eve_while_relay_4_hears_late(|news| !matches!(news, EpochPeerMessage::Accept { .. }));
+}
+
+#[test]
+#[should_panic(expected = "the removed device was handed edits")]
+fn a_relay_that_is_only_late_hands_the_removed_device_nothing_after_the_commit() {
+    remove_eve_while_relay_4_hears_late(|_| true);
+}
+
+#[test]
+fn a_device_whose_removal_cannot_commit_is_served_again() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(1);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Assents { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(ms(500));
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    world.set(bob, group, "key", "1");
+    assert!(world.run_within(ms(15_000), |world| world.board(eve, group).contains_key("key")));
 }

@@ -13,6 +13,7 @@ use super::audiences::Seat;
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
+use crate::owner::revocations::SUSPENDED;
 use crate::owner::space::allowances::charge_group;
 use crate::timers::RATE_BURST;
 
@@ -76,6 +77,9 @@ impl<S: Store> Owner<S> {
         match topic {
             Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => {
                 self.check_access(caller, group, Access::Read)?;
+                if self.shared.epochs.is_suspended(group, caller.device) {
+                    return Err(SUSPENDED);
+                }
                 let is_sure = self.shared.with_epochs(|epochs, host| epochs.knows_readers(host, group));
                 if is_sure { Ok(()) } else { Err(Refusal::Later { retry_ms: 200 }) }
             }
