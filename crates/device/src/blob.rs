@@ -343,7 +343,7 @@ impl Download {
         if !is_wanted || core.authority(group, &header) == Authority::Never {
             return true;
         }
-        core.hear_of_epoch(group, header.epoch);
+        core.hear_of_epoch(group, header.epoch, None);
         let Some(key) = core.content_key(group, header.epoch) else { return false };
         let is_bound = !header.is_of_unbound(blob);
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {

@@ -283,7 +283,7 @@ impl<S: Store> Core<S> {
         self.membership.authority(&mut self.context, group, header.author, header.epoch)
     }
 
-    pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64) {
-        self.membership.handle_epoch_heard(&mut self.context, group, epoch);
+    pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64, from: Option<RelayId>) {
+        self.membership.handle_epoch_heard(&mut self.context, group, epoch, from);
     }
 }

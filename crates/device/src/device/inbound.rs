@@ -76,6 +76,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
+                ToDevice::Witness(witness)
+                    if !context.link.is_session(connection) && witness.relay == node.relay =>
+                {
+                    self.outbox.handle_witness(&mut self.core, &witness, true)
+                }
                 _ if !context.link.is_session(connection) => {}
                 ToDevice::Restart => {
                     context.link.handle_restart(context.clock.now);
@@ -171,6 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_attachment_witness(&witness);
                 let (core, topic) = (&mut self.core, witness.statement.topic);
                 let is_open = topic.group().is_some_and(|group| self.boards.contains_key(&group));
+                self.outbox.handle_witness(core, &witness, false);
                 self.closed_boards.handle_witness(core, &witness, is_open);
                 core.membership.handle_witness(&mut core.context, &witness);
                 if let Topic::Board(group) = topic

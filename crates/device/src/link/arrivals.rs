@@ -25,7 +25,9 @@ impl Link {
     /// The greeting leaves at the end of the turn, with the first requests if the connection is the session by then.
     pub fn handle_challenge(&mut self, id: ConnectionId, hello: impl FnOnce() -> ToRelay, now: Time) {
         let is_it = |one: &&mut Connection| one.id == id && one.stage < Stage::Greeted;
-        let Some(connection) = self.candidates.iter_mut().find(is_it) else { return };
+        let Some(connection) = self.candidates.iter_mut().chain(&mut self.consultant).find(is_it) else {
+            return;
+        };
         connection.send(&hello(), &mut self.outputs);
         connection.ping(now);
         connection.stage = Stage::Greeted;
@@ -105,6 +107,7 @@ impl Link {
         if self.standby.take_if(|standby| standby.id == id).is_some() {
             self.standby_at = None;
         }
+        self.consultant.take_if(|consultant| consultant.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
         self.gateways.note_failure(node);
         let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);

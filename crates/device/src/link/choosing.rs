@@ -92,7 +92,8 @@ impl Link {
                         // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
                     }
-                    self.connect(node, now);
+                    let candidate = self.open(node, now);
+                    self.candidates.push(candidate);
                 }
                 None => {
                     self.relays.pause(relay, now, rng);
@@ -100,10 +101,21 @@ impl Link {
                 }
             }
         }
-        self.is_cut_off |= self.in_use().is_some_and(|own| {
-            own.reach() != Condition::Ready
-                && own.node.relay.others().all(|other| self.relays.has_missed(other))
-        });
+        self.tend_consulting(federation, now, rng);
+        self.is_cut_off |= self.cut_off_at().is_some_and(|at| at <= now);
+    }
+
+    /// When every other relay will have failed a dial, or left one without any answer, if the own one has no majority.
+    fn cut_off_at(&self) -> Option<Time> {
+        let own = self.in_use().filter(|own| own.reach() != Condition::Ready)?;
+        let dialled_at = |relay| {
+            let mut silent = self.candidates.iter().filter(|one| one.stage == Stage::Dialled);
+            silent.find(|one| one.node.relay == relay).map(|one| one.heard_at)
+        };
+        let mut hopeful = own.node.relay.others().filter(|other| !self.relays.has_missed(*other));
+        hopeful.try_fold(Time(0), |at, other| {
+            Some(at.max(dialled_at(other)? + STEP_WITHIN + 3 * own.round_trip))
+        })
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
@@ -113,7 +125,7 @@ impl Link {
             [self.overdue_at(now), Some(session.settles_at), Some(self.review_at), self.relays.visit_ends()]
                 .into_iter()
                 .chain(avoided)
-                .chain([self.standby_at, self.standby_ping_due()])
+                .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
         });
         let changes = changes.flatten().filter(|at| now < *at);
         expiries.chain(changes).chain(self.ping_due(now)).chain(self.next_dial(now).map(|(at, _)| at)).min()
@@ -217,7 +229,13 @@ impl Link {
             (_, hearsay) => self.relays.as_candidate(relay, hearsay.unwrap_or(Condition::Ready), now),
         };
         let free = wanted().filter(|relay| free_at(*relay) <= at);
-        let to_relay = choose(None, free.map(|relay| (relay, expected(relay)))).map(|relay| (at, relay));
+        // Those that have missed take turns. After a long backoff the nearest would otherwise be dialled every time.
+        let to_relay =
+            match free.clone().all(|relay| self.relays.has_missed(relay)) && condition > Condition::Ready {
+                true => free.min_by_key(|relay| self.relays.free_at(*relay, Duration::ZERO)),
+                false => choose(None, free.map(|relay| (relay, expected(relay)))),
+            };
+        let to_relay = to_relay.map(|relay| (at, relay));
         to_relay.into_iter().chain(to_gateway).min_by_key(|(at, _)| *at)
     }
 
@@ -295,11 +313,11 @@ impl Link {
         }
     }
 
-    fn connect(&mut self, node: NodeId, now: Time) {
+    pub(super) fn open(&mut self, node: NodeId, now: Time) -> Connection {
         self.connections += 1;
         let id = ConnectionId(self.connections);
-        self.candidates.push(Connection::new(id, node, now));
         self.outputs.push_back(Output::Connect { connection: id, node });
+        Connection::new(id, node, now)
     }
 
     fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
@@ -328,6 +346,7 @@ impl Link {
         (self.session, self.is_awaited) = (Some(session), false);
         self.close_candidates(|_| true);
         self.drop_standby();
+        self.stop_consulting();
         self.relays.unpause(relay);
         self.gateways.handle_session(relay);
         (self.calm_at, self.reviews, self.review_at) =

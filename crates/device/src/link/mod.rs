@@ -7,18 +7,19 @@ mod arrivals;
 mod backoff;
 mod choosing;
 mod connection;
+mod consulting;
 mod gateways;
 mod relays;
 mod session;
 mod standby;
 mod timers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessellate_wire::budget::Budget;
 use tessellate_wire::device::{Pong, Request, ToRelay};
-use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Time};
 
 pub(crate) use self::arrivals::dismissal;
 use self::backoff::Backoff;
@@ -45,6 +46,11 @@ pub(crate) struct Link {
     standby: Option<Connection>,
     /// When to dial one.
     standby_at: Option<Time>,
+    /// A connection that is open only for `questions`.
+    consultant: Option<Connection>,
+    /// The groups whose epoch a second relay is to be asked for, and when the last was added.
+    questions: BTreeSet<GroupId>,
+    consulted_at: Time,
     connections: u64,
     relays: Relays,
     gateways: Gateways,
@@ -205,6 +211,7 @@ impl Link {
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);
         self.drop_standby();
+        self.stop_consulting();
         self.relays.doubt_everything();
         for relay in RelayId::ALL {
             self.relays.unpause(relay);
@@ -296,6 +303,7 @@ impl Link {
         self.candidates
             .iter_mut()
             .chain(&mut self.standby)
+            .chain(&mut self.consultant)
             .for_each(|connection| connection.flush(&mut self.outputs));
     }
 
@@ -303,6 +311,7 @@ impl Link {
     pub fn shut_down(&mut self) {
         self.outputs.retain(|output| matches!(output, Output::Close { .. }));
         self.drop_standby();
+        self.stop_consulting();
         self.candidates.extend(self.session.take().map(|session| session.connection));
         self.close_candidates(|_| true);
     }
@@ -312,7 +321,7 @@ impl Link {
     }
 
     fn all(&self) -> impl Iterator<Item = &Connection> {
-        self.in_use().into_iter().chain(&self.candidates).chain(&self.standby)
+        self.in_use().into_iter().chain(&self.candidates).chain(&self.standby).chain(&self.consultant)
     }
 
     fn word(&self) -> Option<Pong> {
@@ -325,6 +334,7 @@ impl Link {
             .into_iter()
             .chain(&mut self.candidates)
             .chain(&mut self.standby)
+            .chain(&mut self.consultant)
             .find(|connection| connection.id == id)
     }
 

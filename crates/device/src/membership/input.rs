@@ -5,7 +5,7 @@ use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Hash, Refusal, Topic};
+use tessellate_wire::{GroupId, Hash, Refusal, RelayId, Topic};
 
 use super::group::Group;
 use super::{Event, Host, Membership, Shared, Status};
@@ -143,7 +143,6 @@ impl Membership {
         }
     }
 
-    /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
     pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
         if let Topic::Board(group) = witness.statement.topic
             && self.groups.get(group).is_some_and(|group| group.has_asked_for(witness))
@@ -153,11 +152,18 @@ impl Membership {
         }
     }
 
-    pub fn handle_epoch_heard(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
+    /// A relay, or else a record, says that at least this epoch exists. Cheap if it is not news.
+    pub fn handle_epoch_heard(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        epoch: u64,
+        from: Option<RelayId>,
+    ) {
         if self.group(group).is_some_and(|info| info.epoch < epoch)
             && let Some(group) = self.groups.touch(group)
         {
-            group.note_rumour(host.clock().now, epoch);
+            group.note_rumour(host.clock().now, from, epoch);
         }
     }
 

@@ -69,7 +69,7 @@ impl Membership {
         if let Some(key) = self.groups.get(group)?.newest_key(epoch) {
             return Some(key);
         }
-        self.handle_epoch_heard(host, group, epoch);
+        self.handle_epoch_heard(host, group, epoch, None);
         self.groups.consult(group)?.member(host, &self.shared.account)?.key(epoch)
     }
 

@@ -21,7 +21,7 @@ pub const MOVE_INTERVAL: Duration = Duration::from_secs(30);
 pub const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 /// After joining: new key packages are published, in one list for all the groups joined meanwhile.
 pub const REFILL_DELAY: Duration = Duration::from_secs(10);
-/// After a rumour of an epoch has come to nothing: rumours stop the device from sealing again.
+/// After a rumour of an epoch has come to nothing: those from its source stop the device from sealing again.
 pub const SCEPTICISM: Duration = Duration::from_secs(600);
 /// A directory that a committer has vetted with is asked for again, since a device may have been revoked meanwhile.
 pub const FRESH_FOR: Duration = Duration::from_secs(10);

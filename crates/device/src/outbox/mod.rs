@@ -9,6 +9,7 @@ mod queue;
 mod recall;
 mod receipts;
 mod refusals;
+mod second_opinion;
 mod set_aside;
 mod timers;
 mod upload_window;
@@ -29,6 +30,7 @@ use self::entry::Entry;
 use self::queue::{Awaited, Clearance, Queue};
 pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
+use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
 use crate::blob_name::Name;
 use crate::context::{Context, Core, Errand, Standing};
@@ -78,6 +80,7 @@ impl Outbox {
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
+        outbox.queues.values_mut().for_each(|queue| queue.opinion.backlog_at = Some(context.now()));
         outbox.load_gates(context);
         outbox.load_proofs(context);
         outbox.load_holders(context);
@@ -261,7 +264,7 @@ impl Outbox {
         self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
-            queue.held = Vec::new();
+            (queue.held, queue.opinion.question) = Default::default();
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
@@ -358,6 +361,7 @@ impl Outbox {
                 && core.context.is_due(topic, queue.paused_until)
             {
                 let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
+                let key = key.filter(|_| !queue.awaits_opinion(&mut core.context));
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
                     if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
@@ -374,11 +378,15 @@ impl Outbox {
                 }
                 queue.check_receipts(&mut core.context);
             }
+            queue.consult_if_unsigned(&mut core.context);
             if core.context.carrier.untaken(topic) > 0 {
                 self.awaiting_link.insert(topic);
             }
         }
         queue.has_backlog = queue.has_unsent();
+        if !queue.has_backlog {
+            (queue.opinion.backlog_at, queue.opinion.question) = (None, None);
+        }
         self.tidy(core, topic);
     }
 
@@ -387,7 +395,9 @@ impl Outbox {
         if let Some(group) = topic.group().filter(|_| !matches!(cargo, Cargo::Record(_))) {
             context.sending.entry(group).or_default();
         }
-        self.queues.entry(topic).or_insert_with(|| Queue::new(topic)).push(row, cargo, ticket);
+        let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
+        queue.push(row, cargo, ticket);
+        queue.opinion.backlog_at.get_or_insert(context.now() + BACKLOG_AFTER);
         if matches!(topic, Topic::Blob(..)) {
             self.uploads.insert(topic, false);
         }

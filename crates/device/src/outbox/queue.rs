@@ -11,6 +11,7 @@ use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 use super::entry::{Cargo, Entry};
 use super::making_room::Room;
 use super::recall::Recall;
+use super::second_opinion::Opinion;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
 use crate::agenda::{doubled, jittered};
 use crate::carrier::Carrier;
@@ -53,6 +54,7 @@ pub(super) struct Queue {
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
+    pub opinion: Opinion,
     /// See [`super::Outbox::held`]. It is of this session.
     pub held: Heads,
     /// Entries before this index have been sent in this pass.
@@ -99,6 +101,7 @@ impl Queue {
             room: Room::default(),
             has_backlog: false,
             recall: Recall::default(),
+            opinion: Opinion::default(),
             held: Vec::new(),
             sent: 0,
             saved: 0,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessellate_group::SealStamp;
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
@@ -125,15 +126,27 @@ impl Outbox {
         for (leaf, digest) in &proof.records.leaves {
             let Some(&(topic, row)) = self.awaited.get(digest) else { continue };
             let is_light = self.is_light(topic);
-            let Some(queue) = self.queues.get_mut(&topic) else { continue };
             let covering = proof.receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
             let signers: RelaySet = covering.map(|receipt| receipt.relay).collect();
             core.context.agenda.touch(topic);
+            if let Some(group) =
+                topic.group().filter(|_| signers.len() >= SAVED_RELAYS && matches!(topic, Topic::Blob(..)))
+            {
+                // The board's edits may be waiting for this upload.
+                self.queues
+                    .get_mut(&Topic::Board(group))
+                    .into_iter()
+                    .for_each(|board| board.opinion.renew(core.context.now()));
+            }
+            let Some(queue) = self.queues.get_mut(&topic) else { continue };
+            if signers.len() >= SAVED_RELAYS {
+                queue.opinion.renew(core.context.now());
+            }
             if let Some(group) = topic.group()
-                && proof.receipts.iter().any(|receipt| receipt.statement.stale.contains(leaf))
                 && let Some(epoch) = queue.sealed_epoch(row)
             {
-                core.hear_of_epoch(group, epoch + 1);
+                let knowing = proof.receipts.iter().filter(|receipt| receipt.statement.stale.contains(leaf));
+                knowing.for_each(|receipt| core.hear_of_epoch(group, epoch + 1, Some(receipt.relay)));
             }
             let Some(entry) = queue.credit(&mut core.context, row, signers) else { continue };
             let now = core.context.now();

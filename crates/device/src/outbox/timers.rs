@@ -14,3 +14,11 @@ pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
 pub const SWAMPED_WAIT: Duration = Duration::from_secs(15);
 /// A chunk is saved this much later than it can be: the upload window shrinks, since edits wait as long.
 pub const TOLERATED: Duration = Duration::from_millis(25);
+/// An edit has no second receipt, or a question about a backlog no answer: a second relay is asked directly.
+pub const CONSULT_AFTER: Duration = Duration::from_secs(1);
+/// It is asked again.
+pub const CONSULT_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// Edits have waited to be sent, with no word from another relay: they are sealed only after one has named its epoch.
+pub const BACKLOG_AFTER: Duration = Duration::from_secs(5);
+/// None has: they are sealed anyway, since edits must go on with one relay.
+pub const SECOND_OPINION_WITHIN: Duration = Duration::from_millis(2500);

@@ -61,7 +61,11 @@ impl ClosedBoards {
             && Some(witness.relay) != core.context.relay()
             && witness.is_current(core.context.federation())
         {
-            witness.statement.epoch.into_iter().for_each(|epoch| core.hear_of_epoch(group, epoch));
+            witness
+                .statement
+                .epoch
+                .into_iter()
+                .for_each(|epoch| core.hear_of_epoch(group, epoch, Some(witness.relay)));
             if !is_open && !self.changed.contains(&group) {
                 self.handle_heads(&mut core.context, group, &witness.statement.heads);
             }

@@ -132,7 +132,7 @@ impl Witnesses {
             return;
         }
         if let (Some(group), Some(epoch)) = (witness.statement.topic.group(), witness.statement.epoch) {
-            core.hear_of_epoch(group, epoch);
+            core.hear_of_epoch(group, epoch, Some(witness.relay));
         }
         round.answers.push(witness);
         if round.answers.len() == SAVED_RELAYS {

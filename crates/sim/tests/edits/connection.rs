@@ -170,6 +170,27 @@ fn a_device_that_finds_no_majority_says_so_and_goes_on_saving() {
     });
 }
 
+/// Relays 1 and 2 come into reach later, and are a gain over a relay that is alone.
+#[test]
+fn a_device_among_silent_relays_soon_says_that_it_is_cut_off_and_a_move_does_not_end_that() {
+    let mut world = World::new(3);
+    let ([ann], group) = team(&mut world);
+    world.set(ann, group, "key", "1");
+    world.run_for(ms(500));
+    world.partition(&[relay(0).into(), ann.into()]);
+    world.partition(&[relay(1).into(), relay(2).into()]);
+    let began = world.now();
+    let is_cut_off = |world: &World| matches!(world.device(ann).connectivity(), Connectivity::CutOff { .. });
+    world.run_until("it is cut off", |world| is_cut_off(world));
+    let took = world.now() - began;
+    assert!(took < ms(4000), "it said so after {took:?}");
+    world.heal();
+    world.partition(&[relay(0).into(), relay(1).into(), relay(2).into(), ann.into()]);
+    (1..3).for_each(|seat| world.cut(relay(0), relay(seat)));
+    assert!(!world.run_within(ms(40_000), |world| !is_cut_off(world)), "it called itself online");
+    assert_ne!(relay_of(&world, ann), Some(relay(0)));
+}
+
 #[test]
 fn forged_receipts_save_nothing_and_drive_the_device_away() {
     let mut world = World::new(4);
@@ -356,4 +377,18 @@ fn a_device_learns_new_keys_from_a_relay_that_it_is_still_moving_to() {
     assert_eq!(world.device(ann).federation().generation, 0);
     move_to(&mut world, ann, relay(1));
     assert_eq!(world.device(ann).federation().generation, 1);
+}
+
+#[test]
+fn a_device_that_has_long_been_offline_finds_the_one_relay_in_reach() {
+    for seat in 0..5 {
+        let mut world = World::new(5);
+        let ([ann], _) = team(&mut world);
+        world.isolate(ann);
+        world.run_for(Duration::from_secs(120));
+        world.heal();
+        pin(&mut world, ann, relay(seat));
+        let is_found = world.run_within(Duration::from_secs(120), |world| relay_of(world, ann).is_some());
+        assert!(is_found, "it never dialled relay {seat}");
+    }
 }

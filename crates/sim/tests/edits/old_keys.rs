@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
-use tessellate_wire::Topic;
-use tessellate_wire::device::Request;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
+use tessellate_wire::{GroupId, Topic};
 
 use crate::late_relays::{is_epoch_news_for, make_relay_4_say_it_is_busy};
-use crate::{meter, move_to, request_from, team};
+use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
 
 fn count_sealed_in<const N: usize>(world: &mut World, epoch: u64, senders: [Dev; N]) -> Rc<Cell<usize>> {
     meter(world, move |packet| match senders.iter().find_map(|sender| request_from(packet, *sender)) {
@@ -125,17 +125,13 @@ fn a_device_whose_store_fails_has_no_word_of_a_removal_left_to_give() {
 }
 
 /// The sender cannot tell such a relay from a sound one until it has asked others, so only the time can be bounded.
-fn assert_the_old_key_ends_soon_at_a_relay_that_tells(lies: &[Lie]) {
-    let mut world = World::new(4);
+fn assert_the_old_key_ends_soon_at_a_relay_that_tells(mut world: World, lies: &[Lie]) {
     let ([ann, bob, eve], group) = team(&mut world);
     [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
-    world.make_liar(relay(4), lies, 1.0);
-    let earlier = world.group(ann, group).unwrap().epoch;
-    world.change(ann, group, Change::Remove { user: world.user(eve) });
-    world.run_until("the removal commits", |world| world.group(ann, group).unwrap().epoch > earlier);
+    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, lies);
     let (committed_at, mut last_old) = (world.now(), Duration::ZERO);
     let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
-    while world.now() < committed_at + ms(15_000) {
+    while world.now() < committed_at + ms(15_000).max(last_old + ms(5000)).min(ms(120_000)) {
         world.set(bob, group, "typing", "1");
         world.run_for(ms(100));
         if sealed_in_old.take() > 0 {
@@ -150,11 +146,83 @@ fn assert_the_old_key_ends_soon_at_a_relay_that_tells(lies: &[Lie]) {
 
 #[test]
 fn a_sender_whose_relay_ignores_the_removal_soon_gives_up_the_old_key() {
-    assert_the_old_key_ends_soon_at_a_relay_that_tells(&[Lie::IgnoreRemovals]);
+    assert_the_old_key_ends_soon_at_a_relay_that_tells(World::new(4), &[Lie::IgnoreRemovals]);
+}
+
+#[test]
+fn a_sender_whose_relay_hides_all_word_of_the_removal_soon_gives_up_the_old_key() {
+    assert_the_old_key_ends_soon_at_a_relay_that_tells(World::new(4), &[Lie::IgnoreRemovals, Lie::Withhold]);
 }
 
 #[test]
 #[should_panic(expected = "kept the old key in use")]
-fn a_sender_whose_relay_hides_all_word_of_the_removal_soon_gives_up_the_old_key() {
-    assert_the_old_key_ends_soon_at_a_relay_that_tells(&[Lie::IgnoreRemovals, Lie::Withhold]);
+fn a_sender_whose_relay_also_feigns_overload_soon_gives_up_the_old_key() {
+    let mut world = World::new(4);
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Pong(pong)) = &mut packet.message
+            && packet.from.relay() == Some(relay(4))
+        {
+            pong.busy = relay(4).others().collect();
+            pong.swamped = pong.busy;
+        }
+        Fate::Deliver
+    });
+    assert_the_old_key_ends_soon_at_a_relay_that_tells(world, &[Lie::IgnoreRemovals, Lie::Withhold]);
+}
+
+/// Returns the epoch before.
+fn remove_eve_behind_a_liar(world: &mut World, [ann, _, eve]: [Dev; 3], group: GroupId, lies: &[Lie]) -> u64 {
+    world.make_liar(relay(4), lies, 1.0);
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_until("the removal commits", |world| world.group(ann, group).unwrap().epoch > earlier);
+    earlier
+}
+
+fn assert_no_backlog_has_the_old_key_at_a_relay_that_tells(lies: &[Lie]) {
+    let mut world = World::new(5);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, bob, relay(4));
+    (0..5).for_each(|seat| world.cut(bob, relay(seat)));
+    world.run_for(ms(15_000));
+    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, lies);
+    world.set(bob, group, "offline", "1");
+    world.run_for(ms(6000));
+    let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
+    world.heal();
+    pin(&mut world, bob, relay(4));
+    world.run_until("it is back", |world| relay_of(world, bob) == Some(relay(4)));
+    world.heal();
+    await_key(&mut world, ann, group, "offline");
+    assert_eq!(sealed_in_old.get(), 0, "{lies:?} got a backlog under the old key");
+}
+
+#[test]
+fn a_device_that_returns_to_a_relay_that_ignores_the_removal_seals_no_backlog_with_the_old_key() {
+    assert_no_backlog_has_the_old_key_at_a_relay_that_tells(&[Lie::IgnoreRemovals]);
+}
+
+#[test]
+fn nor_does_it_if_that_relay_also_hides_what_the_others_say() {
+    assert_no_backlog_has_the_old_key_at_a_relay_that_tells(&[Lie::IgnoreRemovals, Lie::Withhold]);
+}
+
+#[test]
+fn a_false_rumour_makes_no_sender_ignore_a_true_one() {
+    let mut world = World::new(6);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.act(bob, |core| {
+        core.with_membership(|membership, host| {
+            membership.handle_epoch_heard(host, group, 1 << 30, Some(relay(4)))
+        })
+    });
+    world.run_for(ms(120_000));
+    move_to(&mut world, bob, relay(4));
+    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, &[Lie::IgnoreRemovals]);
+    let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
+    for _ in 0..50 {
+        world.set(bob, group, "typing", "1");
+        world.run_for(ms(100));
+    }
+    assert!(sealed_in_old.get() <= 5, "{} edits were sealed with the old key", sealed_in_old.get());
 }

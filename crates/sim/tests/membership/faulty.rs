@@ -229,7 +229,7 @@ fn word_of_an_epoch_that_does_not_exist_stops_edits_only_for_a_while() {
     let (mut world, group, [ann, bob, ..]) = group_of_four(1);
     let lie = |world: &mut World| {
         world.act(ann, |core| {
-            core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30))
+            core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30, None))
         });
     };
     lie(&mut world);

@@ -263,7 +263,7 @@ impl Replica {
                 match core.authority(self.group, &record.header) {
                     Authority::Never => return None,
                     Authority::Unknown => {
-                        core.hear_of_epoch(self.group, record.header.epoch);
+                        core.hear_of_epoch(self.group, record.header.epoch, None);
                         self.early = (core.epoch(self.group), self.early_bytes(core) + arrival.record.len());
                     }
                     Authority::Holds if is_fresh && sequence <= next => {

@@ -14,9 +14,9 @@ use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
 use super::replica::kept_epoch;
+use super::rumours::{Rumours, Source};
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
-use crate::membership::timers::SCEPTICISM;
 use crate::membership::{Host, Status};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
@@ -31,11 +31,8 @@ const CARRIED_BYTES: usize = 256 << 10;
 pub(super) struct CatchUp {
     /// A newer epoch that the device's own relay says it holds.
     offer: Option<u64>,
-    /// A newer epoch that a record, a receipt, a witness or an earlier relay has named.
-    rumour: Option<u64>,
-    /// Counted across epochs, or a member could keep a rumour alive by committing now and then.
-    fetches_for_rumour: u32,
-    sceptical_until: Option<Time>,
+    /// Newer epochs that records, receipts, witnesses or earlier relays have named.
+    rumours: Rumours,
     /// With which relays were last asked about the rumour.
     nonce: Option<u64>,
     denials: RelaySet,
@@ -51,7 +48,7 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn is_behind(&self) -> bool {
-        self.offer.is_some() || self.rumour.is_some() && self.sceptical_until.is_none()
+        self.offer.is_some() || self.rumours.is_any_believed()
     }
 
     pub fn may_seal(&self) -> bool {
@@ -59,7 +56,7 @@ impl CatchUp {
     }
 
     pub fn handle_connected(&mut self) {
-        self.rumour = self.rumour.max(self.offer.take());
+        self.offer.take().into_iter().for_each(|epoch| _ = self.rumours.add(None, epoch));
         self.retry.hasten();
         self.carried = None;
     }
@@ -77,17 +74,18 @@ impl CatchUp {
         self.offer.take_if(|offered| *offered <= epoch);
         self.checkpoints.forget_through(epoch);
         self.removals.forget_through(epoch);
-        if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
-            self.fetches_for_rumour = 0;
-        }
+        self.rumours.handle_entered(epoch);
         (self.retry, self.nonce, self.denials) = Default::default();
     }
 }
 
 impl Group {
-    pub fn note_rumour(&mut self, now: Time, epoch: u64) {
-        self.catch_up.sceptical_until.take_if(|until| now >= *until);
-        self.catch_up.rumour = self.catch_up.rumour.max(self.if_newer(epoch));
+    pub fn note_rumour(&mut self, now: Time, source: Source, epoch: u64) {
+        self.catch_up.rumours.forgive(now);
+        if self.if_newer(epoch).is_some_and(|epoch| self.catch_up.rumours.add(source, epoch)) {
+            // What relays denied before may have come true since.
+            (self.catch_up.nonce, self.catch_up.denials) = Default::default();
+        }
     }
 
     pub fn has_asked_for(&self, witness: &Witness) -> bool {
@@ -128,13 +126,17 @@ impl Group {
     pub(super) fn advance_catch_up(&mut self, context: &mut Context) -> Option<Time> {
         let (group, from) = (self.id(), self.info().epoch + 1);
         let catch_up = &mut self.catch_up;
-        catch_up.offer.or(catch_up.rumour)?;
+        if catch_up.offer.is_none() && catch_up.rumours.is_empty() {
+            return None;
+        }
         if catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
-            catch_up.fetches_for_rumour += u32::from(catch_up.offer.is_none());
-            if catch_up.fetches_for_rumour > FETCHES_PER_RUMOUR {
-                let sceptical_until = Some(context.host.clock().now + SCEPTICISM);
-                *catch_up = CatchUp { sceptical_until, carried: catch_up.carried, ..CatchUp::default() };
-                return None;
+            if catch_up.offer.is_none() {
+                catch_up.rumours.note_fetch(FETCHES_PER_RUMOUR, context.host.clock().now);
+                if catch_up.rumours.is_empty() {
+                    let rumours = std::mem::take(&mut catch_up.rumours);
+                    *catch_up = CatchUp { rumours, carried: catch_up.carried, ..CatchUp::default() };
+                    return None;
+                }
             }
             let fruitless = catch_up.retry.attempts() - 1;
             let patience = if catch_up.offer.is_some() { FETCHES_PER_OFFER } else { FETCHES_PER_RELAY };

@@ -19,6 +19,7 @@ mod parting_keys;
 mod precedence;
 mod replica;
 mod resuming;
+mod rumours;
 mod seating;
 mod signing;
 mod upkeep;

@@ -1,0 +1,69 @@
+//! Asking a second relay directly, for an answer that the one in use can neither hide nor forge.
+
+use rand::seq::IteratorRandom;
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::{Federation, GroupId, Rng, Time, Topic};
+
+use super::connection::Stage;
+use super::timers::{IN_USE_FOR, STEP_WITHIN};
+use super::{Link, TOKENS};
+use crate::Output;
+
+impl Link {
+    /// Asks for a witness of the board. That costs a handshake only if nothing explains the own relay's delay: under
+    /// load, or on a line that is full, every editor's handshake would add to the cause.
+    pub fn consult(&mut self, group: GroupId, is_unexplained: bool, now: Time) {
+        if self.standby.is_some() || self.consultant.is_some() || is_unexplained && self.seems_sound(now) {
+            self.questions.insert(group);
+            self.consulted_at = now;
+        }
+    }
+
+    fn seems_sound(&self, now: Time) -> bool {
+        let (Some(session), Some(word)) = (&self.session, self.word()) else { return false };
+        word.busy.is_empty()
+            && self.storing_relays().len() >= SAVED_RELAYS
+            && !(self.is_in_trouble(now) || session.is_crowded(now) || self.has_queue(now))
+            && self.patience(STEP_WITHIN, now) == STEP_WITHIN
+    }
+
+    /// Puts the questions to the standby, or else to a relay that is dialled for them. The own relay has no say in which.
+    pub(super) fn tend_consulting(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        if self.consulting_ends().is_some_and(|at| at <= now) {
+            self.stop_consulting();
+        }
+        let Some(own) = self.relay().filter(|_| !self.questions.is_empty()) else { return };
+        let may_dial = self.token_at(TOKENS / 2, now) <= now;
+        match self.consultant.as_mut().or(self.standby.as_mut()) {
+            Some(other) if other.stage == Stage::Greeted => {
+                let relays = [other.node.relay].into_iter().collect();
+                for topic in std::mem::take(&mut self.questions).into_iter().map(Topic::Board) {
+                    let question = Request::AskWitnesses { topic, nonce: 0, relays, is_routine: false };
+                    other.send(&ToRelay::Request(question), &mut self.outputs);
+                }
+                // One that has died is then given up.
+                if !other.awaits_pong {
+                    other.ping(now);
+                }
+            }
+            Some(_) => {}
+            None if may_dial => {
+                let answering = own.others().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
+                let relay = answering.or_else(|| own.others().choose(rng));
+                let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay));
+                self.consultant = node.map(|node| self.open(node, now));
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn consulting_ends(&self) -> Option<Time> {
+        (self.consultant.is_some() || !self.questions.is_empty()).then_some(self.consulted_at + IN_USE_FOR)
+    }
+
+    pub(super) fn stop_consulting(&mut self) {
+        self.outputs.extend(self.consultant.take().map(|other| Output::Close { connection: other.id }));
+        self.questions.clear();
+    }
+}
