@@ -219,7 +219,7 @@ pub fn read_forged(document: &YrsDocument) -> Option<Any> {
     transaction.get_map(FORGED).map(|map| map.to_json(&transaction))
 }
 
-fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (GroupId, EditId)>> {
+pub(super) fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (GroupId, EditId)>> {
     let Ok(Record::Authored(Authored { header, body, .. })) = Record::parse(record) else { return None };
     let (group, (count, _)) =
         (topic.group().filter(|_| header.kind == Kind::Edit)?, decode_first::<u16>(body).ok()?);

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use tessellate_device::EditId;
 use tessellate_device::membership::Status;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::limits::SNAPSHOT_STREAM;
 use tessellate_wire::log::{LogId, Run};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::record::Record;
+use tessellate_wire::record::{Header, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
 
+use super::edits::{Made, edits_in};
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
 #[derive(Default)]
@@ -24,8 +27,9 @@ pub struct Removals {
     taken_in: Map<(LogId, Hash), u64>,
     /// The latest of those among the records that each device was handed.
     handed: BTreeMap<(Dev, GroupId), (u64, Hash)>,
-    /// How many edits had been made when a liar last handed the device records of the group.
-    served_by_liar: Map<(Dev, GroupId), usize>,
+    edits_from_liar: Set<(Dev, (GroupId, EditId))>,
+    /// How many edits had been made when a liar last handed the device a chunk of a snapshot.
+    snapshot_from_liar: Map<(Dev, GroupId), usize>,
     /// The devices in each epoch, by a member's word.
     seats: Map<(GroupId, u64), Set<DeviceId>>,
     /// A thief's device, with the epoch from which it is out of each group that existed when it was revoked.
@@ -64,16 +68,32 @@ impl Removals {
     }
 
     pub fn see_from_liar(&mut self, packet: &Packet, edits_made: usize) {
-        if let Message::ToDevice(ToDevice::Run { topic, .. } | ToDevice::Page { topic, .. }) = &packet.message
-            && let (Place::Device(device), Some(group)) = (packet.to, topic.group())
-        {
-            self.served_by_liar.insert((device, group), edits_made);
+        let (Place::Device(device), Message::ToDevice(message)) = (packet.to, &packet.message) else {
+            return;
+        };
+        let (topic, runs) = match message {
+            ToDevice::Run { topic, run } => (topic, std::slice::from_ref(run)),
+            ToDevice::Page { topic, runs, .. } => (topic, &runs[..]),
+            _ => return,
+        };
+        for record in runs.iter().flat_map(|run| run.records.iter()) {
+            self.edits_from_liar
+                .extend(edits_in(topic, record).into_iter().flatten().map(|edit| (device, edit)));
+            if let Topic::Blob(group, _) = *topic
+                && Header::of(record).is_some_and(|header| header.stream == SNAPSHOT_STREAM)
+            {
+                self.snapshot_from_liar.insert((device, group), edits_made);
+            }
         }
     }
 
-    /// How many of the first edits the device may have had from a liar. Only honest relays can have brought the rest.
-    pub fn edits_open_to_liar(&self, device: Dev, group: GroupId) -> usize {
-        self.served_by_liar.get(&(device, group)).copied().unwrap_or(0)
+    /// Whether a liar has handed the device this edit, which was the `index`th to be made, or a snapshot that may hold it.
+    pub fn has_from_liar(&self, device: Dev, index: usize, made: &Made) -> bool {
+        self.edits_from_liar.contains(&(device, (made.group, made.id)))
+            || self
+                .snapshot_from_liar
+                .get(&(device, made.group))
+                .is_some_and(|made_by_then| index < *made_by_then)
     }
 
     /// The node may have lost what it held.

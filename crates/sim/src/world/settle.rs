@@ -284,11 +284,12 @@ impl World {
     fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
         let Some(document) = self.device(removed).document(group) else { return };
         let text = read_text(document);
-        let later = &self.checks.edits.made[self.checks.removals.edits_open_to_liar(removed, group)..];
-        for made in later.iter().filter(|made| made.group == group && made.enforced_epoch >= removal) {
+        let all = self.checks.edits.made.iter().enumerate();
+        for (index, made) in all.filter(|(_, made)| made.group == group && made.enforced_epoch >= removal) {
             let id = self.device_id(removed);
             let is_leaked = made.id.author != id
                 && text.contains(&made.mark)
+                && !self.checks.removals.has_from_liar(removed, index, made)
                 && !self.checks.removals.has_had_seat_since(id, group, made.enforced_epoch);
             assert!(!is_leaked, "{removed:?} was removed in epoch {removal}, and was handed {made:?}");
         }
