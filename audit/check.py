@@ -87,7 +87,8 @@ def late_reads(team: TeamHistory) -> Iterator[tuple[Event, Event]]:
 
 def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
     for edit, call in late_reads(team):
-        if not (history.is_partitioned(edit) or history.passed_among_the_unaware(team, edit, call)):
+        is_cut_off = history.apart_throughout(team.visit(call).removed, edit["start"])
+        if not (is_cut_off or history.passed_among_the_unaware(team, edit, call)):
             yield f"{name(call)} read {edit['value']}, made after its removal was confirmed"
 
 
@@ -95,7 +96,9 @@ def late_edits_that_count(history: History, team: TeamHistory) -> Iterator[tuple
     """Each, and whether the guarantees excuse it."""
     kept = {value for board in team.final_boards().values() for value in board.values()}
     for edit in team.edits.values():
-        is_late = edit["start"] > team.visit(edit).removed and not history.is_partitioned(edit, SPREAD)
+        removed = team.visit(edit).removed
+        # Its receipts need two relays that have not heard.
+        is_late = edit["start"] > removed and len(history.apart_throughout(removed, edit["start"] - SPREAD)) < 2
         if is_late and (edit["exit"] == 0 or edit["value"] in kept):
             yield edit, history.only_reached_the_unaware(edit, team.visit(edit))
 
@@ -200,13 +203,14 @@ def nodes_recover(history: History) -> Problems:
 
 
 def lab_violations(history: History) -> Iterator[tuple[Event, bool]]:
-    """Each, and whether a partition excuses it. The lab does that in its own partitions, and cannot know of ours."""
+    """Each, and whether both devices were at relays that could not know. The lab knows only of its own partitions."""
     restated = set()
     for found in history.of("leaks"):
         for leak in found["violations"]:
             restated.add(leak["group"])
-            made = found["start"] + leak.get("made", math.inf) / 1e6
-            yield leak, history.is_partitioned({"start": made, "end": made})
+            told, made = (found["start"] + leak.get(key, math.inf) / 1e6 for key in ("told", "made"))
+            unaware = history.apart_throughout(told, made)
+            yield leak, all(any(stay["relay"] in unaware for stay in stays) for stays in leak.get("stays", [[]]))
     for violation in (violation for lab in history.of("lab") for violation in lab["violations"]):
         if not (violation["detail"].endswith(TOLD) and violation.get("group") in restated):
             yield violation, False

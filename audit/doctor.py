@@ -169,7 +169,7 @@ def stale_read(seats: list[int], age: float) -> Forgery:
     return read_lacks_one_edit
 
 
-STALE_READS = [stale_read([], 0.6), stale_read([0], 3.1), stale_read([0, 1], 3.1)]
+STALE_READS = [stale_read([], 0.01), stale_read([0], 0.01), stale_read([0, 1], 3.1)]
 
 
 def unconfirmed_goes_out(scene: Scene) -> None:
@@ -211,21 +211,33 @@ def void_run(scene: Scene) -> None:
     scene.events.append(lab | {"void": ["a worker's result is missing"]})
 
 
-def leak_after_heal(scene: Scene) -> None:
-    """A removed device gets an edit that was made in a partition, and then one made a second after it."""
-    # Before the load, since a fault after it would break this rule in another way.
-    start = min(event["start"] for event in scene.events if "start" in event) - 60
-    sent = {"s": [{"made": 2e6}, {"made": 6e6}]}
-    arrivals = [{"stream": "s", "sequences": {"end": end}, "epoch": 0, "at": 7e6} for end in (1, 2)]
-    seats = [
-        {"epochs": [{"epoch": 1, "at": 1e6}], "sent": {}},
-        {"epochs": [], "sent": sent},
-        {"epochs": [], "sent": {}, "arrivals": arrivals},
-    ]
-    removal = {"kind": {"Remove": 2}, "outcome": {"Committed": {"epoch": 1}}}
-    found = list(leaks({"name": "forged", "seats": seats, "changes": [removal]}))
-    scene.outage([0], start, start + 5, "partition")
-    scene.events.append({"op": "leaks", "start": start, "violations": found})
+def leak_beside_a_cut(relays: tuple[int, int] = (0, 0), made: float = 2, cut_at: float = 0) -> Forgery:
+    """Relay 0 is apart for 5 s. A removal is told at 1 s. As it stands, the sender and the reader are excused."""
+
+    def leak_in_the_lab(scene: Scene) -> None:
+        # Before the load, since a fault after it would break this rule in another way.
+        start = min(event["start"] for event in scene.events if "start" in event) - 60
+        arrivals = [{"stream": "s", "sequences": {"end": 1}, "epoch": 0, "at": (made + 0.1) * 1e6}]
+        senders, readers = ([{"since": 0, "relay": relay}] for relay in relays)
+        seats = [
+            {"epochs": [{"epoch": 1, "at": 1e6}], "sent": {}},
+            {"epochs": [], "sent": {"s": [{"made": made * 1e6}]}, "stays": senders},
+            {"epochs": [], "sent": {}, "arrivals": arrivals, "stays": readers},
+        ]
+        removal = {"kind": {"Remove": 2}, "outcome": {"Committed": {"epoch": 1}}}
+        found = list(leaks({"name": "forged", "seats": seats, "changes": [removal]}))
+        scene.outage([0], start + cut_at, start + cut_at + 5, "partition")
+        scene.events.append({"op": "leaks", "start": start, "violations": found})
+
+    return leak_in_the_lab
+
+
+NEARLY_EXCUSED_LEAKS = [
+    leak_beside_a_cut(made=6),
+    leak_beside_a_cut(relays=(1, 0)),
+    leak_beside_a_cut(relays=(0, 1)),
+    leak_beside_a_cut(made=3, cut_at=2),
+]
 
 
 def editors_carry_on(scene: Scene) -> None:
@@ -295,13 +307,13 @@ def main() -> None:
     honest = problems(lambda _: None)
     if any(honest[rule] > len(found) for rule, found in check(json.loads(one_team)).items()):
         raise SystemExit("the scene breaks a rule before anything is forged")
-    excused = [(removed_write_nothing.__name__, EXCUSED)]
+    excused = [(removed_write_nothing.__name__, EXCUSED), (lab_finds_nothing.__name__, leak_beside_a_cut())]
     excused += [(removed_read_nothing.__name__, forge) for forge in EXCUSED_READS]
     if any(problems(forge)[rule] > honest[rule] for rule, forge in excused):
         raise SystemExit("the near misses are not near the exception")
     # Each rule has a forgery of the same name above.
     forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
-    forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
+    forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, *NEARLY_EXCUSED_LEAKS)]
     forgeries += [(changes_hold.__name__, final_members_are_wrong), (one_board.__name__, value_nobody_wrote)]
     forgeries += [(removed_read_nothing.__name__, revoked_reads), (rights_are_enforced.__name__, intruder_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]

@@ -11,8 +11,8 @@ from witness import faults_from
 
 # Seconds without a wide fault that a saved edit gets to reach a majority, after which every read owes it.
 SPREAD = 3.0
-# The same with no fault at all.
-CALM_SPREAD = 0.5
+# Seconds that a watching reader may take to print an edit.
+PRINTING = 0.5
 # Faults this many seconds apart, or fewer, leave relays no time together between them.
 HANDOVER = 0.5
 Board = dict[str, str]
@@ -81,7 +81,7 @@ class TeamHistory:
     def asked_for(self, edit: Event, read: Event) -> float:
         """The start of the first call that can have fetched the edit which `read` was first to print."""
         if read["op"] == "watch":
-            return float(read["start"] - CALM_SPREAD)
+            return float(read["start"] - PRINTING)
         own = [call for call in self.calls if call["device"] == read["device"] and call["end"] <= read["end"]]
         since = max([edit["start"], *(call["end"] for call in own if "changed" in call and call is not read)])
         return min((call["start"] for call in own if call["end"] > since), default=math.inf)
@@ -126,8 +126,10 @@ class History:
     def owed_before(self, read: Event) -> float:
         """A read that exits with 0 must reflect whatever was confirmed before the time returned."""
         calm_until: float = read["start"]
-        if not any(fault["start"] < read["end"] and calm_until - SPREAD < fault["end"] for fault in self.faults):
-            return calm_until - CALM_SPREAD
+        near = [fault for fault in self.faults if fault["start"] < read["end"] and calm_until - SPREAD < fault["end"]]
+        # Four sound relays include a signer of every saved edit, and a voter of every change.
+        if len({seat for fault in near for seat in fault["relays"]}) <= 1 and not any(f in self._wide for f in near):
+            return calm_until
         for fault in self._wide:
             if fault["end"] <= calm_until - SPREAD:
                 break
@@ -137,6 +139,13 @@ class History:
     def is_partitioned(self, call: Event, grace: float = 0) -> bool:
         cuts = (fault for fault in self.faults if fault["kind"] == "partition")
         return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + grace for cut in cuts)
+
+    def apart_throughout(self, told: float, until: float) -> set[int]:
+        """The relays that a partition has kept from a majority ever since a removal was told."""
+        cuts = (fault for fault in self.faults if fault["kind"] == "partition")
+        lasting = (cut for cut in cuts if cut["start"] - HANDOVER <= told and max(told, until) <= cut["end"])
+        # The record names those outside the largest side. If that is no majority either, all five are apart.
+        return {seat for cut in lasting for seat in (cut["relays"] if len(cut["relays"]) < 3 else range(5))}
 
     def only_reached_the_unaware(self, edit: Event, visit: Visit) -> bool:
         return any(outage["start"] < edit["start"] < outage["end"] for outage in self._left_to_the_unaware(visit))

@@ -34,6 +34,14 @@ def readmitted(group: Event, removed: int, epoch: int) -> float:
     return min((entered(seat, add) for add in adds if add > epoch for seat in group["seats"]), default=math.inf)
 
 
+def relays_during(seat: Event, start: float, end: float) -> list[Event]:
+    """Where the device was connected in that time, and which relays each of those said it hears."""
+    stays = seat.get("stays", [])
+    ends = [stay["since"] for stay in stays[1:]] + [math.inf]
+    during = (stay for stay, until in zip(stays, ends, strict=False) if stay["since"] <= end and start < until)
+    return [stay for stay in during if stay["relay"] is not None]
+
+
 def late_edits(group: Event, removed: int, epoch: int) -> Iterator[Event]:
     seats = group["seats"]
     authors = {stream: seat for seat in seats for stream in seat["sent"]}
@@ -47,7 +55,8 @@ def late_edits(group: Event, removed: int, epoch: int) -> Iterator[Event]:
         elif made > entered(author, epoch):
             yield {"detail": f"{got}, made by a device that knew of the removal"}
         elif made > told and author is not seats[removed]:
-            yield {"detail": f"{got}, {TOLD}", "made": made}
+            places = [relays_during(seat, made, arrival["at"]) for seat in (author, seats[removed])]
+            yield {"detail": f"{got}, {TOLD}", "made": made, "told": told, "stays": places}
 
 
 def leaks(group: Event) -> Iterator[Event]:

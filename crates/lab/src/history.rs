@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tessellate_wire::{Hash, Map, StreamId};
+use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId};
 
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::Region;
@@ -36,6 +36,9 @@ pub struct Seat {
     /// Whether it has the board open, and so must end up with every saved edit.
     pub is_viewer: bool,
     pub epochs: Vec<Entered>,
+    /// Where it was connected, from each moment on.
+    #[serde(default)]
+    pub stays: Vec<Stay>,
     /// While an add of it has no outcome: the epoch that gave it its seat, by another member's word.
     #[serde(default)]
     pub seated_in: Option<u64>,
@@ -69,6 +72,15 @@ pub struct CursorShown {
     /// When the author's cursor was at the place that is shown.
     pub moved: Micros,
     pub at: Micros,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Stay {
+    pub since: Micros,
+    /// `None` while it was offline.
+    pub relay: Option<RelayId>,
+    /// The relays that this one said it hears, its own included.
+    pub hears: RelaySet,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -155,6 +167,7 @@ impl Seat {
             watching: Vec::new(),
             is_viewer: false,
             epochs: Vec::new(),
+            stays: Vec::new(),
             seated_in: None,
             forked_in: None,
             edits_turned_down: Vec::new(),
@@ -168,6 +181,15 @@ impl Seat {
             cursor_moves: Vec::new(),
             cursors_shown: Vec::new(),
         }
+    }
+
+    /// Each relay that it was at between these moments, with the part of that time.
+    pub fn relays_during(&self, span: Span) -> impl Iterator<Item = (RelayId, Span)> {
+        let ends = self.stays.iter().skip(1).map(|stay| stay.since).chain([NEVER]);
+        self.stays.iter().zip(ends).filter_map(move |(stay, end)| {
+            let part = stay.since.max(span.start)..end.min(span.end);
+            stay.relay.filter(|_| !part.is_empty()).map(|relay| (relay, part))
+        })
     }
 
     /// Returns how many of the edits were new to the device.

@@ -1,9 +1,11 @@
 //! An honest history passes, and each way of doctoring it is caught.
 
+use std::ops::Range;
+
 use tessellate_wire::{Hash, RelayId, StreamId};
 
 use super::{Promise, check};
-use crate::history::{Arrival, Change, ChangeKind, Entered, GroupHistory, Outcome, Seat, Sent};
+use crate::history::{Arrival, Change, ChangeKind, Entered, GroupHistory, Outcome, Seat, Sent, Stay};
 use crate::network::tests::network;
 use crate::time::{Micros, NEVER};
 
@@ -194,13 +196,32 @@ fn an_add_with_no_outcome_ends_a_removal_only_from_the_epoch_in_which_others_saw
 }
 
 #[test]
-fn a_partition_excuses_only_a_sender_that_did_not_know() {
-    let split = "{ at_s = 15, for_s = 40, do = 'partition', relays = [3, 4] }";
-    assert_eq!(broken(split, |history| edit(history, BOB, 21 * SECOND + 1, 1, &[ALICE, CAROL])), []);
-    assert_eq!(
-        broken(split, |history| edit(history, BOB, 23 * SECOND, 1, &[ALICE, CAROL])),
-        [Promise::RemovalHolds]
-    );
+fn a_partition_excuses_only_devices_that_did_not_know_at_relays_that_could_not() {
+    let leak = |cut_s: Range<u32>, [bobs, carols]: [usize; 2], made: Micros| {
+        let split = format!(
+            "{{ at_s = {}, for_s = {}, do = 'partition', relays = [3, 4] }}",
+            cut_s.start,
+            cut_s.len()
+        );
+        broken(&split, |history| {
+            history.seats[BOB].epochs[1].at = 29 * SECOND;
+            for (seat, relay) in [(BOB, bobs), (CAROL, carols)] {
+                let stay = Stay { since: 0, relay: Some(RelayId::ALL[relay]), hears: Default::default() };
+                history.seats[seat].stays.push(stay);
+            }
+            edit(history, BOB, made, 1, &[ALICE, CAROL]);
+        })
+    };
+    assert_eq!(leak(15..55, [3, 4], 21 * SECOND + 1), []);
+    for (what, found) in [
+        ("the sender knew", leak(15..55, [3, 4], 29 * SECOND + 1)),
+        ("the sender's relay knew", leak(15..55, [0, 4], 22 * SECOND)),
+        ("the reader's relay knew", leak(15..55, [3, 0], 22 * SECOND)),
+        ("the cut had healed", leak(15..23, [3, 4], 25 * SECOND)),
+        ("the cut began after the removal", leak(23..55, [3, 4], 25 * SECOND)),
+    ] {
+        assert_eq!(found, [Promise::RemovalHolds], "{what}");
+    }
 }
 
 #[test]

@@ -44,8 +44,8 @@ pub struct Conditions {
     pub saved: [Micros; RELAYS],
     /// Whether a device in the region can get word to a majority of working relays.
     pub has_majority: [bool; RELAYS],
-    /// Whether some relay could be serving devices without hearing from the others.
-    pub is_split: bool,
+    /// The relays that hear from no majority, or are paused, and so cannot learn of a new epoch.
+    pub apart: RelaySet,
 }
 
 impl Network {
@@ -102,7 +102,7 @@ impl Conditions {
         let distance = ROUND_TRIP_MS.map(|row| row.map(|ms| if links.regions { ms * 500 } else { 0 }));
         let mut trunk = distance;
         let mut access = distance.map(|row| row.map(|delay| delay + time::from_ms(links.device_delay_ms)));
-        let (mut working, mut is_split) = (RelaySet::from_iter(RelayId::ALL), false);
+        let (mut working, mut paused) = (RelaySet::from_iter(RelayId::ALL), Vec::new());
         for (_, fault) in timeline.faults.iter().filter(|(span, _)| at > 0 && span.contains(&at)) {
             let struck = RelaySet::from_iter(fault.relays.iter().copied());
             match fault.kind {
@@ -113,7 +113,7 @@ impl Conditions {
                 FaultKind::CutTrunks => cut(&mut trunk, struck),
                 _ => {}
             }
-            is_split |= matches!(fault.kind, FaultKind::Partition | FaultKind::CutTrunks | FaultKind::Pause);
+            paused.extend(struck.iter().filter(|_| matches!(fault.kind, FaultKind::Pause)));
         }
 
         // Cuts are whole and no detour beats a direct link, so a best path has at most two relays.
@@ -142,7 +142,11 @@ impl Conditions {
                 |relay: &RelayId| pairs().any(|pair| pair.1 == relay.index() && path(from, pair) != NEVER);
             working.iter().filter(reached).count() >= MAJORITY
         });
-        Conditions { trunk, access, seen, seen_by_nearest, saved, has_majority, is_split }
+        let heard = |relay: &RelayId| {
+            working.iter().filter(|peer| trunk[peer.index()][relay.index()] != NEVER).count()
+        };
+        let apart = working.iter().filter(|relay| heard(relay) < MAJORITY).chain(paused).collect();
+        Conditions { trunk, access, seen, seen_by_nearest, saved, has_majority, apart }
     }
 }
 

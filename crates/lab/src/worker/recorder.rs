@@ -9,7 +9,7 @@ use tessellate_wire::{GroupId, Map, NodeId};
 use tokio::sync::Notify;
 
 use super::lock;
-use crate::history::{Arrival, CursorShown, Entered, Seat};
+use crate::history::{Arrival, CursorShown, Entered, Seat, Stay};
 use crate::network::access::Access;
 use crate::time::{Micros, NEVER};
 
@@ -37,6 +37,7 @@ pub struct Record {
     pub client: Option<Client>,
     pub seats: Map<GroupId, Seat>,
     node: Option<NodeId>,
+    stay: Option<Stay>,
 }
 
 impl Recorder {
@@ -66,7 +67,10 @@ impl Recorder {
     }
 
     pub fn with_seat<T>(&self, group: GroupId, change: impl FnOnce(&mut Seat) -> T) -> T {
-        change(self.record().seats.entry(group).or_insert_with(|| self.empty_seat()))
+        let Record { seats, stay, .. } = &mut *self.record();
+        change(
+            seats.entry(group).or_insert_with(|| Seat { stays: Vec::from_iter(*stay), ..self.empty_seat() }),
+        )
     }
 
     pub fn empty_seat(&self) -> Seat {
@@ -149,12 +153,16 @@ impl Recorder {
     }
 
     fn connectivity(&self, connectivity: Connectivity, now: Micros) {
-        let node = match connectivity {
-            Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. } => Some(node),
-            Connectivity::Offline => None,
+        let (node, hears) = match connectivity {
+            Connectivity::Online { node, reachable } | Connectivity::CutOff { node, reachable } => {
+                (Some(node), reachable)
+            }
+            Connectivity::Offline => Default::default(),
         };
         self.is_connected.store(node.is_some(), Relaxed);
         let mut record = self.record();
+        let stay = *record.stay.insert(Stay { since: now, relay: node.map(|node| node.relay), hears });
+        record.seats.values_mut().for_each(|seat| seat.stays.push(stay));
         if std::mem::replace(&mut record.node, node) != node && node.is_some() {
             self.moves.fetch_add(1, Relaxed);
             record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
