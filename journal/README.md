@@ -252,9 +252,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
 - [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
-- **Partly open:** [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
+- [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
 - [A removed writer's edit was shown after the news of the removal](bugs/gathered-edit-shown-after-a-removal.md)
-- **Open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
+- **Partly open:** [A lying relay kept its devices on the old key](bugs/liar-keeps-a-sender-on-the-old-key.md)
+- [A device that had long been offline dialled only its nearest relay](bugs/offline-device-dials-only-the-nearest.md)
+- [A device said late that it was cut off](bugs/cut-off-said-late.md)
+- [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
+- **Partly open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
 - [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
 - [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)

@@ -9,7 +9,7 @@ A model that wrote none of them read every changed test, check and audit rule, a
 |---|---|
 | 412d987 served a blob from its longest log alone. A liar that added four bytes to its own log every 10 ms kept a saved edit from readers at honest relays, for all 60 s of the script. | Fixed in 0850984. Once a reader has had 16 records more than some unread log holds, the logs take turns. Two copies of a blob are still read once, but a much shorter second log may be read too. |
 | Seed 9101793 at 7442e56: a link's holder was told that the link was unknown, and was then seated without learning it. | A sweep had met it too. Fixed in fbbb5a8. |
-| A seat that a thief took unannounced before the upgrade is in no relay's list of its user's groups, so relays bring no revocation there. | Open, from reading. An admin or the user's other seated device can still remove it. |
+| A seat that a thief took unannounced before the upgrade is in no relay's list of its user's groups, so relays bring no revocation there. | Fixed by a migration, which [now outlasts restarts](bugs/restart-in-migration-leaves-a-thiefs-seat.md). |
 
 Reading found no fault in the other fixes of removal, chapters, recalled chunks, `take_back`, the TLS buffers, or the waived signatures of a page of epochs.
 

@@ -18,4 +18,7 @@ A group that is still uninformed after those 2 s is served, which an overloaded 
 With two good relays and an empty one, editors then stalled for 3 s. The node now waits only for peers that it hears and that have not lost their memory.
 The script in which the relay restarts passed before the fix too, and is kept as a guard.
 
-**Not checked.** The audit's runs of heals need 16 quiet processors, and were not repeated. Its records, and the lab's, still do not say which relay a device was at.
+**Not checked.** The audit's runs of heals need 16 quiet processors, and were not repeated. The lab's records now say which relay each device was at, and its checker and the audit's excuse a read only at relays that had been apart since the removal.
+
+**Checked later on real processes.** A model tester's load ran three times for 120 s with cuts, splits, kills and frequent removals, under the same rule. It noted 13 late reads, all with both devices at relays that had been apart since before the removal.
+One of those edits was made 0.14 s after its cut had healed, which is within one heartbeat. The lab allows a second for that, and the audit's checker nothing.

@@ -18,6 +18,7 @@
 
 **The check was wrong.** It speaks of what honest relays hand over, but it blamed them for all that the removed device held. No design could pass it: a sender cannot know of a commit before the news has had time to reach it, and its own relay decides when that is. The check now leaves out only the edits that existed when a liar last served that device. At 6dba9c2 it was off in every run with a liar.
 
-**What is left is open.** The time for which a liar can keep a sender on the old key can be bounded, and is too long. A device seals nothing once a receipt or a witness names a newer epoch, which took 0.3 s in a script. If the liar also drops those, the device goes on until it leaves that relay, which took 5.3 s.
+**Its review.** Another model found that excuse too wide. Any page of any of the group's topics, even an empty one, excused every edit made so far.
+The check now excuses only the edits in records that the liar handed to that device, and those made before it handed over part of a snapshot, whose contents the check cannot see.
 
-**Tests.** `a_sender_whose_relay_ignores_the_removal_soon_gives_up_the_old_key` passes. `a_sender_whose_relay_hides_all_word_of_the_removal_soon_gives_up_the_old_key` is expected to fail.
+**What is left** is [how long a liar can keep a sender on the old key](liar-keeps-a-sender-on-the-old-key.md).
