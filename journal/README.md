@@ -300,9 +300,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
-- **Open:** [A starved node that becomes the only other relay saves slowly](bugs/starved-node-saves-slowly.md)
+- **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
+- **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
+- **Partly open:** [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
-- **Partly open:** [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
+- [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)

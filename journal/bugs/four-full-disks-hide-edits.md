@@ -12,6 +12,7 @@
 
 **Cost.** Devices leave a full relay even if they only read a quiet board.
 
-**Still open.** If both devices were idle until that edit, it takes 3.7 s, against the audit's limit of 3. We have not traced the difference. The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
+**A second cause.** If both devices were idle until that edit, it still took 3.7 s. The reader was refused with `DiskFull`, but its relay's last word was from before the disks filled, so it dialled the three other full relays first, one at a time.
+A session now pings when its last ping is older than such a complaint. That costs at most two pings a second while a relay is being left. The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
 
-**Tests.** `editors_go_straight_to_the_one_relay_that_has_room`, in `crates/sim/tests/edits/full_disks.rs`, and beside it `idle_devices_find_the_one_relay_that_has_room_as_soon`, which is expected to fail.
+**Tests.** `editors_go_straight_to_the_one_relay_that_has_room` and `idle_devices_find_the_one_relay_that_has_room_as_soon`, in `crates/sim/tests/edits/full_disks.rs`.

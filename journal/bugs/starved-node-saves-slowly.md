@@ -1,7 +1,33 @@
-# A starved node that becomes the only other relay saves slowly
+# Editors wait when a majority comes to need starved nodes
 
-**Open.** It was found while nodes learnt to [step aside](../stepping-aside.md), which has the two attempts that failed.
+**Partly open.** It was found while nodes learnt to [step aside](../stepping-aside.md), and by the audit, whose editors stalled for 25 s with three relays up and two of them starved.
 
-On 0.4% of a processor, the node is sent the 70 batches that waited, and signs each before and after it has filled its gap. A save still takes over 2 s four seconds later. Holding batches until the gap is filled should halve the signatures, and has not been tried.
+**How it showed.** In the simulator, five editors type five times a second, two relays get 0.2% of a processor each, and two others are killed. Editors stalled for 4 to 17 s in eight runs.
 
-**Test.** `a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay`, in `crates/sim/tests/edits/overload.rs`, is expected to fail. It used to be switched off.
+**Cause.** The starved nodes took no batches, so each had a gap. When the healthy relay missed its two peers, it sent them every batch that still lacked a third receipt. They signed each one twice: once covering nothing, and again when the gap was filled.
+Their turns then lasted over 2 s. In the worst run the healthy relay took them for dead, called itself busy for want of a majority, and so turned away the devices that were fleeing from them. It also sent the batches again at each return.
+
+**Fix.** A starved node signs no receipt that covers nothing. An origin sends a slow peer an old batch only if an edit in it is unsaved.
+
+The table gives the longest stall, over eight runs of that case and six in which relays restart in turn beside three starved ones and one loses its disk. The last column counts failures in nine runs of the test with one starved peer.
+
+| Changes | Two of three starved, s | Restarts, s | One starved peer |
+|---|---|---|---|
+| None | 17.0 | 8.6 | 7 |
+| A: no empty receipts | 6.8 | 5.4 | 2 |
+| B: a slow peer may be silent for 2 s more | 6.0 | 4.0 | 7 |
+| C: batches for a slow peer are spaced by half of its wait | 14.2 | 6.8 | 7 |
+| A, B, and no old batches at all for a slow peer | 10.0 | 3.8 | 4 |
+| **A, and only unsaved old batches** | 6.8 | 2.0 | 3 |
+| That with B | 6.8 | 2.6 | 3 |
+| That with B and C | 5.0 | 3.6 | 3 |
+
+B treats the false deaths, which A removes at their source, and it would notice a real death later. C delays every edit by up to a second. Both are kept as [a patch](starved-node-saves-slowly.patch).
+
+**Cost.** An edit that was saved just before a starved node became the third relay gets its third receipt only when its author sends it again, after about 8 s.
+
+**Still open.** The unsaved batches of the 1.2 s in which the deaths go unnoticed are small and many, and each costs a check and a signature. Authors send the same edits again after 2 s, on top of them.
+The origin could gather them into one batch. We have not tried that, since it would sign for records a second time without their authors' asking, which needs its own review against removals.
+With all five relays starved, the first saves after an outage of 20 s come after 6 to 8 s, and none of these changes alters that. The backlog does clear.
+
+**Tests.** `crates/sim/tests/edits/starved_majorities.rs` has three that pass and two that are expected to fail. So is `a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay`, in `overload.rs`.

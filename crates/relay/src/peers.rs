@@ -65,6 +65,11 @@ impl Peer {
         self.is_up && !self.health.is_ready()
     }
 
+    /// It has asked for no batches because its work waits.
+    pub fn is_slow(&self) -> bool {
+        self.is_up && self.is_behind && self.health.wait() >= STARVED_WAIT
+    }
+
     /// How far behind it seems to be in handling what it is sent.
     pub fn lag(&self, now: Time) -> Duration {
         self.lateness(now).max(if self.is_busy() { PAUSE } else { Duration::ZERO })
@@ -164,11 +169,8 @@ impl Peers {
 
     /// Whether some batches have to go to a slow peer that has asked for none.
     pub fn lean_on_the_slow(&self) -> bool {
-        let slow: RelaySet = self
-            .iter()
-            .filter(|(_, peer)| peer.is_up && peer.is_behind && peer.health.wait() >= STARVED_WAIT)
-            .map(|(node, _)| node.relay)
-            .collect();
+        let slow: RelaySet =
+            self.iter().filter(|(_, peer)| peer.is_slow()).map(|(node, _)| node.relay).collect();
         let up: RelaySet = self.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node.relay).collect();
         !slow.is_empty() && up.len() - slow.len() < MAJORITY - 1
     }

@@ -114,8 +114,10 @@ impl Session {
         let quiet = heard_at + unused.clamp(least_quiet, PING_WHEN_IDLE);
         let has_majority = self.connection.reach() == Condition::Ready;
         let routine = pinged_at + if has_majority { PING_WHEN_IDLE } else { PING_IN_USE };
+        // The relay's word on which others have room orders the dials, so it must be no older than the complaint.
+        let wants_ping = self.wants_ping || pinged_at + GIVE_UP_AFTER < self.wrong_until;
         let asked =
-            self.asked_at.map(|at| at + PING_AFTER).into_iter().chain(self.wants_ping.then_some(pinged_at));
+            self.asked_at.map(|at| at + PING_AFTER).into_iter().chain(wants_ping.then_some(pinged_at));
         asked.map(|at| at.max(pinged_at + gap)).chain(self.suspected_at).fold(quiet.min(routine), Time::min)
     }
 }

@@ -63,9 +63,13 @@ impl Mischief {
     pub fn end(&self, world: &mut World) {
         let Some(viewer) = self.viewer else { return };
         world.end_faults();
-        let removal = world.change(self.founder, self.group, Change::Remove { user: world.user(viewer) });
-        // It may have left by now.
-        _ = world.await_outcome(self.founder, removal);
+        // It may have left by now. A removal is also refused if the founder had missed a change to that user.
+        for _ in 0..2 {
+            let removal = world.change(self.founder, self.group, Change::Remove { user: world.user(viewer) });
+            if world.await_outcome(self.founder, removal).is_ok() || !world.is_member(viewer, self.group) {
+                return;
+            }
+        }
     }
 
     /// At rest. The key probe has covered the removed viewer and the user of the stale add.

@@ -148,9 +148,7 @@ fn editors_go_straight_to_the_one_relay_that_has_room() {
     assert!(waited < Duration::from_secs(3), "{waited:?}");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the first edit was late")]
 fn idle_devices_find_the_one_relay_that_has_room_as_soon() {
     let waited = time_to_see_with_four_full(0);
     assert!(waited < Duration::from_secs(3), "the first edit was late: {waited:?}");

@@ -46,3 +46,11 @@ fn devices_recover_from_full_networks_when_the_load_ends() {
         assert!(took < 5 * backlog / 2 && dials < 120 * times as usize, "{took:?} and {dials} dials");
     }
 }
+
+/// A known issue: devices give up sessions whose answers wait in the queue, and their next ones ask for the same again.
+#[test]
+#[should_panic(expected = "the backlog took")]
+fn a_tenfold_overload_clears_as_quickly_for_its_size() {
+    let (took, _) = overload(10);
+    assert!(took < Duration::from_secs(250), "the backlog took {took:?}");
+}

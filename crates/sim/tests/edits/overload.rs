@@ -166,11 +166,11 @@ fn a_starved_node_leaves_live_work_to_the_others_until_it_has_its_processor_back
     step_aside_until(5, 4, |world| world.stop_starving(relay(4)));
 }
 
-/// A known issue: the batches that waited swamp it, in most runs.
+/// A known issue: the batches that waited swamp it, in a third of the runs.
 #[test]
 #[should_panic(expected = "the last edit took over 2 s to save")]
 fn a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay() {
-    for (seed, settling_s) in [(5, 4)].into_iter().chain((6..14).map(|seed| (seed, 1))) {
+    for (seed, settling_s) in [(5, 4)].into_iter().chain((6..40).map(|seed| (seed, 1))) {
         step_aside_until(seed, settling_s, |world| (1..4).for_each(|seat| world.kill(relay(seat))));
     }
 }

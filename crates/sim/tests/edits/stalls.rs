@@ -1,67 +1,17 @@
 //! How long editors wait through one fault after another, while two relays can save.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_device::EditId;
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
+use tessellate_sim::{Fate, Message, Packet, Place, World, ms, relay};
+use tessellate_wire::Rng;
 use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId, Rng};
 
-use crate::{cut_from_peers, meter, relay_of, team};
-
-type Fault = fn(&mut World, RelayId);
-
-const ALL: [usize; 5] = [0, 1, 2, 3, 4];
-
-/// An editor in each region, typing five times a second.
-struct Office {
-    world: World,
-    group: GroupId,
-    editors: [(Dev, VecDeque<EditId>); 5],
-}
-
-impl Office {
-    fn new(seed: u64) -> Office {
-        let mut world = World::new(seed);
-        let (devices, group) = team(&mut world);
-        let mut office = Office { world, group, editors: devices.map(|device| (device, VecDeque::new())) };
-        office.longest_stall(3);
-        office
-    }
-
-    fn strike(&mut self, fault: Fault, seats: &[usize]) {
-        seats.iter().for_each(|seat| fault(&mut self.world, relay(*seat)));
-    }
-
-    /// Types for so many seconds. Returns the longest that any editor went with nothing saved.
-    fn longest_stall(&mut self, seconds: u32) -> Duration {
-        let (mut progress_at, mut longest) = ([self.world.now(); 5], Duration::ZERO);
-        for _ in 0..seconds * 5 {
-            for (device, unsaved) in &mut self.editors {
-                unsaved.push_back(self.world.set(*device, self.group, "typing", "1"));
-            }
-            self.world.run_for(ms(200));
-            for ((_, unsaved), progress_at) in self.editors.iter_mut().zip(&mut progress_at) {
-                while unsaved.pop_front_if(|edit| self.world.is_saved(*edit)).is_some() {
-                    *progress_at = self.world.now();
-                }
-                longest = longest.max(self.world.now() - *progress_at);
-            }
-        }
-        longest
-    }
-
-    #[track_caller]
-    fn carries_on_for(&mut self, seconds: u32) {
-        let stall = self.longest_stall(seconds);
-        assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
-    }
-}
+use crate::office::{ALL, Fault, Office};
+use crate::{cut_from_peers, meter, relay_of};
 
 #[test]
 fn after_all_relays_were_gone() {
@@ -145,6 +95,50 @@ fn through_one_fault_after_another() {
         office.carries_on_for(rng.random_range(4..10));
         office.strike(repair, struck);
         office.carries_on_for(rng.random_range(2..6));
+    }
+}
+
+#[test]
+fn after_ten_kills_in_quick_succession() {
+    for seed in 0..3 {
+        let (mut office, mut rng, mut seats) = (Office::new(seed), Rng::seed_from_u64(seed), ALL);
+        for _ in 0..10 {
+            seats.shuffle(&mut rng);
+            let struck = &seats[..rng.random_range(1..=5)];
+            office.strike(World::kill, struck);
+            office.world.run_for(ms(rng.random_range(0..300)));
+            office.strike(World::start, struck);
+            office.longest_stall(1);
+        }
+        office.carries_on_for(5);
+    }
+}
+
+/// The editors can reach only this relay for 12 s. Returns how long an edit stayed unseen then, and after the heal.
+fn cut_off_with(seat: usize, seed: u64) -> [Duration; 2] {
+    let mut office = Office::new(seed);
+    let side: Vec<_> = office.devices().map(Place::from).into_iter().chain([relay(seat).into()]).collect();
+    office.world.partition(&side);
+    let unseen = office.longest_unseen(12);
+    office.world.heal();
+    [unseen, office.longest_unseen(5)]
+}
+
+#[test]
+fn when_a_cut_to_one_relay_heals() {
+    for seat in ALL {
+        let [_, unseen] = cut_off_with(seat, 0);
+        assert!(unseen < Duration::from_secs(3), "{unseen:?} with relay {seat}");
+    }
+}
+
+/// A known issue: the furthest editor needs 1.5 s to reach the last relay on its list, and then six round trips.
+#[test]
+#[should_panic(expected = "an edit stayed unseen")]
+fn when_the_one_relay_in_reach_is_on_another_continent() {
+    for (seed, seat) in (0..20).zip([3, 4].into_iter().cycle()) {
+        let [unseen, _] = cut_off_with(seat, seed);
+        assert!(unseen <= Duration::from_secs(3), "an edit stayed unseen for {unseen:?}");
     }
 }
 

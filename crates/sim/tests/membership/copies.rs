@@ -400,3 +400,21 @@ fn a_copy_that_offers_a_reset_is_asked_before_a_twin_that_can_only_decline() {
     let edit = world.set(copy, group, "key", "yes");
     assert!(world.run_within(seconds(15), |world| world.is_saved(edit)));
 }
+
+/// A known issue: each rotation leaves four copies behind, and their rejoins spend the user's allowance of changes.
+#[test]
+#[should_panic(expected = "the rotations still wait")]
+fn five_running_copies_that_all_rotate_come_to_rest_within_a_minute() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let copies = [(); 5].map(|()| world.copy_device(bob));
+    world.destroy(bob);
+    world.run_for(seconds(3));
+    for copy in copies.into_iter().cycle().take(15) {
+        world.change(copy, group, Change::Rotate);
+    }
+    let is_at_rest =
+        |world: &mut World| copies.iter().all(|copy| world.device(*copy).membership().is_settled(group));
+    assert!(world.run_within(seconds(60), is_at_rest), "the rotations still wait");
+}

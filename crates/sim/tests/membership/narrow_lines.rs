@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
@@ -168,4 +168,23 @@ fn a_device_with_a_change_waiting_asks_a_new_session_for_a_missed_epoch_once() {
     });
     world.run_until("it asks", |_| fetches.get() > 0);
     assert_eq!(fetches.get(), 1);
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_committer_on_a_narrow_line() {
+    let mut world = World::new(1);
+    let [ann, bob, eve] = world.add_users();
+    let group = world.group_of(bob, &[eve]);
+    world.commit(bob, group, Change::Add { users: vec![world.user(ann)], role: Role::Admin });
+    let add = add_of(&mut world, 30);
+    world.run_for(seconds(5));
+    world.narrow(ann, 64, 64);
+    let prompts = count_answers(&mut world, ann, |answer| {
+        matches!(answer, ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. })
+    });
+    world.change(ann, group, add);
+    world.run_until("she has the turn", |_| prompts.get() > 0);
+    let began = world.now();
+    world.commit(bob, group, world.removing(eve));
+    assert!(world.now() - began < seconds(5), "{:?}", world.now() - began);
 }

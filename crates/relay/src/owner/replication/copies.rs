@@ -122,7 +122,12 @@ impl Copies {
             topics.push(entry.topic);
         }
         self.pending_bytes += copy.bytes;
-        self.note_improved(batch, copy.haste);
+        let waiting: usize = copy.waiting().map(|waiting| waiting.place.leaves.len()).sum();
+        // A receipt that covers nothing only says that the batch came, which a starved node has no time for.
+        copy.is_improved = !shared.cx.is_starved || waiting < copy.digests.len();
+        if copy.is_improved {
+            self.note_improved(batch, copy.haste);
+        }
         self.put(Box::new(copy));
         self.to_pull.push_back((now, batch));
         self.to_drop.push_back((now, batch));

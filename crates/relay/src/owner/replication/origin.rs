@@ -24,6 +24,7 @@ use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
 use crate::owner::timers::BATCH_LIFE;
+use crate::peers::Peer;
 use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
 
 const MAX_SENT_BYTES: usize = 256 << 20;
@@ -122,6 +123,7 @@ impl Origin {
         for (_, root) in &self.sent_order {
             let Some(batch) = self.sent.get_mut(root) else { continue };
             let peers = cx.peers.enough_of(batch.peers.iter().copied());
+            let is_unsaved = batch.unsaved_authors() > 0;
             for (peer, sent_at) in &mut batch.unanswered {
                 let progress = self.progress.entry(*peer).or_default();
                 let Some(&(_, round_trip)) = peers.iter().find(|(recipient, _)| recipient == peer) else {
@@ -132,7 +134,10 @@ impl Origin {
                 let is_behind = cx.peers.get(*peer).is_some_and(|peer| peer.is_behind);
                 let patience = 2 * round_trip + if is_behind { PAUSE } else { LATE };
                 let is_lost = |at| now - at > patience && progress.is_likely_lost(at, now);
-                if sent_at.map_or(!batch.authors.is_empty(), is_lost)
+                // Old batches would hold up new ones at a slow peer. Authors ask again for a third receipt, in one.
+                let is_wanted = is_unsaved || !cx.peers.get(*peer).is_some_and(Peer::is_slow);
+                if is_wanted
+                    && sent_at.map_or(!batch.authors.is_empty(), is_lost)
                     && progress.admit(now, round_trip, *root, batch.message.len())
                 {
                     *sent_at = Some(now);

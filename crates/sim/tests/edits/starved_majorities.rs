@@ -1,0 +1,96 @@
+//! A majority needs nodes that have so little processor time that they can sign for about twenty batches a second.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use tessellate_sim::{Message, World, relay};
+use tessellate_wire::Rng;
+use tessellate_wire::peer::PeerMessage;
+
+use crate::meter;
+use crate::office::{ALL, Office};
+
+const SHARE: f64 = 0.002;
+
+/// Also returns the relays' seats, the starved ones first.
+fn office_with_starved(relays: usize, seed: u64) -> (Office, [usize; 5]) {
+    let (mut office, mut seats) = (Office::new(seed), ALL);
+    seats.shuffle(&mut Rng::seed_from_u64(seed));
+    office.strike(|world, seat| world.starve(seat, SHARE), &seats[..relays]);
+    office.longest_stall(5);
+    (office, seats)
+}
+
+/// The middle one, since a change of timing moves any single run by a second or two.
+fn median_of<const RUNS: usize>(stall_in: impl Fn(u64) -> Duration) -> Duration {
+    let mut stalls: [Duration; RUNS] = std::array::from_fn(|seed| stall_in(seed as u64));
+    stalls.sort();
+    stalls[RUNS / 2]
+}
+
+#[test]
+fn editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk() {
+    let stall = median_of::<3>(|seed| {
+        let (mut office, seats) = office_with_starved(3, seed);
+        let stalls = seats.map(|seat| {
+            office.strike(World::restart, &[seat]);
+            office.longest_stall(4)
+        });
+        office.strike(World::wipe, &seats[4..]);
+        office.strike(World::start, &seats[4..]);
+        stalls.into_iter().fold(office.longest_stall(8), Duration::max)
+    });
+    assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+}
+
+#[test]
+fn a_starved_node_signs_no_receipt_that_covers_nothing() {
+    let (mut office, seats) = office_with_starved(2, 0);
+    let is_starved = move |from| seats[..2].iter().any(|seat| from == Some(relay(*seat)));
+    let [receipts, partial] = [0, 1].map(|least_excepted| {
+        meter(&mut office.world, move |packet| match &packet.message {
+            Message::Peer(PeerMessage::Receipt(receipt)) if is_starved(packet.from.relay()) => {
+                usize::from(receipt.statement.except.len() >= least_excepted)
+            }
+            _ => 0,
+        })
+    });
+    office.strike(World::kill, &seats[3..]);
+    office.longest_stall(8);
+    assert!(4 * partial.get() < receipts.get(), "{partial:?} of {receipts:?} left records out");
+}
+
+/// A known issue: they get every batch that waited, and authors send the same edits again meanwhile.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_when_two_of_the_three_relays_that_are_left_are_starved() {
+    for seed in 0..8 {
+        let (mut office, seats) = office_with_starved(2, seed);
+        office.strike(World::kill, &seats[3..]);
+        office.carries_on_for(8);
+    }
+}
+
+fn stall_after_an_outage_of_five_starved_relays() -> (Duration, Office) {
+    let (mut office, _) = office_with_starved(5, 0);
+    office.strike(World::kill, &ALL);
+    office.longest_stall(20);
+    office.strike(World::start, &ALL);
+    (office.longest_stall(15), office)
+}
+
+#[test]
+fn five_starved_relays_clear_the_backlog_of_an_outage() {
+    let (stall, mut office) = stall_after_an_outage_of_five_starved_relays();
+    assert!(stall < Duration::from_secs(14), "{stall:?}");
+    office.world.settle();
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_as_soon_as_five_starved_relays_return() {
+    let (stall, _) = stall_after_an_outage_of_five_starved_relays();
+    assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+}

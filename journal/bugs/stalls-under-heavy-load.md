@@ -1,0 +1,32 @@
+# Stalls that the audit and the lab saw under heavy load
+
+**Open.** They were found by the [audit](../audit.md) and the [lab](../crowds-and-queues.md) on real processes. We played each as a script in the simulator, with five editors in five regions who type five times a second.
+Waits are measured in steps of 0.2 s. The real runs had hundreds to thousands of devices, and a script that passes does not show that they would. None has been repeated.
+
+| Case | In the simulator | Test |
+|---|---|---|
+| Ten quick kills | Saves resume within 1 s of the last round, in 12 runs. | `after_ten_kills_in_quick_succession` |
+| Three relays are paused, killed or lose power, and return | 0.6 to 3.0 s, and at most 1.4 s at the return, in 30 runs | `with_three_relays_killed` and its neighbours |
+| A cut to one or two relays heals | At most 1.6 s, in 30 runs | `when_a_cut_to_one_relay_heals` |
+| A cut to one relay | 2.2 to 3.4 s | `when_the_one_relay_in_reach_is_on_another_continent`, expected to fail |
+| A new, empty node is starved | It catches up with 30 s of typing within 4 s, and editors wait 0.4 s. | `a_starved_relay_with_an_empty_disk_catches_up_under_load` |
+| A majority needs starved nodes | [Its own entry](starved-node-saves-slowly.md) | |
+| Every relay's network is full | The overload ends, but a tenfold one of 10 s takes 346 s. | `a_tenfold_overload_clears_as_quickly_for_its_size`, expected to fail |
+| The committer is on 64 kbit/s, adding 60 users | Another admin's removal commits within 1.7 s, in 8 runs. | `a_removal_does_not_wait_for_a_committer_on_a_narrow_line` |
+| A narrow line beside a liar | All 1,365 such seeds from 7,832,000 to 7,852,000 pass. The slowest rests after 41.5 s. | The seeds |
+
+The simulator does not show the peak's load, so the stalls at a relay's failure there, and the device that never caught up, have no script.
+
+## One relay in reach
+
+In the slowest run the furthest editor notices the silence after 1 s, and has dialled the last relay on its list after 1.5 s. The handshake takes two round trips of 340 ms, the subscription one, and the fetch one. Only then does it send its edits.
+No step repeats or waits for a timer. Reaching 3 s there takes fewer round trips, as by asking for the first page with the subscription, which we have not tried.
+
+## Full networks
+
+From 70 to 200 s into the run, long after the load, the relays still sent 786 KB of records and 211 KB of witnesses, and the 40 devices hung up 221 times. We take it that new sessions ask for what is still queued for their old ones, but have not traced that or tried a fix.
+
+## A script that failed once
+
+`with_two_good_relays_and_an_empty_one` is deterministic, so it cannot fail by chance, but its margin is thin. Over 40 seeds the wait after the restart is 1.6 to 3.0 s, and four reach the limit.
+In the one that we traced, the furthest device reached the empty relay 0.8 s after its start, fetched 43 KB and sent 26 KB again. Nothing hung.
