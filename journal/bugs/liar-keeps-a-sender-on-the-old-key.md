@@ -22,4 +22,6 @@ Stopping the sender until receipts come was not tried. With four full disks none
 **Cost.** A backlog leaves one round trip between relays later and costs up to four witnesses. With one relay in reach it waits 2.5 s, unless the device already knows that it is cut off.
 A liar and a member can now each cause one pause in ten minutes, where they shared one.
 
+**A test that proved nothing.** The first scripts of the backlog passed with the fix taken out. They did not count resends, and a session's first submission is marked as one.
+
 **Tests.** `crates/sim/tests/edits/old_keys.rs`. `a_sender_whose_relay_also_feigns_overload_soon_gives_up_the_old_key` is expected to fail.

@@ -188,7 +188,13 @@ fn assert_no_backlog_has_the_old_key_at_a_relay_that_tells(lies: &[Lie]) {
     let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, lies);
     world.set(bob, group, "offline", "1");
     world.run_for(ms(6000));
-    let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
+    // A session's first submission is marked as a resend.
+    let sealed_in_old = meter(&mut world, move |packet| match request_from(packet, bob) {
+        Some(Request::Submit { topic: Topic::Board(_), records, .. }) => {
+            records.iter().filter_map(Header::of).filter(|header| header.epoch == earlier).count()
+        }
+        _ => 0,
+    });
     world.heal();
     pin(&mut world, bob, relay(4));
     world.run_until("it is back", |world| relay_of(world, bob) == Some(relay(4)));
