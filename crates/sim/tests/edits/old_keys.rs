@@ -179,13 +179,12 @@ fn remove_eve_behind_a_liar(world: &mut World, [ann, _, eve]: [Dev; 3], group: G
     earlier
 }
 
-fn assert_no_backlog_has_the_old_key_at_a_relay_that_tells(lies: &[Lie]) {
-    let mut world = World::new(5);
+fn assert_no_backlog_has_the_old_key_at_a_liar(mut world: World) {
     let ([ann, bob, eve], group) = team(&mut world);
     move_to(&mut world, bob, relay(4));
     (0..5).for_each(|seat| world.cut(bob, relay(seat)));
     world.run_for(ms(15_000));
-    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, lies);
+    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, &[Lie::IgnoreRemovals]);
     world.set(bob, group, "offline", "1");
     world.run_for(ms(6000));
     // A session's first submission is marked as a resend.
@@ -200,17 +199,26 @@ fn assert_no_backlog_has_the_old_key_at_a_relay_that_tells(lies: &[Lie]) {
     world.run_until("it is back", |world| relay_of(world, bob) == Some(relay(4)));
     world.heal();
     await_key(&mut world, ann, group, "offline");
-    assert_eq!(sealed_in_old.get(), 0, "{lies:?} got a backlog under the old key");
+    assert_eq!(sealed_in_old.get(), 0, "the liar got a backlog under the old key");
 }
 
 #[test]
 fn a_device_that_returns_to_a_relay_that_ignores_the_removal_seals_no_backlog_with_the_old_key() {
-    assert_no_backlog_has_the_old_key_at_a_relay_that_tells(&[Lie::IgnoreRemovals]);
+    assert_no_backlog_has_the_old_key_at_a_liar(World::new(5));
 }
 
 #[test]
 fn nor_does_it_if_that_relay_also_hides_what_the_others_say() {
-    assert_no_backlog_has_the_old_key_at_a_relay_that_tells(&[Lie::IgnoreRemovals, Lie::Withhold]);
+    let mut world = World::new(5);
+    world.tamper(|packet| match &packet.message {
+        Message::ToDevice(ToDevice::Witness(witness))
+            if packet.from.relay() == Some(relay(4)) && witness.relay != relay(4) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    assert_no_backlog_has_the_old_key_at_a_liar(world);
 }
 
 #[test]
