@@ -60,6 +60,26 @@ test('a device whose unsent edit has gone from IndexedDB does not open, and the 
   assert.deepEqual(salvaged, [[board, { saved: 'yes', unsent: 'yes' }, [[id, 700_000]]]]);
 });
 
+test('a device whose whole outbox has gone from IndexedDB does not open', async () => {
+  const [ada] = await pair();
+  ada.line.cut();
+  await ada.page.evaluate(async () => {
+    map.set('unsent', 'yes');
+    await client.close();
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const transaction = request.result.transaction('rows', 'readwrite');
+    const [outbox, next] = ['o', 'p'].map((table) => new TextEncoder().encode(table));
+    transaction.objectStore('rows').delete(IDBKeyRange.bound(outbox, next));
+    await new Promise((resolve) => (transaction.oncomplete = resolve));
+    request.result.close();
+  });
+  await assert.rejects(
+    ada.page.evaluate(() => lib.start()),
+    /damaged/,
+  );
+});
+
 test('a device says so, once, if the browser has lost its last transactions', async () => {
   const [ada, , board] = await pair();
   await save(ada.page, 'saved', 'yes');

@@ -188,6 +188,22 @@ test('an image as version 0.4 stored it shows, and its attachment is freed when 
   await page.close();
 });
 
+test('a duplicate of an image that has not loaded is not saved before it has the picture', async () => {
+  bo.line.kbitPerS = 100;
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await bo.seesShapes(['image']);
+  await bo.page.mouse.click(...AT);
+  await press(bo, 'Control+d');
+  await bo.seesShapes(['image', 'image']);
+  await bo.type('After');
+  await ada.seesNotes('After');
+  await ada.seesShapes(['image']);
+  await bo.sees('Saving…');
+  bo.line.kbitPerS = Infinity;
+  await ada.seesShapes(['image', 'image']);
+  await agree(both);
+});
+
 test('an erased image’s attachment is freed, and a duplicate that was made offline keeps its picture', async () => {
   await ada.pasteImage(AT, PICTURE, 'image/png');
   await hasPictures(bo);

@@ -143,3 +143,12 @@ test('a store that has lost writes from its middle is refused, and can be erased
     ['opened'],
   );
 });
+
+test('a folder’s second client can add a Blob', { todo: true }, async () => {
+  const script = `
+    const [first, second] = [await open('blob'), await open('blob')];
+    const board = second.board(await second.createBoard());
+    console.log(await board.addAttachment(new Blob(['hello'])).then(() => 'added', (error) => error.message));
+    for (const client of [second, first]) await client.close();`;
+  assert.deepEqual(await output(script), ['added']);
+});

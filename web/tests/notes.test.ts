@@ -79,6 +79,21 @@ test('words that the other deleted stay away when a deletion of the notes is und
   await hasNotes('Budget 100');
 });
 
+test('Undo of one’s own typing leaves the other’s words, after both were deleted and restored', async () => {
+  await bo.type('Budget');
+  await agree(both);
+  await ada.notes.focus();
+  await press(ada, 'Control+Home');
+  await ada.page.keyboard.type('Our ');
+  // Typing that follows at once would be part of the same step.
+  await ada.page.waitForTimeout(600);
+  await press(ada, 'Shift+End', 'Delete', 'Control+z');
+  await deleteAllAndUndo();
+  await hasNotes('Our Budget');
+  await press(ada, 'Control+z');
+  await hasNotes('Budget');
+});
+
 test('words that both delete and undo twice are there once', async () => {
   await bo.type('Budget 100');
   await agree(both);

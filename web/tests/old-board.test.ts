@@ -13,6 +13,7 @@ import {
   drag,
   middleOf,
   newBoard,
+  openText,
   press,
   program,
   wordsOn,
@@ -149,4 +150,19 @@ test('two editors who convert different states of the old notes end with one cop
   for (const { line } of both) line.mend();
   const notes = withLateEdit(NOTES).replace('Monday', 'Monday!').replace('Some', '!Some');
   assert.equal((await agree(both)).notes, notes);
+});
+
+test('words that a user has restored stay when an old text is opened, which changes the Yjs client', async () => {
+  const { send, page } = await program(world, await newBoard(ada, bo));
+  await send(fixture('board.yjs'));
+  await shows(ada, 'board', NOTES);
+  const { shapes } = await agree(both);
+  await ada.type('');
+  await press(ada, 'Control+a', 'Delete', 'Control+z');
+  await openText(ada, await middleOf(ada, shapes.findLast(({ type }) => type === 'text') as Shape));
+  await press(ada, 'Escape');
+  await ada.type('');
+  await press(ada, 'Control+Home', 'Delete', 'Control+z');
+  assert.equal((await agree(both)).notes, NOTES);
+  await page.close();
 });

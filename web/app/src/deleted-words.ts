@@ -14,16 +14,27 @@ const KEEP_MS = 90 * 24 * 3600 * 1000;
 
 type Stored = Deletions & { at: number };
 
-/** By Undo step, since a step is reported again as it grows. */
-const steps = new WeakMap<Y.Doc, Map<object, Run[]>>();
+interface Own {
+  /** By Undo step, since a step is reported again as it grows. */
+  steps: Map<object, Run[]>;
+  clients: Set<number>;
+}
+
+const owns = new WeakMap<Y.Doc, Own>();
+
+function ownIn(doc: Y.Doc): Own {
+  const own = owns.get(doc) ?? { steps: new Map(), clients: new Set() };
+  owns.set(doc, own);
+  return own;
+}
 
 export function noteDeletedWords(history: Y.UndoManager): void {
-  const own = steps.get(history.doc) ?? new Map<object, Run[]>();
-  steps.set(history.doc, own);
+  const { steps, clients } = ownIn(history.doc);
   for (const event of ['stack-item-added', 'stack-item-updated'] as const) {
     history.on(event, ({ stackItem, changedParentTypes }) => {
+      clients.add(history.doc.clientID);
       const hasWords = [...changedParentTypes.keys()].some((type) => type instanceof Y.Text);
-      if (hasWords) own.set(stackItem, runsIn(stackItem.deletions));
+      if (hasWords) steps.set(stackItem, runsIn(stackItem.deletions));
     });
   }
 }
@@ -32,16 +43,17 @@ export function noteDeletedWords(history: Y.UndoManager): void {
 export function bindDeletedWords(client: Tessellate, provider: TessellateProvider): () => void {
   const { doc, board } = provider;
   const [visit, prefix] = [newVisit(client), `${PREFIX}${board.id}/`];
-  const own = (): Deletions => ({ client: doc.clientID, runs: [...(steps.get(doc)?.values() ?? [])].flat() });
+  const { steps, clients } = ownIn(doc);
+  const own = (): Deletions => ({ clients: [...clients], runs: [...steps.values()].flat() });
   let earlier: Deletions[] = [];
-  let remembered = '[]';
+  let remembered = '';
 
   const drop = () => dropSurplusWords(doc, [own(), ...earlier]);
   // A deletion that is not saved may never happen, and must then take no words later.
   const remember = () => {
     if (provider.saveState !== 'saved') return;
     const deletions = own();
-    if (remembered === (remembered = JSON.stringify(deletions.runs))) return;
+    if (deletions.runs.length === 0 || remembered === (remembered = JSON.stringify(deletions))) return;
     try {
       localStorage.setItem(prefix + visit, JSON.stringify({ ...deletions, at: Date.now() } satisfies Stored));
     } catch {

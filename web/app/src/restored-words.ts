@@ -13,9 +13,10 @@ interface Copy {
   made: Run;
 }
 
-/** What the user of one Yjs client has deleted, whether or not that was undone. */
+/** What the user of one page has deleted, whether or not that was undone. */
 export interface Deletions {
-  client: number;
+  /** The Yjs clients that it has undone as. Yjs can give a document a new one at any time. */
+  clients: number[];
   runs: Run[];
 }
 
@@ -49,8 +50,8 @@ export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
 export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
   const copies = copiesIn(doc);
   if (copies.length === 0) return;
-  const standing = deletions.flatMap(({ client, runs }) =>
-    copies.filter(({ made }) => made[0] === client).reduce((runs, { of }) => without(runs, of), runs),
+  const standing = deletions.flatMap(({ clients, runs }) =>
+    copies.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
   );
   const settled = standing.flatMap((run) => traceBack(run, copies)).map(({ of }) => of);
   // All rank the copies alike. The longest wins, since a copy sits where its first letter was.

@@ -7,12 +7,11 @@ import type { TessellateProvider } from 'tessellate-sync';
 import { yCollab, yUndoManagerKeymap } from 'y-codemirror.next';
 import * as Y from 'yjs';
 
-import { noteDeletedWords } from '../deleted-words';
 import { carets } from '../notes/carets';
 import { markdown } from '../notes/markdown';
 import { oldNotesIn } from '../notes/old-notes';
 import { openNotes } from '../notes/text';
-import { noteRestoredWords } from '../restored-words';
+import { mendHistory } from '../undo-history';
 
 export function Notes({ provider, writable }: { provider: TessellateProvider; writable: boolean }) {
   const panel = useRef<HTMLDivElement>(null);
@@ -50,8 +49,7 @@ function historyOf(text: Y.Text): Y.UndoManager {
   if (!history) {
     // The binding adds its own edits to the origins, so Undo takes back nobody else's.
     histories.set(text, (history = new Y.UndoManager(text, { trackedOrigins: new Set() })));
-    noteRestoredWords(history);
-    noteDeletedWords(history);
+    mendHistory(history);
   }
   return history;
 }

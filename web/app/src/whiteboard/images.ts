@@ -43,7 +43,7 @@ export function imagesIn(doc: Y.Doc): Map<string, StoredImage[]> {
   return files;
 }
 
-/** A new image's shape waits until this visit has stored its file, if it has one. */
+/** A new image's shape waits until this visit has loaded and stored its file, if it has one. */
 export function isBeingStored(
   api: ExcalidrawImperativeAPI,
   doc: Y.Doc,
@@ -52,7 +52,7 @@ export function isBeingStored(
 ): boolean {
   if (doc.getMap('shapes').has(id)) return false;
   const isHeld = () => storedImages(doc).some(([, { file, heldBy }]) => file === fileId && heldBy === visit);
-  return !fileId || (fileId in api.getFiles() && !isHeld());
+  return !fileId || ((fileId in api.getFiles() || imagesIn(doc).has(fileId)) && !isHeld());
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
@@ -112,7 +112,7 @@ export function bindImages(
       const id = element.fileId ?? '';
       const file = files[id];
       if (!file) {
-        isUnstored ||= !id && provider.writable && !doc.getMap('shapes').has(element.id);
+        isUnstored ||= provider.writable && isBeingStored(api, doc, visit, element);
         for (const image of stored.get(id) ?? []) {
           start(image.attachment, () => load(id, image));
           isMissing ||= !failed.has(image.attachment);

@@ -4,8 +4,7 @@
 
 import * as Y from 'yjs';
 
-import { noteDeletedWords } from '../deleted-words';
-import { noteRestoredWords } from '../restored-words';
+import { mendHistory } from '../undo-history';
 import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
@@ -61,8 +60,7 @@ export class ShapeStore {
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
-    noteRestoredWords(this.history);
-    noteDeletedWords(this.history);
+    mendHistory(this.history);
     for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
   }
 
