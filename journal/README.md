@@ -175,6 +175,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A disconnected provider called a new attachment saved](bugs/client-disconnected-attachment-saved.md)
 - [A document's content was called saved before the device had joined](bugs/client-saved-before-joining.md)
 - [A killed Node.js process lost an edit that it had shown](bugs/client-node-kill-loses-shown.md)
+- **Open:** [In Node.js, a folder's second client cannot add a `Blob`](bugs/fixweb-node-blob-second-client.md)
 - [A saved edit was reported as refused after a restart](bugs/core-saved-edit-later-refused.md)
 - [A user's own leave overtook its earlier work](bugs/clients-leave-overtakes-own-work.md)
 - [After a refusal the export was empty](bugs/client-export-after-refusal-is-empty.md)
@@ -232,6 +233,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Reading a board with large edits wrote the square of its size](bugs/record-large-edits-quadratic-read.md)
 - [No board synced while two relays each had one node down](bugs/record-no-sync-two-nodes-down.md)
 - [After all five relays were restored, nobody sent the lost edits again](bugs/ops-k5-restore-all-five.md)
+- [A viewer forgot that it held what restored relays had lost](bugs/fixboards-viewer-forgets-restore.md)
 - **Partly open:** [An editor could swap a snapshot after it was checked](bugs/merge-snapshot-swapped-after-check.md)
 - **Partly open:** [Fourteen bytes made `board show` run for ever](bugs/merge-k22-text-in-array-hangs.md)
 - [A full relay forgot on a restart what it had turned away](bugs/data-full-relay-restart.md)
@@ -251,8 +253,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
-- [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
+- **Partly open:** [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - [A removed writer's edit was shown after the news of the removal](bugs/gathered-edit-shown-after-a-removal.md)
 - **Partly open:** [A lying relay kept its devices on the old key](bugs/liar-keeps-a-sender-on-the-old-key.md)
 - [A device that had long been offline dialled only its nearest relay](bugs/offline-device-dials-only-the-nearest.md)
@@ -310,6 +312,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
 - [A lying relay could hide what happened on closed boards](bugs/liar-hides-closed-boards.md)
 - [An edit was saved at two relays that lacked its epoch](bugs/record-saved-in-epoch-relays-lack.md)
+- **Open:** [A device keeps too few epochs for two relays of several nodes](bugs/fixcore-carry-with-one-node-down.md)
 - [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
@@ -379,6 +382,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### The whiteboard app
 
 - [Deleting an image never freed its attachment](bugs/app-deleted-image-stays.md)
+- [Three more ways to lose words or a picture in the app](bugs/fixweb-faults-in-the-apps-fixes.md)
 - [The app erased shapes that a refused Undo had brought back](bugs/browser-refused-undo-erased.md)
 - [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)
 - [A caret in a shared text became a selection, and the next key erased the text](bugs/app-caret-became-selection.md)

@@ -25,6 +25,9 @@ A vote is kept and reported with its assents, so it cannot be invented. Certific
 - Votes that 0.4.0 stored have no assents, and may have been chosen. They rank below every vote with assents. A liar and a member could still invent one, for an invalid value, and stop the group. So a lone one binds nobody when all five have promised, and the proposer waits 0.7 s for the fifth.
 - The assents have a row of their own, so the acceptor's row needs no migration.
 
+A model tester found that the fix slowed changes to 31 s, where they had taken 8, with one relay down and another that needs 3.9 s for a sync. The committer lost its turn while it waited for that relay's assent, and each new ballot needed two more syncs.
+A committer is no longer blamed while its proposal lacks only assents. `a_committer_keeps_its_turn_while_a_slow_fourth_relay_assents` took 21 s before, and takes 4.5 s at most.
+
 ## What it costs
 
 These are virtual times from `crates/relay/tests/epochs`, over five regions.

@@ -16,6 +16,10 @@
 
 **Cost.** A vote writes about 1 KB more, until its epoch is learnt. A proposal that was abandoned after one vote now commits by itself, where it used to wait for the next proposer to finish it.
 
+**A hole in the fix.** A second model tester kept the relays down for 125 s. The repeated proposal was then too old, so a relay that had not voted objected to its date, and two voters repeated it for ever.
+A relay now drops its objections, and the check of directories, once two others have voted, since one of those is honest. It asks for their votes when it objects. `two_voters_bring_it_to_the_others_long_after_its_date` shows it.
+
 **What is left.** If a higher ballot reaches every voter just before such a crash, the epoch still waits for a member. So does a vote that an earlier release stored.
+`a_committed_epoch_comes_out_though_its_voters_were_outbid` is expected to fail. Storing the signed vote as well would close it where three voters survive.
 
 **Tests.** `crates/sim/tests/membership/forgotten_epochs.rs`. Its first script passed before the fix, because a simulated power loss keeps some unsynced writes and one relay's certificate is enough.

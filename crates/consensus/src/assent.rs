@@ -41,6 +41,12 @@ impl Assents {
         self.0.iter().flatten().filter(move |assent| assent.statement.choice == choice)
     }
 
+    /// Whether a relay has assented to another value under the choice's ballot.
+    pub fn has_rival(&self, choice: Choice) -> bool {
+        let mut others = self.0.iter().flatten().map(|assent| assent.statement.choice);
+        others.any(|other| (other.slot, other.ballot) == (choice.slot, choice.ballot) && other != choice)
+    }
+
     /// What a vote for the choice rests on, once there is enough.
     pub fn proof(&self, choice: Choice) -> Option<Vec<RelaySigned<RelaySet>>> {
         let proof = self.to(choice).take(MAJORITY + 1).map(|assent| assent.restated(assent.statement.silent));

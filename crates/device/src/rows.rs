@@ -52,6 +52,8 @@ pub(crate) enum Table {
     Wishes = b'W',
     /// By group: the notice of the own snapshot that is being uploaded.
     Draft = b'_',
+    /// Present while a group's board has edits that relays have lost, and that the device has yet to publish again.
+    LostEdits = b'^',
     /// By group: marks a board that holds rival copies of some Yjs ids.
     Dispute = b'`',
     /// By topic: attachments that may be dropped to make room.
@@ -108,7 +110,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 17] = [
+    const REPLACEABLE: [Table; 18] = [
+        Table::LostEdits,
         Table::Dispute,
         Table::Draft,
         Table::Holders,

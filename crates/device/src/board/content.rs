@@ -97,7 +97,7 @@ impl<D: Document> Content<D> {
             skipped: Cursor::default(),
             is_caught_up: false,
             has_broken_document: false,
-            holds_lost_edits: false,
+            holds_lost_edits: core.context.rows.get_bytes(&Table::LostEdits.of_group(group)).is_some(),
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -509,7 +509,9 @@ impl<D: Document> Content<D> {
     /// board. It then reads the logs afresh, since no other member's streams and heads will be the ones that it has.
     /// A viewer does so as soon as it may write.
     pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, is_loss: bool) {
-        self.holds_lost_edits |= is_loss;
+        if is_loss && !std::mem::replace(&mut self.holds_lost_edits, true) {
+            core.context.rows.put(Table::LostEdits.of_group(self.group), &());
+        }
         if self.holds_lost_edits && core.standing(self.group) == Standing::Writer && !self.is_tainted {
             tracing::warn!(group = ?self.group, "relays have lost edits, which this device publishes again");
             self.apply(core);

@@ -84,6 +84,7 @@ impl Journal {
             Table::Gaps,
             Table::Echoes,
             Table::Draft,
+            Table::LostEdits,
         ] {
             rows.delete_all(&table.of_group(group));
         }

@@ -86,6 +86,15 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
+    /// Whether the newest ballot's proposer has done its part, and only other relays can bring it further.
+    pub fn awaits_only_assents(&self) -> bool {
+        let Some(Open { awaited: Awaited::Assents(accept), .. }) = &self.inquiry.open else { return false };
+        let choice = accept.proposal.choice;
+        choice.ballot >= self.row.acceptor.ballot()
+            && self.assents.proof(choice).is_none()
+            && !self.assents.has_rival(choice)
+    }
+
     fn open_inquiry(&mut self, awaited: Awaited) {
         let inquiry = &mut self.busy.inquiry;
         inquiry.open = Some(Open { awaited, asks_left: 2 * SILENT_AFTER_ASKS });

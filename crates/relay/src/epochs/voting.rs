@@ -60,13 +60,15 @@ struct Pending<T> {
     from: NodeId,
     request: T,
     is_checked: bool,
+    /// A proposal has met no objection, and counts as its ballot's step.
+    is_taken_up: bool,
     /// Its value is valid, and waits for the users' directories.
     is_uncleared: bool,
 }
 
 impl<T> Pending<T> {
     fn new(from: NodeId, request: T) -> Pending<T> {
-        Pending { from, request, is_checked: false, is_uncleared: false }
+        Pending { from, request, is_checked: false, is_taken_up: false, is_uncleared: false }
     }
 
     fn checked(&self) -> Option<&T> {
@@ -375,7 +377,8 @@ impl<H: Host> Group<'_, H> {
             }
             return choice.slot < self.slot();
         }
-        if !pending.is_checked {
+        let is_first_look = !pending.is_checked;
+        if is_first_look {
             pending.is_checked = self.is_justified(accept);
             if !pending.is_checked {
                 return true;
@@ -383,16 +386,18 @@ impl<H: Host> Group<'_, H> {
             if choice.ballot >= self.row.acceptor.ballot() {
                 self.suspend_unseated(choice, value);
             }
-            let may_object = is_free_choice(accept) && !self.has_voted_for(accept);
-            if let Some(reason) = self.objection(value).filter(|_| may_object) {
-                if let Some(session) = self.turns.session().filter(|_| pending.from == self.host.id()) {
-                    self.deny_value(session, choice.slot, reason);
-                    self.fail_turn();
-                }
-                // This node's date may be the wrong one, and then the others must not wait for its assent.
-                _ = self.assent(accept);
-                return true;
+        }
+        // One of two voters is honest, and has made the checks that depend on when they are made.
+        let voters = RelayId::ALL.into_iter().filter(|relay| self.learner.tally.has_vote(*relay, &choice));
+        let is_new = is_free_choice(accept) && !self.has_voted_for(accept) && voters.count() < 2;
+        if let Some(reason) = self.objection(value).filter(|_| is_new) {
+            if is_first_look {
+                self.object(pending.from, accept, reason);
             }
+            // This node's date may be the wrong one, and then the others must not wait for its assent.
+            return self.assent(accept).is_err();
+        }
+        if !std::mem::replace(&mut pending.is_taken_up, true) {
             let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
             self.note_ballot(pending.from, &claim, Phase::Two);
             self.await_assents(accept);
@@ -410,7 +415,7 @@ impl<H: Host> Group<'_, H> {
         if !self.is_recovered() || !self.is_valid(choice.value, value) {
             return false;
         }
-        if is_free_choice(accept) {
+        if is_new {
             pending.is_uncleared = !self.is_cleared(&choice, pending.from);
             if pending.is_uncleared {
                 return false;
@@ -426,6 +431,15 @@ impl<H: Host> Group<'_, H> {
         self.note_vote(accept);
         self.cast(choice);
         true
+    }
+
+    fn object(&mut self, from: NodeId, accept: &Accept, reason: &str) {
+        if let Some(session) = self.turns.session().filter(|_| from == self.host.id()) {
+            self.deny_value(session, accept.proposal.choice.slot, reason);
+            self.fail_turn();
+        }
+        // It may have been chosen long ago. Any voter answers with its vote.
+        self.tell_peers(&EpochPeerMessage::AskAssents(accept.clone()));
     }
 
     /// Why no new epoch may have this value, though it could have been valid once.

@@ -310,10 +310,21 @@ fn a_member_saves_edits_at_two_relays_that_missed_its_add() {
 
 #[test]
 fn an_edit_that_two_stale_relays_have_saved_can_be_read_there_without_its_author() {
-    let mut world = World::new(1);
+    read_an_edit_at_two_stale_owners(1);
+}
+
+/// An open bug: the device takes the two relays for present, since their other nodes answer.
+#[test]
+#[should_panic(expected = "it cannot be read")]
+fn an_edit_can_be_read_at_two_relays_whose_owners_alone_were_down() {
+    read_an_edit_at_two_stale_owners(2);
+}
+
+fn read_an_edit_at_two_stale_owners(nodes: usize) {
+    let mut world = World::with(Setup { owners: [1, 1, 1, nodes, nodes], ..Setup::new(1) });
     let ([ann, bob], group) = team(&mut world);
     world.kill(bob);
-    (3..5).for_each(|seat| world.kill(relay(seat)));
+    (3..5).for_each(|seat| world.kill(world.federation().owner(relay(seat), group.shard())));
     (0..30).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
     (0..3).for_each(|seat| world.kill(relay(seat)));
     (3..5).for_each(|seat| world.start(relay(seat)));

@@ -2,11 +2,11 @@
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, RelayId};
 
-use crate::support::{Membership, seconds};
+use crate::support::{Membership, epoch_request, seconds};
 
 fn ann_and_bob(seed: u64) -> (World, GroupId, [Dev; 2]) {
     let mut world = World::new(seed);
@@ -65,6 +65,41 @@ fn relays_learn_it_when_the_only_one_that_counted_the_votes_is_gone() {
     add_and_leave(&mut world, group, [ann, bob]);
     world.kill(relay(0));
     world.run_for(seconds(1));
+    world.stop_tampering();
+    assert_joins(&mut world, group, bob);
+}
+
+#[test]
+fn two_voters_bring_it_to_the_others_long_after_its_date() {
+    let (mut world, group, [ann, bob]) = ann_and_bob(4);
+    [3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+    add_and_leave(&mut world, group, [ann, bob]);
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(seconds(300));
+    world.stop_tampering();
+    (1..5).for_each(|seat| world.start(relay(seat)));
+    assert_joins(&mut world, group, bob);
+}
+
+/// An open bug. A voter may sign no vote below the ballot that it has promised.
+#[test]
+#[should_panic(expected = "the relays forgot the epoch")]
+fn a_committed_epoch_comes_out_though_its_voters_were_outbid() {
+    let (mut world, group, [ann, bob]) = ann_and_bob(5);
+    let [cat] = world.add_users();
+    world.commit(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Editor });
+    world.settle();
+    world.kill(cat);
+    add_and_leave(&mut world, group, [ann, bob]);
+    world.kill(relay(0));
+    world.tamper(|packet| match epoch_request(packet) {
+        Some(EpochRequest::Accept { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(cat);
+    world.change(cat, group, Change::Rotate);
+    world.run_for(seconds(10));
+    world.kill(cat);
     world.stop_tampering();
     assert_joins(&mut world, group, bob);
 }

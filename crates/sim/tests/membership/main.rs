@@ -31,6 +31,7 @@ mod revoking;
 mod revoking_limits;
 mod seats;
 mod skipped_keys;
+mod slow_voters;
 mod stale;
 mod support;
 mod trimming;

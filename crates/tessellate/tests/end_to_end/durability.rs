@@ -198,6 +198,32 @@ fn restore_every_relay(has_rebooted: bool) -> (Relays, [Home; 2], String) {
 }
 
 #[test]
+fn a_viewer_that_reads_restored_relays_before_it_is_made_an_editor_supplies_what_they_lost() {
+    let mut relays = Relays::start();
+    let [alice, bob, viewer] = ["alice", "bob", "viewer"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
+    [&bob, &viewer].into_iter().for_each(|member| _ = member.board(&group));
+    let backups: Vec<_> = (0..5).map(|node| relays.path(&format!("backup-{node}"))).collect();
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&relays.node(node).data_dir(), &backups[node]));
+    relays.restart(0..5);
+    bob.set(&group, "late", "yes");
+    assert_eq!(viewer.board(&group), json!({ "late": "yes" }));
+
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&backups[node], &relays.node(node).data_dir()));
+    (0..5).for_each(|node| relays.forget_memory(node));
+    relays.restart(0..5);
+    relays.wait_until_repaired();
+    viewer.board(&group);
+    alice.ok(&["group", "role", &group, &viewer.user, "editor"]);
+    viewer.board(&group);
+    viewer.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "late": "yes" }));
+}
+
+#[test]
 fn relays_that_all_know_their_disks_are_old_save_edits_and_commit_nothing() {
     let (relays, [_, bob], group) = restore_every_relay(false);
     bob.set(&group, "after", "yes");
