@@ -21,6 +21,10 @@ The same mistake was in link codes: a code got seats only in the groups that its
 So a founder that has not read its directory in this session now acts as though it had siblings, which costs it a lookup and an epoch.
 `a_new_group_is_not_refused_for_a_key_that_a_recovered_device_has_replaced` shows it.
 
+**That opened a worse gap,** which a model tester showed on the real programs. Edits were saved from epoch 0 on, when only the founder had a seat. If the majority went before the next epoch and the device was then lost, the recovery key could never open the board.
+Users with several devices had that gap before. A founder now seals nothing until its user's own add has ended, so in that moment its edits wait for a majority, as they do before epoch 0.
+`no_edit_is_saved_in_a_new_group_before_the_recovery_key_has_its_seat` shows it.
+
 **Still open.** Epoch 0 also seats the first members of `create_group_with`, and a lone founder's recovery key. If one of those is revoked before the vote, the group can never exist, since its id is that epoch's hash.
 `a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile` is expected to fail.
 

@@ -170,6 +170,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.outbox.reseal_unsent(&mut core.context, group);
             }
         }
+        if let membership::Event::Outcome { group: Some(group), .. } = event {
+            // A founder's edits have waited for its change, which may have ended with no epoch.
+            core.context.agenda.touch(Topic::Board(group));
+            self.outbox.touch_uploads(&mut core.context);
+        }
         let may_refocus =
             matches!(event, Joined { .. }) || matches!(event, Epoch { .. }) && core.context.link.has_focus();
         self.tell_app(event);
