@@ -154,7 +154,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers of release 0.4.0.
 Those marked as open or partly open are among the [known issues](../README.md#known-issues).
 
-[What the fixes cost an edit](what-the-fixes-cost.md) has the timing of them all together.
+[What the fixes cost an edit](what-the-fixes-cost.md) has the timing of them all together. [Another page](known-bugs-of-0.4.0.md) says what became of each bug that was known at 0.4.0.
 
 ### Saving, refused work and the device's store
 
@@ -280,7 +280,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
 - **Partly open:** [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
 - [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
-- **Open:** [Four ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
+- **Open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
 - [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
 - [A member that was added again was told that it was none, when a cut healed](bugs/record-readded-told-no-member-at-heal.md)
 - **Partly open:** [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)

@@ -1,4 +1,4 @@
-# Four ways to keep a device waiting for its seat
+# Five ways to keep a device waiting for its seat
 
 These were stated limits of 0.4.0, found by reading the rules. None loses data. Each now has a test that is expected to fail. The fixes below were argued through, and none was built.
 
@@ -28,3 +28,10 @@ A relay that holds two claims endorses neither, because it does not remember whi
 Having the loser withdraw has the same fault, since a thief never would. A fix needs relays to store their vote, and a way out of a split.
 
 `of_two_devices_that_use_a_code_at_once_one_gets_it`
+
+## A member that leaves ends every link
+
+It may have seen a link, whose secret would open later epochs to it. We listed this as impossible to mend, and a model reviewer pointed out that an admin's removal may already keep the links, so it is a choice.
+Letting an admin decide the same for those who leave would be a new feature.
+
+`a_viewer_that_leaves_ends_no_link`

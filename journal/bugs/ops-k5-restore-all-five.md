@@ -27,7 +27,7 @@ inside the plaintext. After a loss it asks witnesses about each one that it hold
 Our first version passed in the simulator and failed on the real programs, because `board show` exited before the upload. The doubt is therefore stored, and counts as unsaved work, for which `sync` waits.
 
 **Viewers.** A viewer that was made an editor did not publish until its next sync. It now does so at once. To hand edits in as a viewer, it would have to keep every signed record, large edit and snapshot
-for ever, since a backup may be of any age. That is a sixth relay, with all the deleted text, and a viewer that started from a snapshot never had the records. So this is listed under what cannot hold.
+for ever, since a backup may be of any age. That is a sixth relay, with all the deleted text, and a viewer that started from a snapshot never had the records. A model reviewer judged that to be a choice and no proof, for a fault that is not tolerated anyway, so it is a limit in the operations manual.
 
 **Limits.** No device has stored what the id of an attachment from release 0.4 stands for. Witnesses tell only how many records they hold, so a backup with half an upload, sent twice, passes for whole.
 

@@ -40,6 +40,21 @@ pub fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
         .unwrap()
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the link has ended")]
+fn a_viewer_that_leaves_ends_no_link() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Viewer });
+    world.run_until("Bob has joined", |world| world.is_member(bob, group));
+    let link = invite(&mut world, ann, group, Role::Editor);
+    world.commit(bob, group, Change::Leave);
+    let joined = accept(&mut world, cat, &link);
+    assert!(world.await_outcome(cat, joined).is_ok(), "the link has ended");
+}
+
 #[test]
 fn a_link_admits_several_holders_at_once_with_nobody_online() {
     let mut world = World::new(1);
