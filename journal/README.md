@@ -159,6 +159,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Saving, refused work and the device's store
 
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
+- [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
+- [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
 - [A tab that was frozen in the middle of a write kept the others out of the store](bugs/browser-frozen-tab-blocks-takeover.md)
@@ -175,7 +177,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A disconnected provider called a new attachment saved](bugs/client-disconnected-attachment-saved.md)
 - [A document's content was called saved before the device had joined](bugs/client-saved-before-joining.md)
 - [A killed Node.js process lost an edit that it had shown](bugs/client-node-kill-loses-shown.md)
-- **Open:** [In Node.js, a folder's second client cannot add a `Blob`](bugs/fixweb-node-blob-second-client.md)
+- [In Node.js, a folder's second client could not add a `Blob`](bugs/fixweb-node-blob-second-client.md)
 - [A saved edit was reported as refused after a restart](bugs/core-saved-edit-later-refused.md)
 - [A user's own leave overtook its earlier work](bugs/clients-leave-overtakes-own-work.md)
 - [After a refusal the export was empty](bugs/client-export-after-refusal-is-empty.md)

@@ -1,7 +1,9 @@
-# In Node.js, a folder's second client cannot add a `Blob`
+# In Node.js, a folder's second client could not add a `Blob`
 
-**Found by** a model tester of the package. **It is open,** and no fix has been tried.
+**Found by** a model tester of the package.
 
-**Cause.** The call goes to the first client over a `BroadcastChannel`, which in Node.js refuses a `Blob`. The client could read the bytes first, but `close()` and the save state must then wait for that.
+**Cause.** The call goes to the first client over a `BroadcastChannel`, which in Node.js refuses a `Blob`.
 
-**Test.** "a folder’s second client can add a Blob", in `web/tests/node.test.ts`, which is expected to fail.
+**Fix.** In Node.js a client reads the bytes before it makes the call. The attachment counts as unstored meanwhile, and `close()` and `signOut()` wait for it. Browsers still post the `Blob`, which copies nothing.
+
+**Test.** "a folder’s second client can add a Blob, and closing waits for it", in `web/tests/node.test.ts`.

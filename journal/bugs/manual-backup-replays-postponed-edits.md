@@ -8,6 +8,8 @@
 
 **Fix.** Each request has an id, which goes into the board with its edit. A request that replaces another carries that one's id too, or a backup from between the two would undo the second.
 
+A second tester found that the backup called those edits refused if its user had since become a viewer. That path now skips the requests that were made, too.
+
 **Not chosen.** Drawing a Yjs client id for the request needs no map. But two copies that made it at once would write different updates under the same ids.
 
 **Cost.** Each postponed edit leaves about 30 bytes in the board. A request that an earlier release kept has no id, and a backup can still repeat it.

@@ -13,4 +13,4 @@ An edit cannot simply build on such a record. That would make the record count, 
 
 **Test.** `an_edit_is_not_confirmed_while_a_former_writers_value_may_yet_beat_it`, in `crates/tessellate/tests/end_to_end/unsaved_work.rs`.
 
-**Cost.** An unsynced command builds the board once more. If a waiting record travels as a blob, every key counts as contested.
+This first fix [made some edits twice](set-applied-twice.md). That file has the present rule.

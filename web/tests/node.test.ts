@@ -144,11 +144,13 @@ test('a store that has lost writes from its middle is refused, and can be erased
   );
 });
 
-test('a folder’s second client can add a Blob', { todo: true }, async () => {
+test('a folder’s second client can add a Blob, and closing waits for it', async () => {
   const script = `
     const [first, second] = [await open('blob'), await open('blob')];
-    const board = second.board(await second.createBoard());
-    console.log(await board.addAttachment(new Blob(['hello'])).then(() => 'added', (error) => error.message));
-    for (const client of [second, first]) await client.close();`;
-  assert.deepEqual(await output(script), ['added']);
+    const id = await second.createBoard();
+    const added = second.board(id).addAttachment(new Blob(['hello']));
+    await second.close();
+    console.log(new TextDecoder().decode(await first.board(id).attachment(await added)));
+    await first.close();`;
+  assert.deepEqual(await output(script), ['hello']);
 });

@@ -39,7 +39,9 @@ pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::{Device, needs_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
-pub use document::{Added, BadUpdate, BoardState, Document, Showing, merge_updates};
+pub use document::{
+    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, merge_updates,
+};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
 pub use salvage::{Salvage, SalvagedBoard};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessellate_device::{BadUpdate, BoardState, Document, YrsDocument};
+use tessellate_device::{BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, YrsDocument};
 use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
@@ -90,12 +90,19 @@ impl Board {
         Ok(look(&self.copy_with_refused()?.doc().transact()))
     }
 
-    /// Like [`Board::read`], but on a copy that also has the edits of others which may yet turn out to count.
-    /// `None` if the device cannot open them all.
+    /// What has become of an own `update` of a key, or with an empty one, what would become of an edit now.
+    /// `None` while an edit of another's that may yet count is being downloaded.
     #[doc(hidden)]
-    pub fn read_with_undecided<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<Option<T>> {
-        let export = self.shared().act(|state| Ok(state.device.export_with_undecided(self.id())))?;
-        export.map(|export| Ok(look(&self.copy_of(export)?.doc().transact()))).transpose()
+    pub fn outcome_of(&self, key: MapKey, update: &[u8]) -> Result<Option<KeyOutcome>> {
+        self.shared().act(|state| Ok(state.device.outcome_of(self.id(), key, update)))
+    }
+
+    /// Whether a contested edit has lost, and nobody has edited the key since.
+    #[doc(hidden)]
+    pub fn has_lost(&self, key: MapKey, contest: &Contest) -> Result<bool> {
+        self.shared().read(|state| {
+            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.has_lost(key, contest))
+        })
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
@@ -213,11 +220,7 @@ impl Board {
     }
 
     fn copy_with_refused(&self) -> Result<YrsDocument> {
-        self.copy_of(self.export()?)
-    }
-
-    fn copy_of(&self, export: Vec<u8>) -> Result<YrsDocument> {
-        let mut copy = empty_document();
+        let (export, mut copy) = (self.export()?, empty_document());
         copy.apply(&self.shared().read(|state| {
             Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
         })?)?;

@@ -42,6 +42,8 @@ pub use tessellate_device::{
     Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, MAX_IMPORT_BYTES, Salvage,
     SalvagedBoard, Store, StoreError, check_import,
 };
+#[doc(hidden)]
+pub use tessellate_device::{Contest, KeyOutcome, MapKey};
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};
 pub use yrs;

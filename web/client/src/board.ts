@@ -96,7 +96,7 @@ export class Board {
     const given: unknown = content;
     if (!(ArrayBuffer.isView(given) || given instanceof ArrayBuffer || given instanceof Blob))
       throw new TypeError('an attachment must be a Uint8Array or other view, an ArrayBuffer or a Blob');
-    return this.client.tab.call('addAttachment', this.id, content);
+    return this.client.tab.addAttachment(this.id, content);
   }
 
   /** Downloads it if need be, and waits while its author is still uploading. Rejects if it has been removed. */

@@ -5,7 +5,7 @@ import { type Failure, TessellateError, errorOf, storageCleared } from './errors
 import { type Location, platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, names } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
-import type { BoardId, DeviceId, Options } from './types.js';
+import type { AttachmentId, BoardId, DeviceId, Options } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 export const DEFAULT_NAME = 'tessellate';
@@ -44,6 +44,8 @@ export class Tab {
   private readonly everyone: BroadcastChannel;
   private readonly views = new Map<string, View>();
   private readonly calls = new Map<number, Call>();
+  /** Attachments that are read before they can be posted. */
+  private readonly reading = new Map<Promise<ArrayBuffer>, BoardId>();
   private readonly closed = new AbortController();
   private device: DeviceId | undefined;
   private host: Term = 0;
@@ -88,11 +90,27 @@ export class Tab {
     });
   }
 
+  async addAttachment(board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
+    if (content instanceof Blob && !platform.broadcastsBlobs) {
+      this.closed.signal.throwIfAborted();
+      const bytes = content.arrayBuffer();
+      this.reading.set(bytes, board);
+      queueMicrotask(() => this.refreshViews());
+      try {
+        content = await bytes;
+      } finally {
+        this.reading.delete(bytes);
+        queueMicrotask(() => this.refreshViews());
+      }
+    }
+    return this.call('addAttachment', board, content);
+  }
+
   /** Whether this tab has handed over work, for this board or any, that is not known to be on disk. */
   isStoring(board?: BoardId): boolean {
     for (const { request } of this.calls.values())
       if (STORING.has(request.method) && (board === undefined || request.args[0] === board)) return true;
-    return this.hasLostWork;
+    return this.hasLostWork || [...this.reading.values()].some((id) => board === undefined || id === board);
   }
 
   get isStored(): boolean {
@@ -115,6 +133,7 @@ export class Tab {
 
   /** Resolves once all that the views have is on disk, and rejects if that cannot be. */
   async flush(): Promise<void> {
+    if (this.reading.size > 0) await Promise.allSettled(this.reading.keys());
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
     await this.call('flush');
     await this.call('flush');

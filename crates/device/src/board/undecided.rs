@@ -3,20 +3,26 @@
 use bytes::Bytes;
 
 use super::Board;
+use super::replica::stream_of;
 use crate::context::Core;
 use crate::membership::Authority;
-use crate::sealing::parse_authored;
+use crate::sealing::{edits_of, parse_authored};
 use crate::{Document, Store};
 
 impl<D: Document> Board<D> {
-    /// `None` if one is in a blob, or the device lacks its key.
+    /// Those that the device can open with what the relays in reach have. `None` while a blob is on its way.
     pub fn undecided_updates<S: Store>(&self, core: &mut Core<S>) -> Option<Vec<Bytes>> {
         let (replica, mut updates) = (&self.full.as_ref()?.content.replica, Vec::new());
         for record in replica.pending.waiting_records().filter_map(|record| parse_authored(record)) {
-            if matches!(core.authority(self.group, &record.header), Authority::Holds | Authority::LostIn(_)) {
-                updates.push(replica.open_inline(core, &record)?);
+            if edits_of(&record).is_some_and(|edits| edits.sequences().end > replica.next(&stream_of(&edits)))
+                && matches!(
+                    core.authority(self.group, &record.header),
+                    Authority::Holds | Authority::LostIn(_)
+                )
+            {
+                updates.push(replica.peek(core, &record));
             }
         }
-        Some(updates)
+        updates.into_iter().collect()
     }
 }

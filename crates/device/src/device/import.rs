@@ -52,7 +52,7 @@ impl<S: Store, D: Document> Device<S, D> {
         check_import(update)?;
         let (state, update) =
             (self.board_state(group).ok_or(Error::NotMember)?, outline::without_history_mark(update)?);
-        state.check(update)?;
+        state.check(update).and_then(|()| state.check_ids(update))?;
         if !state.supports(update)? {
             let reason = "it builds on edits that neither it nor the board has; export the whole document";
             return Err(BadUpdate::from(reason).into());

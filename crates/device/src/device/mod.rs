@@ -4,6 +4,7 @@ mod backstage;
 mod belonging;
 mod boards;
 mod clearing;
+mod contests;
 pub(crate) mod import;
 mod inbound;
 mod lost_attachments;

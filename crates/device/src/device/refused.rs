@@ -21,12 +21,6 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(self.board_state(group).map(|state| state.encode_with(&slices(&updates))))
     }
 
-    /// An open board as it would be if every edit that it has read turned out to count. `None` if it cannot tell.
-    pub fn export_with_undecided(&mut self, group: GroupId) -> Option<Vec<u8>> {
-        let board = self.boards.get(&group)?;
-        Some(board.state()?.encode_with(&slices(&board.undecided_updates(&mut self.core)?)))
-    }
-
     /// The updates of own edits that were refused. Edits that shared a record share an update.
     pub fn refused_edits(&self, group: GroupId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
         let refused = RefusedEdit::all(&self.core.context.rows, group).into_iter();

@@ -3,6 +3,7 @@
 //! A board is its updates, which [`BoardState`] holds and merges. A library's [`Document`] only shows them.
 
 mod block;
+mod contest;
 mod copies;
 mod digest;
 mod gate;
@@ -26,6 +27,7 @@ mod writer;
 
 use bytes::Bytes;
 
+pub use contest::{Contest, KeyOutcome, MapKey};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;

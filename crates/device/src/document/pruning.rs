@@ -81,6 +81,19 @@ impl<'a> Union<'a> {
             .collect()
     }
 
+    /// All the values that a key has had, and the last of them.
+    pub fn values_under(&self, parent: Parent, key: &str) -> Option<(IdSet, Id)> {
+        let layout = Layout::of(self);
+        let placed = || self.blocks.iter().zip(&layout.homes);
+        let chain = placed().find_map(|(block, home)| match home {
+            Home::In(chain) if block.anchor == (Anchor::Inside { parent, key: Some(key) }) => Some(*chain),
+            _ => None,
+        })?;
+        let ids =
+            placed().filter(|(_, home)| **home == Home::In(chain)).map(|(block, _)| block.ids).collect();
+        Some((ids, self.blocks[layout.winner(&layout.chains[chain])?].ids.last()))
+    }
+
     /// Also deletes the values that are overwritten.
     fn lay_out(&mut self) -> (Layout, Vec<Fate>) {
         let layout = Layout::of(self);
@@ -210,10 +223,14 @@ impl Layout {
         }
     }
 
-    /// Every value of a key but the last in Yjs's order.
+    /// The block with a key's last value in Yjs's order.
+    fn winner(&self, chain: &Chain) -> Option<usize> {
+        std::iter::successors(chain.head, |index| self.successors[*index]).last()
+    }
+
+    /// Every value of a key but the last.
     fn overwritten(&self, blocks: &[Block]) -> impl Iterator<Item = Ids> {
-        let last = |head: usize| std::iter::successors(Some(head), |index| self.successors[*index]).last();
-        let winners: Vec<Option<usize>> = self.chains.iter().map(|chain| last(chain.head?)).collect();
+        let winners: Vec<Option<usize>> = self.chains.iter().map(|chain| self.winner(chain)).collect();
         blocks.iter().enumerate().filter_map(move |(index, block)| {
             let Home::In(chain) = self.homes[index] else { return None };
             Some(Ids { end: block.ids.end - u32::from(winners[chain]? == index), ..block.ids })

@@ -303,9 +303,13 @@ impl BoardState {
         }
     }
 
+    pub(super) fn updates(&self) -> impl Iterator<Item = &[u8]> {
+        self.updates.iter().map(|update| &update[..])
+    }
+
     /// The board's own copies count ahead of those in `readable`.
-    fn gather<'a>(&'a self, readable: &[&'a [u8]]) -> (Union<'a>, Findings) {
-        let updates = self.updates.iter().map(|update| &update[..]).chain(readable.iter().copied());
+    pub(super) fn gather<'a>(&'a self, readable: &[&'a [u8]]) -> (Union<'a>, Findings) {
+        let updates = self.updates().chain(readable.iter().copied());
         Union::gather(updates, self.updates.len()).expect("they have been read before")
     }
 

@@ -58,6 +58,24 @@ fn a_plain_import_takes_over_neither_history_nor_the_keeping_of_it() {
 }
 
 #[test]
+fn an_import_that_shares_a_client_id_with_the_board_is_refused() {
+    let file = |key: &str, values: &[&str]| {
+        let doc = Doc::with_client_id(7);
+        let map = doc.get_or_insert_map("map");
+        values.iter().for_each(|value| _ = map.insert(&mut doc.transact_mut(), key, *value));
+        doc.transact().encode_diff_v1(&StateVector::default())
+    };
+    let mut world = World::new(4);
+    let ([ann], group) = team(&mut world);
+    let mut import = |file: Vec<u8>| world.act(ann, |core| core.import(group, &file, false));
+    assert!(import(file("owner", &["ann"])).unwrap().is_some());
+    for titles in [&["plan"][..], &["draft", "plan"]] {
+        assert!(import(file("title", titles)).unwrap_err().to_string().contains("shared a client id"));
+    }
+    assert_eq!(import(file("owner", &["ann"])), Ok(None));
+}
+
+#[test]
 fn a_second_import_brings_the_history_that_the_first_dropped() {
     let doc = Doc::with_options(Options { skip_gc: true, ..Options::default() });
     let map = doc.get_or_insert_map("map");

@@ -6,12 +6,12 @@ use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
-use tessellate_sdk::yrs::{Map, ReadTxn, Transaction, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, EditId, Error, Event, GroupId, MembershipEvent};
+use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
+use tessellate_sdk::{Board, EditId, Error, Event, GroupId, KeyOutcome, MapKey, MembershipEvent};
 
 use super::output::{self, Format};
 use super::salvage::Wanted;
-use super::session::{NotConfirmed, Session, as_unconfirmed, drain};
+use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
 use super::transfer;
 
 const MAP: &str = "board";
@@ -94,14 +94,18 @@ impl Edit {
         Ok(edited == shown)
     }
 
-    /// Whether the key would change if a former writer's edits counted, which only a majority can decide.
-    pub fn is_contested(&self, board: &Board) -> anyhow::Result<bool> {
-        if board.status()?.is_synced {
-            return Ok(false);
-        }
-        let value =
-            |document: &Transaction| entries(document, MAP).map(|mut entries| entries.remove(self.key()));
-        Ok(board.read_with_undecided(value)?.transpose()? != Some(board.read(value)??))
+    pub fn map_key(&self) -> MapKey<'_> {
+        MapKey { map: MAP, key: self.key() }
+    }
+
+    /// Also returns its update.
+    fn make(&self, board: &Board) -> Result<(Option<EditId>, Vec<u8>), Error> {
+        let mut update = Vec::new();
+        let made = board.edit(|transaction| {
+            self.apply(transaction);
+            update = transaction.encode_update_v1();
+        })?;
+        Ok((made, update))
     }
 }
 
@@ -162,7 +166,7 @@ pub fn entries_after(
 }
 
 async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
-    let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone()).and(Err(cause));
+    let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone(), None).and(Err(cause));
     // Kept for later, a deletion could take a value that someone saves meanwhile.
     let cannot_tell = |cause: anyhow::Error| {
         anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
@@ -177,7 +181,7 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
         Err(error) => return Err(error),
     };
     let mut is_synced = is_read && board.status()?.is_synced;
-    let mut made = board.edit(|transaction| edit.apply(transaction))?;
+    let (mut made, update) = edit.make(&board)?;
     session.postponed.give_way_to(&board, &edit)?;
     // Only a majority shows that there is nothing to delete.
     if made.is_none() && !is_synced {
@@ -185,25 +189,25 @@ async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<(
             Err(error) if error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
             synced => synced?,
         }
-        (made, is_synced) = (board.edit(|transaction| edit.apply(transaction))?, true);
+        (made, is_synced) = (edit.make(&board)?.0, true);
     }
     confirm_saved(session, &board, made).await?;
-    if !is_synced {
-        // The edit need not replace a value that was unread, and the relays that have just saved it may hold one.
-        session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
-        if !edit.is_shown(&board)? {
-            save(session, &board, |transaction| edit.apply(transaction)).await?;
-        }
-        if edit.is_contested(&board)? {
-            const CAUSE: &str =
-                "a former writer's edit of this key may yet count, and that takes a majority to tell";
-            return match edit {
-                Edit::Set { .. } => postpone(NotConfirmed(CAUSE.into()).into()),
-                Edit::Unset { .. } => Err(anyhow::anyhow!(CAUSE)),
-            };
-        }
+    if is_synced { Ok(()) } else { outrank_unread(session, &board, edit, &update).await }
+}
+
+/// A saved edit need not have replaced a value that was unread, and the relays that have just saved it may hold one.
+async fn outrank_unread(session: &Session, board: &Board, edit: Edit, update: &[u8]) -> anyhow::Result<()> {
+    session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
+    let mut outcome = session.confirm(outcome_of(board, &edit, update)).await.map_err(as_unconfirmed)?;
+    if outcome == KeyOutcome::Lost {
+        let (made, update) = edit.make(board)?;
+        confirm_saved(session, board, made).await?;
+        outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
     }
-    Ok(())
+    let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
+    session.postponed.push(board.group().id(), edit, Some(contest))?;
+    let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
+    Err(NotConfirmed(cause.into()).into())
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {

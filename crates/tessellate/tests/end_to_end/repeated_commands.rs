@@ -20,8 +20,10 @@ fn a_removal_that_waited_does_not_stand_in_for_one_after_a_new_add() {
 
     alice.ok(&add);
     relays.kill(2..5);
-    alice.unconfirmed(&remove);
+    // Carol can commit it only if the command has had the time to post it, and her relay has a copy.
+    alice.run(&[&remove[..], &["--timeout", "6"]].concat()).expect(3);
     relays.restart(2..5);
+    relays.wait_until_repaired();
     carol.ok(&["sync"]);
     carol.assert_members(&group, &[&alice, &carol]);
     carol.ok(&add);
@@ -37,8 +39,8 @@ fn a_backup_does_not_make_postponed_edits_again() {
     relays.kill(0..5);
     bob.unconfirmed(&["board", "set", &group, "goal", "first"]);
     bob.unconfirmed(&["board", "unset", &group, "note"]);
-    let backup = Home::empty(relays.path("backup"));
-    copy_folder(&bob.path, &backup.path);
+    let [backup, other] = ["backup", "other"].map(|name| Home::empty(relays.path(name)));
+    [&backup, &other].iter().for_each(|copy| copy_folder(&bob.path, &copy.path));
     bob.unconfirmed(&["board", "set", &group, "goal", "second"]);
     relays.restart(0..5);
     bob.ok(&["sync"]);
@@ -47,6 +49,11 @@ fn a_backup_does_not_make_postponed_edits_again() {
     alice.set(&group, "note", "newer");
     backup.ok(&["sync"]);
     assert_eq!(alice.board(&group), json!({ "goal": "newer", "note": "newer" }));
+
+    // Nor does it call them refused.
+    alice.ok(&["group", "role", &group, &bob.user, "viewer"]);
+    other.ok(&["sync"]);
+    assert_eq!(other.ok(&["board", "export", &group]), r#"{"goal":"newer","note":"newer"}"#);
 }
 
 #[test]

@@ -102,9 +102,10 @@ fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed() {
 }
 
 /// Of two values that are set without knowledge of each other, the one with the higher client id stays.
-fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str) {
+fn set_so_as_to_win(relays: &Relays, writer: &Home, group: &str, entries: &[(&str, &str)]) {
     let winner = Doc::with_client_id(u32::MAX.into());
-    winner.get_or_insert_map("board").insert(&mut winner.transact_mut(), "a", "old");
+    let map = winner.get_or_insert_map("board");
+    entries.iter().for_each(|(key, value)| _ = map.insert(&mut winner.transact_mut(), *key, *value));
     let file = relays.path("old.yjs");
     std::fs::write(&file, winner.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
     writer.ok(&["board", "import", group, file.to_str().unwrap()]);
@@ -116,7 +117,7 @@ fn an_edit_is_not_confirmed_while_a_former_writers_value_may_yet_beat_it() {
     let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
     let group = alice.group_with(&[&bob, &carol]);
     carol.board(&group);
-    set_so_as_to_win(&relays, &bob, &group);
+    set_so_as_to_win(&relays, &bob, &group, &[("a", "old")]);
     alice.ok(&["group", "remove", &group, &bob.user]);
     assert_eq!(alice.board(&group), json!({ "a": "old" }));
 
@@ -127,11 +128,36 @@ fn an_edit_is_not_confirmed_while_a_former_writers_value_may_yet_beat_it() {
         outcome.code == Some(0) || outcome.stderr.contains("not confirmed yet: a former writer"),
         "{outcome:?}"
     );
-    // This one first waits half its time for a majority, on behalf of the other.
     carol.ok(&["board", "set", &group, "b", "other", "--timeout", "20"]);
     relays.restart(2..5);
     carol.ok(&["sync"]);
     assert_eq!(alice.board(&group), json!({ "a": "new", "b": "other" }));
+}
+
+#[test]
+fn a_large_edit_contests_only_its_own_keys_and_a_contested_edit_spares_later_values() {
+    let mut relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let (group, large) = (alice.group_with(&[&bob, &carol]), "x".repeat(100_000));
+    alice.set(&group, "gone", "soon");
+    carol.board(&group);
+    set_so_as_to_win(&relays, &bob, &group, &[("a", &large), ("b", "old")]);
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    alice.board(&group);
+
+    relays.kill(2..5);
+    alice.set(&group, "picture", &large);
+    carol.ok(&["board", "unset", &group, "gone"]);
+    for key in ["a", "b"] {
+        let outcome = carol.run(&["board", "set", &group, key, "new"]);
+        assert!(outcome.code == Some(0) || outcome.stderr.contains("a former writer"), "{outcome:?}");
+    }
+    carol.set(&group, "price", "100");
+    relays.restart(2..5);
+    assert_eq!(alice.board(&group)["price"], "100");
+    ["price", "b"].iter().for_each(|key| alice.set(&group, key, "later"));
+    carol.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "a": "new", "b": "later", "picture": large, "price": "later" }));
 }
 
 #[test]
@@ -141,7 +167,7 @@ fn an_edit_replaces_an_older_value_that_only_the_relays_which_save_it_hold() {
     let group = alice.group_with(&[&bob]);
     bob.board(&group);
     (2..5).for_each(|node| relays.set_disk_full(node, true));
-    set_so_as_to_win(&relays, &alice, &group);
+    set_so_as_to_win(&relays, &alice, &group, &[("a", "old")]);
 
     relays.kill(0..3);
     let mut set = bob.command(&["board", "set", &group, "a", "new"]).stderr(Stdio::piped()).spawn().unwrap();

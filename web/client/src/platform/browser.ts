@@ -4,6 +4,8 @@ import { answerProbes, watchHost } from '../pulse.js';
 import type { Platform } from './index.js';
 
 export const platform: Platform = {
+  broadcastsBlobs: true,
+
   locate(name) {
     if (!isSecureContext) throw new Error('the page must be served over HTTPS or from localhost');
     return { store: name, device: name };

@@ -12,6 +12,8 @@ export interface Location {
 }
 
 export interface Platform {
+  /** Whether a `BroadcastChannel` takes a `Blob`. */
+  broadcastsBlobs: boolean;
   locate(name: string): Location;
   /** Waits for the lock, and returns the call that releases it. */
   lock(name: string, signal: AbortSignal): Promise<() => void>;

@@ -16,6 +16,8 @@ const scope = crypto.randomUUID();
 const queues = new Map<string, Set<() => void>>();
 
 export const platform: Platform = {
+  broadcastsBlobs: false,
+
   locate(name) {
     mkdirSync(name, { recursive: true, mode: 0o700 });
     const store = realpathSync.native(name);

@@ -29,6 +29,23 @@ impl Replica {
         }
     }
 
+    /// The update of a record that stays waiting, or an empty one if it cannot be had. `None` while its blob is fetched.
+    pub fn peek<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
+        let key = core.content_key(self.group, record.header.epoch);
+        let update = match key.and_then(|key| self.payload(record, &key)) {
+            Some(Payload::Update(update)) => update,
+            Some(Payload::Blob(blob)) => {
+                match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
+                    Availability::Stored(update) => update.into(),
+                    Availability::Fetching => return None,
+                    Availability::NotFound(_) => Bytes::new(),
+                }
+            }
+            Some(Payload::Release(_)) | None => Bytes::new(),
+        };
+        Some(unless_malformed(update))
+    }
+
     /// `None` while the key or the blob is missing.
     pub(super) fn open<S: Store>(
         &mut self,

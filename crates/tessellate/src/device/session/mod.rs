@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
-use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending, Status};
+use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status};
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::MAJORITY;
 use tokio::sync::watch;
@@ -20,6 +20,7 @@ pub use self::home::{
 };
 use self::notices::Notices;
 pub use self::postponed::Postponed;
+use super::board::Edit;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -291,6 +292,16 @@ fn count_waiting(client: &Client) -> Result<usize, Error> {
         count += status.unsaved + status.unsaved_attachments;
     }
     Ok(count)
+}
+
+/// [`Board::outcome_of`], once it can tell.
+pub async fn outcome_of(board: &Board, edit: &Edit, update: &[u8]) -> Result<KeyOutcome, Error> {
+    loop {
+        match board.outcome_of(edit.map_key(), update)? {
+            Some(outcome) => return Ok(outcome),
+            None => sleep(POLL_INTERVAL).await,
+        }
+    }
 }
 
 async fn sync_and_flush(group: &Group) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 //!
 //! They are kept as requests and not as Yjs updates, so that each is made on the board as a member reads it.
 //! A backup of the home holds them too, so the board itself records which have been made.
+//! An edit that is saved waits here too while a former writer's may yet beat it, and is made again only if one has.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -10,10 +11,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, Error, GroupId};
+use tessellate_sdk::{Board, Contest, Error, GroupId, KeyOutcome};
 use tokio::time::Instant;
 
-use super::Session;
+use super::{Session, outcome_of};
 use crate::device::board::Edit;
 
 const FILE: &str = "postponed.json";
@@ -32,9 +33,18 @@ struct Entry {
     /// Those of the requests that it has replaced, and last its own. Earlier releases gave none.
     #[serde(default)]
     ids: Vec<String>,
+    /// If the edit has been made once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    contest: Option<Contest>,
 }
 
 impl Entry {
+    fn is_due(&self, board: &Board) -> Result<bool, Error> {
+        let has_lost = |contest| board.has_lost(self.edit.map_key(), contest);
+        Ok(!board.read(|document| self.is_made(document))?
+            && self.contest.as_ref().map_or(Ok(true), has_lost)?)
+    }
+
     fn is_made(&self, document: &impl ReadTxn) -> bool {
         self.ids.last().zip(document.get_map(MADE)).is_some_and(|(id, made)| made.contains_key(document, id))
     }
@@ -54,18 +64,19 @@ impl Postponed {
         Ok(self.load()?.into_iter().map(|entry| entry.group).collect())
     }
 
-    /// Oldest first.
+    /// Those that have yet to be made, oldest first.
     pub fn edits(&self, group: GroupId) -> anyhow::Result<Vec<Edit>> {
-        Ok(self.entries(group)?.into_iter().map(|entry| entry.edit).collect())
+        let unmade = self.entries(group)?.into_iter().filter(|entry| entry.contest.is_none());
+        Ok(unmade.map(|entry| entry.edit).collect())
     }
 
     /// It replaces any earlier request for its key.
-    pub fn push(&self, group: GroupId, edit: Edit) -> anyhow::Result<()> {
+    pub fn push(&self, group: GroupId, edit: Edit, contest: Option<Contest>) -> anyhow::Result<()> {
         let mut entries = self.load()?;
         let replaced = entries.extract_if(.., |entry| (entry.group, entry.edit.key()) == (group, edit.key()));
         let ids =
             replaced.flat_map(|entry| entry.ids).chain([format!("{:016x}", rand::random::<u64>())]).collect();
-        self.store(entries.into_iter().chain([Entry { group, edit, ids }]).collect())
+        self.store(entries.into_iter().chain([Entry { group, edit, ids, contest }]).collect())
     }
 
     /// The edit has been made directly, and takes the place of any request for its key.
@@ -113,9 +124,10 @@ impl Session {
             return Ok(true);
         }
         let board = self.client.group(group).open_board()?;
+        let is_unmade_set = |entry: &Entry| matches!(entry.edit, Edit::Set { .. }) && entry.contest.is_none();
         let made = async {
             // A relay is also cut off for a moment as the others return, and may lack what they hold.
-            let sync_by = match entries.iter().any(|entry| matches!(entry.edit, Edit::Set { .. })) {
+            let sync_by = match entries.iter().any(is_unmade_set) {
                 _ if needs_majority => self.deadline,
                 true => self.halfway(),
                 false => Instant::now(),
@@ -126,26 +138,28 @@ impl Session {
                 return Ok(false);
             }
             if !board.status()?.is_synced {
-                entries.retain(|Entry { edit, .. }| {
-                    edit.is_contested(&board).is_ok_and(|is_contested| !is_contested)
-                        && (matches!(edit, Edit::Set { .. })
-                            || edit.is_shown(&board).is_ok_and(|is_gone| !is_gone))
-                });
-            }
-            board.edit(|change| {
-                for entry in &entries {
-                    if !entry.is_made(change) {
-                        entry.edit.apply(change);
-                        entry.mark_as_made(change);
+                for entry in std::mem::take(&mut entries) {
+                    if self.needs_no_majority(&board, &entry).await? {
+                        entries.push(entry);
                     }
+                }
+            }
+            let due = due(&board, &entries)?;
+            board.edit(|change| {
+                for entry in due {
+                    entry.edit.apply(change);
+                    entry.mark_as_made(change);
                 }
             })?;
             anyhow::Ok(true)
         };
         let is_done = made.await.or_else(|error| match error.downcast_ref() {
             Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
-                eprintln!("note: an earlier edit was refused: {cause}");
-                board.keep_as_refused(|change| entries.iter().for_each(|entry| entry.edit.apply(change)))?;
+                let due = due(&board, &entries)?;
+                if !due.is_empty() {
+                    eprintln!("note: an earlier edit was refused: {cause}");
+                    board.keep_as_refused(|change| due.iter().for_each(|entry| entry.edit.apply(change)))?;
+                }
                 Ok(true)
             }
             _ => Err(error),
@@ -162,4 +176,22 @@ impl Session {
     pub(super) async fn confirm_postponed(&self, group: GroupId) -> anyhow::Result<()> {
         if self.send_postponed(group, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
     }
+
+    async fn needs_no_majority(
+        &self,
+        board: &Board,
+        Entry { edit, contest, .. }: &Entry,
+    ) -> anyhow::Result<bool> {
+        Ok(contest.is_none()
+            && (matches!(edit, Edit::Set { .. }) || !edit.is_shown(board)?)
+            && self.wait_until(self.halfway(), outcome_of(board, edit, &[])).await?
+                == Some(KeyOutcome::Stands))
+    }
+}
+
+fn due<'a>(board: &Board, entries: &'a [Entry]) -> Result<Vec<&'a Entry>, Error> {
+    entries
+        .iter()
+        .filter_map(|entry| entry.is_due(board).map(|is_due| is_due.then_some(entry)).transpose())
+        .collect()
 }
