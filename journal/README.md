@@ -256,7 +256,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A member that proposes two values made an epoch wait for all five relays](bugs/member-proposes-twice.md)
 - [A device that took a new seat from a checkpoint forgot that there were newer epochs](bugs/seat-in-a-checkpoint-forgets-newer-epochs.md)
 - [Six of 3,000 fresh seeds failed around a removal](bugs/seeds-that-fail-at-a-removal.md)
-- **Partly open:** [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
+- [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - [A removed writer's edit was shown after the news of the removal](bugs/gathered-edit-shown-after-a-removal.md)
 - **Partly open:** [A lying relay kept its devices on the old key](bugs/liar-keeps-a-sender-on-the-old-key.md)
 - [A device that had long been offline dialled only its nearest relay](bugs/offline-device-dials-only-the-nearest.md)

@@ -124,7 +124,7 @@ impl Acceptor {
                 .map(|vote| vote.choice)
                 .chain(assented)
                 .all(|of| of.ballot <= peer.promised.ballot)
-            && phase1::are_genuine(votes, group, self.slot(), is_member)
+            && phase1::are_genuine(federation, votes, group, self.slot(), is_member)
             && assent::are_genuine(federation, verifier, votes);
         if !is_sound {
             return false;

@@ -39,7 +39,8 @@ pub fn is_signed_proposal(proposal: &Proposal) -> bool {
     proposal.choice.ballot.device.key().verifies(&proposal.choice, &proposal.signature)
 }
 
-/// Whether a member signed the proposal, and its value follows from a quorum of genuine promises.
+/// Whether a member signed the proposal, and its value follows from a quorum of genuine promises. A relay's signature
+/// will do for a value that they force.
 /// `is_member` answers for the epoch before the proposal's slot.
 #[must_use]
 pub fn is_justified(
@@ -50,16 +51,17 @@ pub fn is_justified(
 ) -> bool {
     let choice = accept.proposal.choice;
     let promises: Vec<&Promise> = accept.promises.iter().collect();
-    is_member(&choice.ballot.device)
+    let may_choose = is_member(&choice.ballot.device);
+    (may_choose || federation.is_relay_key(choice.ballot.device.key()))
         && is_quorum(&promises.iter().map(|promise| signer(promise)).collect::<Vec<_>>())
         && outweighs_a_liar(&promises, choice.slot)
         && promises.iter().all(|promise| {
             (promise.statement.group, promise.statement.ballot) == (choice.group, choice.ballot)
-                && speaks_for(promise, choice.slot, &is_member)
+                && speaks_for(federation, promise, choice.slot, &is_member)
                 && is_genuine(federation, verifier, promise)
         })
         && match allowed(&promises, choice.slot) {
-            Allowed::Any => true,
+            Allowed::Any => may_choose,
             Allowed::Only(value) => value == choice.value,
             Allowed::Undecided => false,
         }
@@ -77,6 +79,20 @@ pub fn is_justified(
 #[must_use]
 pub fn is_free_choice(accept: &Accept) -> bool {
     allowed(&accept.promises.iter().collect::<Vec<_>>(), accept.proposal.choice.slot) == Allowed::Any
+}
+
+/// Whether the vote shows that a member has made a proposal in the slot.
+#[must_use]
+pub fn is_genuine_vote(
+    federation: &Federation,
+    verifier: &mut Verifier,
+    vote: &PastVote,
+    group: GroupId,
+    slot: u64,
+    is_member: impl Fn(&DeviceId) -> bool,
+) -> bool {
+    let voted = std::slice::from_ref(vote);
+    are_genuine(federation, voted, group, slot, is_member) && assent::are_genuine(federation, verifier, voted)
 }
 
 #[derive(Serialize)]
@@ -113,22 +129,32 @@ pub(crate) fn outweighs_a_liar(promises: &[&Promise], slot: u64) -> bool {
 }
 
 /// A promise from a later slot says nothing about this one, and one that reports an invented vote is a lie.
-pub(crate) fn speaks_for(promise: &Promise, slot: u64, is_member: impl Fn(&DeviceId) -> bool) -> bool {
+pub(crate) fn speaks_for(
+    federation: &Federation,
+    promise: &Promise,
+    slot: u64,
+    is_member: impl Fn(&DeviceId) -> bool,
+) -> bool {
     let promised = &promise.statement;
     promised.slot < slot
-        || promised.slot == slot && are_genuine(&promised.voted, promised.group, slot, is_member)
+        || promised.slot == slot && are_genuine(federation, &promised.voted, promised.group, slot, is_member)
 }
 
+/// A vote under a relay's ballot needs assents, or that relay could invent it.
 pub(crate) fn are_genuine(
+    federation: &Federation,
     voted: &[PastVote],
     group: GroupId,
     slot: u64,
     is_member: impl Fn(&DeviceId) -> bool,
 ) -> bool {
+    let is_of_relay = |vote: &PastVote| {
+        federation.relays.iter().any(|operator| operator.keys.contains(&vote.choice.ballot.device.key()))
+    };
     voted.len() <= RELAYS
         && voted.iter().all(|vote| {
             (vote.choice.group, vote.choice.slot) == (group, slot)
-                && is_member(&vote.choice.ballot.device)
+                && (is_member(&vote.choice.ballot.device) || is_of_relay(vote) && !vote.assents.is_empty())
                 && is_signed_proposal(&vote.proposal())
         })
 }

@@ -122,7 +122,13 @@ impl Proposer {
     }
 
     /// `slot` is the device's newest epoch plus one, and `is_member` answers for that newest epoch.
-    pub fn poll(&mut self, now: Time, slot: u64, is_member: impl Fn(&DeviceId) -> bool) -> Option<Step> {
+    pub fn poll(
+        &mut self,
+        federation: &Federation,
+        now: Time,
+        slot: u64,
+        is_member: impl Fn(&DeviceId) -> bool,
+    ) -> Option<Step> {
         let turn = self.turn.as_mut()?;
         if turn.slot != slot {
             if self.proposed.as_ref().is_some_and(|accept| accept.proposal.choice.slot == slot) {
@@ -154,7 +160,7 @@ impl Proposer {
             None if turn.free_by.is_some() => None,
             // With no timer running, promises kept from an earlier slot have turned out not to suffice.
             None => self
-                .settle(now, is_late, is_member)
+                .settle(federation, now, is_late, is_member)
                 .or_else(|| (is_late || self.deadline().is_none()).then(|| self.prepare(now))),
         }
     }
@@ -230,10 +236,18 @@ impl Proposer {
     }
 
     /// Ends phase 1 for the slot, if the promises suffice.
-    fn settle(&mut self, now: Time, is_late: bool, is_member: impl Fn(&DeviceId) -> bool) -> Option<Step> {
+    fn settle(
+        &mut self,
+        federation: &Federation,
+        now: Time,
+        is_late: bool,
+        is_member: impl Fn(&DeviceId) -> bool,
+    ) -> Option<Step> {
         let turn = self.turn.as_mut()?;
-        let usable =
-            self.promises.values().filter(|promise| phase1::speaks_for(promise, turn.slot, &is_member));
+        let usable = self
+            .promises
+            .values()
+            .filter(|promise| phase1::speaks_for(federation, promise, turn.slot, &is_member));
         let largest = quorums(&usable.collect::<Vec<_>>(), phase1::signer)
             .into_iter()
             .rfind(|quorum| phase1::outweighs_a_liar(quorum, turn.slot))?;

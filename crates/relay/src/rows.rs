@@ -13,7 +13,8 @@ pub enum Table {
     Acceptors = b'A',
     Assents = b'B',
     Certificates = b'C',
-    OpenVotes = b'D',
+    /// No longer written, and emptied at each start.
+    Proposals = b'D',
     Standing = b'E',
     Forks = b'F',
     Seatings = b'G',
@@ -84,7 +85,6 @@ impl Table {
     pub const BY_SHARD: &[Table] = &[
         Table::Acceptors,
         Table::Assents,
-        Table::OpenVotes,
         Table::Certificates,
         Table::Standing,
         Table::Forks,

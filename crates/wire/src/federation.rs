@@ -67,6 +67,11 @@ impl Federation {
         NodeId { relay, number: owner.expect("a federation's maps cover every shard").number }
     }
 
+    /// Whether an operator signs with this key now.
+    pub fn is_relay_key(&self, key: PublicKey) -> bool {
+        self.relays.iter().any(|operator| operator.current_key() == key)
+    }
+
     /// The shards of the `index`th of `count` equal owners.
     pub fn even_shards(index: usize, count: usize) -> Range<u16> {
         let bound = |index: usize| (usize::from(SHARDS) * index / count) as u16;

@@ -163,7 +163,7 @@ impl Script {
     }
 
     fn poll(&mut self, slot: u64) -> Option<Step> {
-        self.proposer.poll(self.now, slot, |device| self.cast.is_member(device))
+        self.proposer.poll(&self.cast.federation, self.now, slot, |device| self.cast.is_member(device))
     }
 
     fn propose(&mut self, slot: u64, value: u8) -> Accept {

@@ -3,8 +3,10 @@
 use tessellate_consensus::{
     Acceptor, Ledger, Tally, Verifier, is_fork, is_justified, is_valid_certificate, is_valid_claim,
 };
-use tessellate_wire::epoch::{AcceptorState, Ballot, Certificate, Claim, PastVote, Promised, Voted};
-use tessellate_wire::{Hash, NodeId, RelayId, RelaySigner, Shard};
+use tessellate_wire::epoch::{
+    Accept, AcceptorState, Ballot, Certificate, Choice, Claim, PastVote, Promised, Proposal, Voted,
+};
+use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, RelaySigner, Shard};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
 
@@ -79,6 +81,26 @@ fn a_stranger_cannot_propose() {
         &accept(cast.proposal(STRANGER, 1), promises),
         |device| cast.is_member(device)
     ));
+}
+
+#[test]
+fn a_relay_can_propose_only_what_the_promises_force() {
+    let cast = Cast::new();
+    let key = &cast.relays[0].secret;
+    let ballot = Ballot { round: 2, device: DeviceId(key.public().0), ..cast.ballot(0) };
+    let proposal = |value| {
+        let choice = Choice { ballot, ..cast.proposal(0, value).choice };
+        Proposal { choice, signature: key.sign(&choice) }
+    };
+    let is_allowed = |reported: Option<PastVote>, value| {
+        let promises = (0..4).map(|seat| cast.promise(seat, ballot, reported.iter().cloned().collect()));
+        let backing = (0..3).map(|seat| cast.mark(seat, 1)).collect();
+        let accept = Accept { proposal: proposal(value), backing, promises: promises.collect() };
+        is_justified(&cast.federation, &mut Verifier::default(), &accept, |device| cast.is_member(device))
+    };
+    assert!(is_allowed(Some(cast.vote(0, 1)), 1));
+    assert!(!is_allowed(Some(cast.vote(0, 1)), 2) && !is_allowed(None, 1));
+    assert!(!is_allowed(Some(PastVote::new(&proposal(1), Vec::new())), 1));
 }
 
 #[test]

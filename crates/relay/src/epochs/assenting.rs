@@ -54,9 +54,7 @@ impl<H: Host> Group<'_, H> {
             self.tell_newest(from);
         } else if choice.slot == self.slot() && self.is_justified(&accept) {
             // An empty answer is all that the asker needs to know of a refusal.
-            if self.assent(&accept).is_ok() && self.has_voted_for(&accept) {
-                self.send_vote(choice);
-            }
+            _ = self.assent(&accept);
         }
         let held = self.assents.to(choice).cloned().collect();
         self.send_assents(from, held);

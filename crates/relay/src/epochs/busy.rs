@@ -11,12 +11,12 @@ use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
 
 use super::acceptor_row::AcceptorRow;
 use super::clearance::Clearance;
+use super::finishing::Finishing;
 use super::inquiry::Inquiry;
 use super::learning::Learner;
 use super::load::Load;
 use super::memory::Memory;
 use super::merging::Merging;
-use super::open_vote::OpenVote;
 use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
 use super::rows;
@@ -35,7 +35,7 @@ pub struct Busy {
     pub roster: Option<Arc<Roster>>,
     pub voter: Voter,
     pub assents: Assents,
-    pub open_vote: Option<OpenVote>,
+    pub finishing: Finishing,
     pub clearance: Clearance,
     pub inquiry: Inquiry,
     pub suspension: Suspension,
@@ -76,7 +76,7 @@ impl Busy {
             roster: None,
             voter: Voter::new(&row.acceptor),
             assents: Assents::behind(&row.acceptor.state().voted),
-            open_vote: OpenVote::load(store, id, &row, now),
+            finishing: Finishing::default(),
             clearance: Clearance::default(),
             inquiry: Inquiry::default(),
             suspension: Suspension::default(),
@@ -107,7 +107,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_learning();
         self.tend_merging();
         self.tend_voting();
-        self.tend_open_vote();
+        self.tend_finishing();
         self.tend_inquiry();
         self.tend_suspension();
         self.tend_release();

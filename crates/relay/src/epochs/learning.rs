@@ -341,8 +341,7 @@ impl<H: Host> Group<'_, H> {
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();
-        self.close_vote();
-        (self.inquiry, self.clearance, self.suspension) = Default::default();
+        (self.inquiry, self.clearance, self.suspension, self.finishing) = Default::default();
         let hears = self.host.relays_in_touch(id);
         // A release waits for this node's own disk too.
         let own = self.audience.is_withholding().then(|| self.host.id());

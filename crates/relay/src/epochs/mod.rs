@@ -10,6 +10,7 @@ mod chapters;
 mod checkpoints;
 mod clearance;
 mod custody;
+mod finishing;
 mod horizon;
 mod host;
 mod inheriting;
@@ -19,7 +20,6 @@ mod learning;
 mod load;
 mod memory;
 mod merging;
-mod open_vote;
 mod pages;
 mod pool;
 mod rows;
@@ -125,7 +125,7 @@ impl Epochs {
         for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
             epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
         }
-        for (group, _) in rows::OPEN_VOTES.across_groups(host.store(), &[], usize::MAX) {
+        for group in acceptor_row::open_votes(host.store()) {
             epochs.visit_lazily(host, group, |_| {});
         }
         epochs
@@ -228,6 +228,9 @@ impl Epochs {
             }
             Message::AskAssents(accept) => {
                 self.visit(host, accept.proposal.choice.group, |group| group.handle_ask_assents(from, accept))
+            }
+            Message::Finish { vote, prepare } => {
+                self.visit(host, vote.choice.group, |group| group.handle_finish(from, &vote, prepare))
             }
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))

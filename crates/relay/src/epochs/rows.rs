@@ -10,7 +10,7 @@ use tessellate_consensus::Acceptor;
 use tessellate_group::{Access, IntentId, Roster};
 use tessellate_storage::Store;
 use tessellate_wire::codec::encode_into;
-use tessellate_wire::epoch::{Accept, Certificate, Epoch, Value};
+use tessellate_wire::epoch::{Certificate, Epoch, Value};
 use tessellate_wire::{DeviceId, GroupId, Hash};
 
 use super::horizon::Horizon;
@@ -28,8 +28,6 @@ pub const HORIZONS: GroupTable<(), Horizon> = GroupTable::new(Table::Horizons);
 pub const INTENTS: GroupTable<IntentId, (u64, Bytes)> = GroupTable::new(Table::Intents);
 /// The last epoch in which each device lost the right to write.
 pub const LOSSES: GroupTable<DeviceId, u64> = GroupTable::new(Table::Losses);
-/// The proposal that this node has voted for, until its slot is decided or its ballot outbid.
-pub const OPEN_VOTES: GroupTable<(), Accept> = GroupTable::new(Table::OpenVotes);
 pub const SEATS: GroupTable<DeviceId, SeatRow> = GroupTable::new(Table::Seats);
 /// The first epoch that devices may not be told of yet, while there is one that takes rights away.
 pub const WITHHELD: GroupTable<(), u64> = GroupTable::new(Table::Withheld);

@@ -30,8 +30,8 @@ pub const LONGEST_SUSPENSION: Duration = LONG_SILENCE.saturating_mul(2);
 pub const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 /// An intent that several epochs have passed over is being censored.
 pub const OVERDUE_AFTER: Duration = Duration::from_secs(2);
-/// After a vote that has led to no epoch: the voter repeats the proposal. It doubles a few times.
-pub const REPEAT_PROPOSAL_AFTER: Duration = Duration::from_secs(4);
+/// After a ballot's last step, with a vote that has led to no epoch: the voter takes a ballot. It doubles a few times.
+pub const FINISH_AFTER: Duration = Duration::from_secs(4);
 /// A sender that has used up its free ballots may start another. It doubles a few times.
 pub const FIRST_BALLOT_GAP: Duration = Duration::from_secs(1);
 /// After a ballot's last step: new intents are no longer left to its holder.

@@ -158,14 +158,21 @@ impl<H: Host> Group<'_, H> {
         if value.as_ref().is_some_and(|own| self.resets_too_soon(choice.ballot.device, own)) {
             return self.fail_turn();
         }
-        let value = value.or_else(|| self.voter.value(&choice.value).cloned());
-        let value = value.or_else(|| rows::value(self.host.store(), self.id, &choice.value));
+        let value = value.or_else(|| self.known_value(&choice.value));
         let Some(value) = value.filter(|value| choice.group == self.id && value.size() <= MAX_VALUE_BYTES)
         else {
             return self.deny_value(caller.session, choice.slot, "its value is missing or too large");
         };
+        self.spread_proposal(accept, value);
+    }
+
+    pub fn known_value(&mut self, hash: &Hash) -> Option<Value> {
+        self.voter.value(hash).cloned().or_else(|| rows::value(self.host.store(), self.id, hash))
+    }
+
+    pub fn spread_proposal(&mut self, accept: Accept, value: Value) {
         for peer in self.peers() {
-            if !self.learner.tally.has_vote(peer.relay, &choice) {
+            if !self.learner.tally.has_vote(peer.relay, &accept.proposal.choice) {
                 self.host
                     .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
             }
@@ -182,7 +189,9 @@ impl<H: Host> Group<'_, H> {
                 self.host.send(to, EpochPeerMessage::Promise { promise, mark, values });
             }
         }
-        let Some(session) = self.turns.session() else { return };
+        if self.turns.session().is_none() && !self.finishing.is_proposing() {
+            return;
+        }
         // A vote without its value could never be finished, so such a promise is no use.
         let values: Vec<_> = values.into_iter().map(|value| (value.hash(), value)).collect();
         let voted = promise.statement.voted.iter().map(|vote| vote.choice.value);
@@ -193,6 +202,8 @@ impl<H: Host> Group<'_, H> {
             if !values.is_empty() {
                 self.voter.reported.insert(promise.relay, values);
             }
+            self.use_promise(&promise, &mark);
+            let Some(session) = self.turns.session() else { return };
             let passed = (session, promise.clone(), mark.clone());
             if self.voter.passed_on.insert(promise.relay, passed.clone()) != Some(passed) {
                 self.reply(session, EpochReply::Promise { promise, mark });
@@ -330,10 +341,16 @@ impl<H: Host> Group<'_, H> {
         if !pending.is_checked && prepare.claim.ballot >= self.row.acceptor.ballot() {
             let (sender, is_new) =
                 ((pending.from.relay, via), prepare.claim.ballot > self.row.acceptor.ballot());
-            if is_new && !self.is_due(self.voter.next_ballot_at(sender)) {
+            let device = prepare.claim.ballot.device;
+            let is_finishing =
+                self.host.federation().is_relay_key(device.key()) && self.may_be_finished(prepare.slot);
+            if is_new
+                && (!self.is_due(self.voter.next_ballot_at(sender))
+                    || is_finishing && !self.is_left_to_relays())
+            {
                 return false;
             }
-            pending.is_checked = self.members()(&prepare.claim.ballot.device)
+            pending.is_checked = (is_finishing || self.members()(&device))
                 && is_signed_prepare(self.id, prepare)
                 && is_valid_claim(
                     self.host.federation(),
@@ -387,12 +404,10 @@ impl<H: Host> Group<'_, H> {
                 self.suspend_unseated(choice, value);
             }
         }
-        // One of two voters is honest, and has made the checks that depend on when they are made.
-        let voters = RelayId::ALL.into_iter().filter(|relay| self.learner.tally.has_vote(*relay, &choice));
-        let is_new = is_free_choice(accept) && !self.has_voted_for(accept) && voters.count() < 2;
+        let is_new = is_free_choice(accept);
         if let Some(reason) = self.objection(value).filter(|_| is_new) {
             if is_first_look {
-                self.object(pending.from, accept, reason);
+                self.object(pending.from, choice.slot, reason);
             }
             // This node's date may be the wrong one, and then the others must not wait for its assent.
             return self.assent(accept).is_err();
@@ -428,18 +443,15 @@ impl<H: Host> Group<'_, H> {
         let mut acceptor = self.row.acceptor.clone();
         acceptor.vote(accept, assents).expect("it has just assented");
         self.set_acceptor(acceptor);
-        self.note_vote(accept);
         self.cast(choice);
         true
     }
 
-    fn object(&mut self, from: NodeId, accept: &Accept, reason: &str) {
+    fn object(&mut self, from: NodeId, slot: u64, reason: &str) {
         if let Some(session) = self.turns.session().filter(|_| from == self.host.id()) {
-            self.deny_value(session, accept.proposal.choice.slot, reason);
+            self.deny_value(session, slot, reason);
             self.fail_turn();
         }
-        // It may have been chosen long ago. Any voter answers with its vote.
-        self.tell_peers(&EpochPeerMessage::AskAssents(accept.clone()));
     }
 
     /// Why no new epoch may have this value, though it could have been valid once.
@@ -484,10 +496,6 @@ impl<H: Host> Group<'_, H> {
     fn cast(&mut self, choice: Choice) {
         let whole = self.busy.learner.whole_value().expect("only a validated value gets a vote");
         rows::put_value(self.host.store(), self.id, &choice.value, whole);
-        self.send_vote(choice);
-    }
-
-    pub fn send_vote(&mut self, choice: Choice) {
         let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
         self.voter.verifier.trust(&vote);
         for to in self.peers().into_iter().chain([self.host.id()]) {

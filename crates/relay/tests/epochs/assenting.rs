@@ -3,9 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tessellate_consensus::{Proposer, Step};
 use tessellate_relay::Boot;
-use tessellate_wire::epoch::{Accept, Assented, Choice, EpochPeerMessage, Proposal, Value, Voted};
-use tessellate_wire::{RelayId, RelaySigner};
+use tessellate_wire::epoch::{
+    Accept, Assented, Choice, Claim, EpochPeerMessage, PastVote, Proposal, Value, Voted,
+};
+use tessellate_wire::{DeviceId, RelayId, RelaySigner, StreamId};
 
 use crate::world::{World, ms, node};
 
@@ -122,4 +125,39 @@ fn assents_go_round_a_cut_trunk_while_a_relay_is_down() {
     });
     let took = world.change(0).unwrap();
     assert!(took < ms(3000), "{took:?}");
+}
+
+#[test]
+fn a_lying_relay_cannot_use_a_ballot_of_its_own_against_a_members() {
+    let mut world = World::new(36, 5);
+    let [(accept, value), _] = propose_twice(&mut world);
+    (0..4).for_each(|who| world.disconnect(who));
+    let promised = Rc::new(RefCell::new(Vec::new()));
+    let (heard, liar) = (promised.clone(), DeviceId(world.keys[4].public().0));
+    world.tap = Box::new(move |_, _, message| {
+        if let EpochPeerMessage::Promise { promise, .. } = message {
+            heard.borrow_mut().push(promise.statement.ballot.device);
+        }
+        true
+    });
+    let mut proposer = Proposer::new(world.group, world.keys[4].clone(), StreamId([0; 8]));
+    proposer.begin(
+        &world.federation,
+        Claim { ballot: accept.proposal.choice.ballot, backing: accept.backing.clone() },
+    );
+    let Some(Step::Prepare(prepare)) = proposer.poll(&world.federation, world.clock.now, 1, |_| true) else {
+        panic!("no prepare")
+    };
+    assert!(prepare.claim.ballot > accept.proposal.choice.ballot);
+    let (group, all) = (world.group, [0, 1, 2, 3]);
+    // It has no vote to show.
+    send_from_relay_4(&mut world, &all, EpochPeerMessage::Prepare { group, prepare: prepare.clone() });
+    world.run_for(ms(6000));
+    // The member's ballot has yet to have its time.
+    let vote = PastVote::new(&accept.proposal, Vec::new());
+    send_from_relay_4(&mut world, &all, EpochPeerMessage::Accept { accept, value });
+    send_from_relay_4(&mut world, &all, EpochPeerMessage::Finish { vote, prepare });
+    world.run_for(ms(1000));
+    assert!(!promised.borrow().contains(&liar));
+    assert!(all.iter().all(|seat| world.epoch_at(node(*seat)) == Some(1)));
 }

@@ -153,7 +153,8 @@ fn a_relay_that_keeps_prompting_its_device_cannot_block_a_change() {
             StreamId(attempt.to_be_bytes()),
         );
         proposer.begin(&world.federation, Claim { ballot: Ballot { round, ..Ballot::ZERO }, backing });
-        let Some(Step::Prepare(prepare)) = proposer.poll(world.clock.now, 1, |_| true) else {
+        let Some(Step::Prepare(prepare)) = proposer.poll(&world.federation, world.clock.now, 1, |_| true)
+        else {
             panic!("no prepare")
         };
         for seat in 0..4 {

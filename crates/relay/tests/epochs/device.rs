@@ -109,7 +109,7 @@ impl Device {
         None
     }
 
-    pub fn poll(&mut self, clock: Clock, rng: &mut Rng) -> Option<EpochRequest> {
+    pub fn poll(&mut self, federation: &Federation, clock: Clock, rng: &mut Rng) -> Option<EpochRequest> {
         let (member, proposer) = (self.member.as_mut()?, self.proposer.as_mut()?);
         let (roster, slot) = (member.roster(), member.epoch() + 1);
         self.prompted.retain(|intent| matches!(roster.progress(intent), Progress::Waiting | Progress::Early));
@@ -117,29 +117,30 @@ impl Device {
             self.prompted.retain(|intent| intent.author() == self.identity.device());
         }
         self.prompted.first()?;
-        let accept = match proposer.poll(clock.now, slot, |device| roster.seat(*device).is_some())? {
-            Step::Prepare(prepare) => return Some(EpochRequest::Prepare(prepare)),
-            _ if self.conduct == Conduct::Hogs => return None,
-            Step::Accept(accept) => accept,
-            Step::Choose => {
-                if self.offered.as_ref().is_none_or(|(offered, _)| *offered != slot) {
-                    let built = match self.conduct {
-                        Conduct::Resets => member.propose_reset(&[], &self.prompted, clock.unix_s, rng),
-                        _ => member.propose(&self.prompted, clock.unix_s, rng),
-                    };
-                    let Ok(value) = built else {
-                        proposer.stop();
-                        return Some(EpochRequest::Decline);
-                    };
-                    let mut value = value.to_wire();
-                    if self.conduct == Conduct::Spoils {
-                        value.body = value.body.slice(1..);
+        let accept =
+            match proposer.poll(federation, clock.now, slot, |device| roster.seat(*device).is_some())? {
+                Step::Prepare(prepare) => return Some(EpochRequest::Prepare(prepare)),
+                _ if self.conduct == Conduct::Hogs => return None,
+                Step::Accept(accept) => accept,
+                Step::Choose => {
+                    if self.offered.as_ref().is_none_or(|(offered, _)| *offered != slot) {
+                        let built = match self.conduct {
+                            Conduct::Resets => member.propose_reset(&[], &self.prompted, clock.unix_s, rng),
+                            _ => member.propose(&self.prompted, clock.unix_s, rng),
+                        };
+                        let Ok(value) = built else {
+                            proposer.stop();
+                            return Some(EpochRequest::Decline);
+                        };
+                        let mut value = value.to_wire();
+                        if self.conduct == Conduct::Spoils {
+                            value.body = value.body.slice(1..);
+                        }
+                        self.offered = Some((slot, value));
                     }
-                    self.offered = Some((slot, value));
+                    proposer.propose(clock.now, slot, self.offered.as_ref()?.1.hash())?
                 }
-                proposer.propose(clock.now, slot, self.offered.as_ref()?.1.hash())?
-            }
-        };
+            };
         let own = self.offered.as_ref().map(|(_, value)| value.clone());
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value);
         Some(EpochRequest::Accept { accept, value })

@@ -357,7 +357,7 @@ impl World {
     }
 
     fn poll_device(&mut self, who: usize) {
-        while let Some(request) = self.devices[who].poll(self.clock, &mut self.rng) {
+        while let Some(request) = self.devices[who].poll(&self.federation, self.clock, &mut self.rng) {
             self.request(who, request);
         }
     }

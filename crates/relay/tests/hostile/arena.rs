@@ -91,7 +91,11 @@ impl Arena {
             if self.mal.epoch() > Some(epoch) {
                 return self.run_ms(100);
             }
-            requests.extend(self.mal.poll(Clock { now: self.rig.now, unix_s: 0 }, &mut self.rig.rng));
+            requests.extend(self.mal.poll(
+                &self.rig.charter.federation,
+                Clock { now: self.rig.now, unix_s: 0 },
+                &mut self.rig.rng,
+            ));
             requests
                 .into_iter()
                 .for_each(|request| self.request(self.client, Request::Epoch { group, request }));

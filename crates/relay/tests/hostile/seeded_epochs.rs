@@ -49,7 +49,7 @@ impl Attacker {
     fn epoch_message(&mut self) -> EpochPeerMessage {
         let group = self.group();
         let subject = self.pick(&[Subject::Group(group), Subject::From(GroupId([0xff; 32]))]);
-        match self.arena.rig.rng.random_range(0..18) {
+        match self.arena.rig.rng.random_range(0..19) {
             0 => EpochPeerMessage::Create(self.value()),
             1 => EpochPeerMessage::Prepare { group, prepare: self.prepare() },
             2 => EpochPeerMessage::Inquire { group, prepare: self.prepare() },
@@ -89,6 +89,10 @@ impl Attacker {
             }
             15 => EpochPeerMessage::Chapters { group, page: vec![self.body().into(); self.count(50)] },
             16 => EpochPeerMessage::Vacated { group, ballot: self.ballot() },
+            17 => {
+                let vote = PastVote::new(&self.proposal(Hash::ZERO), Vec::new());
+                EpochPeerMessage::Finish { vote, prepare: self.prepare() }
+            }
             _ => EpochPeerMessage::Checked { group, value: Hash::ZERO, agrees: self.pick(&[true, false]) },
         }
     }

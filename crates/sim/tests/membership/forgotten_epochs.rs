@@ -81,26 +81,52 @@ fn two_voters_bring_it_to_the_others_long_after_its_date() {
     assert_joins(&mut world, group, bob);
 }
 
-/// An open bug. A voter may sign no vote below the ballot that it has promised.
-#[test]
-#[should_panic(expected = "the relays forgot the epoch")]
-fn a_committed_epoch_comes_out_though_its_voters_were_outbid() {
+pub fn keep_relays_from_finishing(world: &mut World) {
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(
+            EpochPeerMessage::Finish { .. } | EpochPeerMessage::Inquire { .. },
+        )) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+}
+
+/// Cat gathers promises for a higher ballot, and vanishes. The relays in `down` miss the epoch's vote.
+fn outbid_the_voters(down: &[usize]) -> (World, GroupId, Dev) {
     let (mut world, group, [ann, bob]) = ann_and_bob(5);
     let [cat] = world.add_users();
     world.commit(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Editor });
     world.settle();
     world.kill(cat);
+    down.iter().for_each(|seat| world.kill(relay(*seat)));
     add_and_leave(&mut world, group, [ann, bob]);
     world.kill(relay(0));
+    keep_relays_from_finishing(&mut world);
     world.tamper(|packet| match epoch_request(packet) {
         Some(EpochRequest::Accept { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
+    down.iter().for_each(|seat| world.start(relay(*seat)));
     world.start(cat);
     world.change(cat, group, Change::Rotate);
     world.run_for(seconds(10));
     world.kill(cat);
+    (world, group, bob)
+}
+
+#[test]
+fn a_committed_epoch_comes_out_though_its_voters_were_outbid() {
+    let (mut world, group, bob) = outbid_the_voters(&[]);
     world.stop_tampering();
+    assert_joins(&mut world, group, bob);
+}
+
+#[test]
+fn it_does_so_though_one_of_only_three_voters_has_lost_its_disk() {
+    let (mut world, group, bob) = outbid_the_voters(&[3, 4]);
+    (1..5).for_each(|seat| world.kill(relay(seat)));
+    world.wipe(relay(0));
+    world.stop_tampering();
+    (0..5).for_each(|seat| world.start(relay(seat)));
     assert_joins(&mut world, group, bob);
 }
 

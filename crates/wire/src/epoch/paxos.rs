@@ -9,6 +9,7 @@ use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Signable, Signature,
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u64,
+    /// A member, or a relay's key. A relay may propose only a value that the promises force.
     pub device: DeviceId,
     pub stream: StreamId,
 }

@@ -111,6 +111,11 @@ pub enum EpochPeerMessage {
     },
     /// A proposal that lacks assents, passed on by an acceptor. Always answered by `Assents`.
     AskAssents(Accept),
+    /// A `Prepare` under the sender's own key, with the vote that has led to no epoch.
+    Finish {
+        vote: PastVote,
+        prepare: Prepare,
+    },
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

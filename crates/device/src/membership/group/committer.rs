@@ -197,7 +197,9 @@ impl Committer {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
         let (Some(proposer), Some(turn)) = (&mut self.proposer, &mut self.turn) else { return };
-        while let Some(step) = proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
+        while let Some(step) =
+            proposer.poll(host.federation(), now, slot, |device| member.roster().seat(*device).is_some())
+        {
             match step {
                 Step::Prepare(prepare) => {
                     turn.prepares += 1;

@@ -42,7 +42,7 @@ pub struct Turns {
     callers: BTreeMap<u64, DeviceId>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Phase {
     One,
     Two,
@@ -123,8 +123,9 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    /// A member's genuine request under this ballot has arrived.
+    /// A genuine request under this ballot has arrived.
     pub fn note_ballot(&mut self, via: NodeId, claim: &Claim, phase: Phase) {
+        self.note_step(claim.ballot, phase);
         let turns = &mut self.busy.turns;
         // A voter may repeat what this node's own committer has proposed.
         let is_own = claim.ballot == turns.seen.ballot
