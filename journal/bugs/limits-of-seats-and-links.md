@@ -1,6 +1,6 @@
 # Five ways to keep a device waiting for its seat
 
-These were stated limits of 0.4.0, found by reading the rules. None loses data. Each now has a test that is expected to fail. The fixes below were argued through, and none was built.
+These were stated limits of 0.4.0, found by reading the rules. None loses data. Those that are still open have a test that is expected to fail.
 
 ## A member copies the public key of an unused package
 
@@ -24,8 +24,8 @@ All who hold a link draw on one allowance, and anyone can make up users, so no s
 
 ## Two devices race for one link code
 
-A relay that holds two claims endorses neither, because it does not remember which came first. A fixed tie-break, such as the lower id, lets a thief who has the code grind a key and win a race that now shuts it out.
-Having the loser withdraw has the same fault, since a thief never would. A fix needs relays to store their vote, and a way out of a split.
+A relay that held two claims endorsed neither, because it did not remember which came first. This is fixed: relays [agree on one](member-k8-two-replacements.md#paxos-after-all), by hash if neither is locked yet.
+We had rejected such a tie-break, since a thief who has the code can grind a key and win a race that used to shut both out. But that thief could as well have used the code a second sooner, and the user sees the same in both cases.
 
 `of_two_devices_that_use_a_code_at_once_one_gets_it`
 

@@ -34,13 +34,29 @@ The cause is that endorsements are a certificate which a device can hold back, a
 | Nothing supersedes an attempt until its device gives it up | A lost device would block every replacement. |
 | Relays refuse the later confirmation | One may hold it already. |
 
-**Fix.** A relay that holds a superseding handover takes no confirmation of the earlier one, and a superseding handover needs the endorsements of all five. So either some relay took the first confirmation, and the second never gets five, or none did and none will.
+**The first fix.** A relay that holds a superseding handover takes no confirmation of the earlier one, and a superseding handover needs the endorsements of all five. So either some relay took the first confirmation, and the second never gets five, or none did and none will.
 The first device cannot take two refusals for an answer, since a third relay may have taken an earlier copy. It waits until a confirmation shows, or until all five sign that its handover is *barred*.
 A relay judges the confirmation in a job, so it checks afterwards that the directory has not grown, and it takes none while it is being refilled.
 
-**Tests.** `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` and `a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded`.
+That had two faults. A lying relay could take the first confirmation and endorse the second handover too. And a model tester showed on the real programs that with one relay down,
+a second replacement waited for good, and `sync`, `group list` and `device list` waited with it on both devices.
 
-**Cost.** A replacement that follows an unfinished one waits while any relay is down. The old key works meanwhile.
+## Paxos after all
 
-**Still open.** A lying relay can take the first confirmation and endorse the second handover too. Both devices must still be cut off at just that moment. Closing it needs relays that vote on handovers as they do on epochs.
-`a_lying_relay_cannot_let_a_second_replacement_undo_the_first` is expected to fail.
+**Fix.** Relays now [agree on a handover](../../docs/membership.md#handovers) in two steps, a lock and a decision (`crates/group/src/handover.rs`). A later attempt takes over the highest lock, so a decision that is held back stays the only one.
+The bars, the need for five and the relay's second look at its logs are gone. Link codes use the same steps, which also settles a race for one.
+
+| Tried on paper | What was wrong |
+|---|---|
+| Relays store a vote | It would have to move with shards and be recovered after a lost disk, as epochs' votes are. Records get both for nothing. |
+| Devices bid for numbered rounds | A revoked thief could outbid for ever, and discounting its bids makes a relay forget a promise. So the attempts, which only the old key can sign, are the ballots. |
+| One lock for each attempt | A relay can endorse an attempt's own key, then receive an older lock, and endorse that key under the same attempt. Hence the turns, and the rule that a relay decides only a lock that is past every round which it may have endorsed. |
+| The device waits 4 s before it makes do with three | Endorsements have no date, so a lying gateway can collect them early. The endorsers judge the silence instead. |
+| Only a later replacement finishes a lock | A user who lost the device halfway would go on using the old key for months, and the next replacement would end it in favour of a key that is long gone. Every device finishes it at once. |
+| Four relays for a link code too | Linking would wait while one relay is down and another cannot answer lookups. A liar gains only a race between two holders of one code. |
+
+**Tests.** `just_one_of_three_attempts_is_decided_in_any_order_beside_a_liar` plays 400 random orders against the real rules. It fails at seed 4 if three may lock, and at seed 7 without the rule on turns.
+`a_lying_relay_cannot_let_a_second_replacement_undo_the_first`, `a_replacement_follows_an_unfinished_one_with_one_or_two_relays_down`, `a_replacement_that_waits_for_a_fourth_relay_holds_up_no_sync`,
+`a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` and `of_two_devices_that_use_a_code_at_once_one_gets_it` run the whole system.
+
+**Cost.** One more record and one more round of endorsements for each link and each replacement. With two relays down, a replacement waits out their silence. While one is down and another answers heartbeats but no lookups, it waits for either.

@@ -13,6 +13,7 @@ mod content;
 mod error;
 #[cfg(feature = "faults")]
 pub mod faults;
+mod handover;
 mod history;
 mod identity;
 mod intent;
@@ -35,6 +36,7 @@ mod value;
 pub use chapter::{CHAPTER_EPOCHS, Chapter, Chapters};
 pub use content::{ContentKey, KeyLink, SealStamp};
 pub use error::Error;
+pub use handover::HandoverStep;
 pub use history::MAX_SHARED_LINKS;
 pub use identity::Identity;
 pub use intent::{Action, FreshRejoin, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};

@@ -1,6 +1,6 @@
 //! What a user's `Keys` and `Inbox` topics hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -12,9 +12,10 @@ use tessellate_wire::listing::Endorsement;
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Rng, Topic, UserId, decode, encode};
 
+use crate::handover::Locks;
 use crate::revocation::{Revoked, chain, recovery_name};
 use crate::trust::{Held, Trust};
-use crate::{Action, Identity, KeyLink, KeyPackage, PackageKind, Revocation, Role};
+use crate::{Action, HandoverStep, Identity, KeyLink, KeyPackage, PackageKind, Revocation, Role};
 
 /// What an add carries of a user's revocations, so that it fits a record. The user's devices bring the rest.
 const MAX_CARRIED_BYTES: usize = 24 << 10;
@@ -34,12 +35,14 @@ pub enum Mail {
     Invitation(GroupId),
     /// Inbox: the same, from a writer who knew that these devices of the user are revoked.
     InvitationWithout(GroupId, Vec<DeviceId>),
-    /// Keys: a revocation that a majority of relays have endorsed. A handover counts only in this form.
+    /// Keys: a revocation that a majority of relays have endorsed. Earlier releases also confirmed handovers so.
     Confirmed(Revocation, Vec<Endorsement>),
     /// Inbox, which other users cannot read: what the author is called. The highest `revision` counts.
     Label { credential: Credential, revision: u64, name: String, added_unix_s: Option<u64> },
     /// Inbox: from a former member of the group, which holds keys that a reset has skipped.
     SkippedKeys(GroupId, Vec<KeyLink>),
+    /// Keys: a lock or a decision that relays have passed. The decision confirms its handover.
+    Passed(HandoverStep, Vec<Endorsement>),
 }
 
 /// Which of its user's invitations a device may read.
@@ -58,6 +61,7 @@ pub struct Directory {
     user: UserId,
     lists: BTreeMap<DeviceId, List>,
     pub(crate) trust: Trust,
+    locks: Locks,
 }
 
 #[derive(Debug, Clone)]
@@ -78,9 +82,17 @@ impl Mail {
     /// A revocation, or the packages of a device that a recovery key has started, which finds no group without them.
     pub fn may_help_to_revoke(&self) -> bool {
         match self {
-            Mail::Revocation(_) | Mail::Confirmed(..) => true,
             Mail::Packages { packages, .. } => packages.first().is_some_and(KeyPackage::is_of_recovery_key),
-            _ => false,
+            other => other.revocation().is_some(),
+        }
+    }
+
+    /// The one that it holds, at whatever stage.
+    pub fn revocation(&self) -> Option<&Revocation> {
+        match self {
+            Mail::Revocation(revocation) | Mail::Confirmed(revocation, _) => Some(revocation),
+            Mail::Passed(step, _) => Some(&step.handover),
+            _ => None,
         }
     }
 
@@ -102,7 +114,7 @@ impl Mail {
 
 impl Directory {
     pub fn new(user: UserId) -> Directory {
-        Directory { user, lists: BTreeMap::new(), trust: Trust::default() }
+        Directory { user, lists: BTreeMap::new(), trust: Trust::default(), locks: Locks::default() }
     }
 
     /// Takes encoded records, and says whether any was news. It ignores those that are forged or superseded,
@@ -120,7 +132,7 @@ impl Directory {
     }
 
     /// Takes a record that [may help to revoke](Mail::may_help_to_revoke), and says whether it does: it changes who
-    /// is trusted or whom a recovery key disowns, or confirms a revocation. Only so many records can.
+    /// is trusted or whom a recovery key disowns, or locks or confirms a revocation. Only so many records can.
     pub fn insert_to_revoke(&mut self, record: &[u8], is_genuine: impl Fn(&Endorsement) -> bool) -> bool {
         let summary = |directory: &Directory| {
             let trusted: Vec<_> = directory.trusted_lists().map(|(holder, _)| holder).collect();
@@ -128,7 +140,8 @@ impl Directory {
                 directory.in_force().map(|(known, _)| known).filter(|known| known.is_by_user()).collect();
             let disowned =
                 directory.holders().filter(|held| !by_user.trusts(&chain(&held.credential))).count();
-            (trusted, disowned, directory.trust.all().filter(|held| held.is_confirmed).count())
+            let confirmed = directory.trust.all().filter(|held| held.is_confirmed).count();
+            (trusted, disowned, confirmed, directory.locks.records().count())
         };
         let (before, lists) = (summary(self), self.lists.len());
         self.insert([record], is_genuine);
@@ -145,7 +158,7 @@ impl Directory {
     /// Also those of revoked devices and of revocations that do not stand, for the user's own devices to keep.
     pub fn all_records(&self) -> Vec<Bytes> {
         let lists = self.lists.values().map(|list| &list.record);
-        self.trust.all().map(|held| &held.record).chain(lists).cloned().collect()
+        self.locks.records().chain(self.trust.all().map(|held| &held.record)).chain(lists).cloned().collect()
     }
 
     /// A package of each device and link code that has ever been the user's, revoked or not.
@@ -195,34 +208,29 @@ impl Directory {
         self.trust.get(hash).map(|held| (&held.revocation, held.is_confirmed))
     }
 
-    /// Whether an unconfirmed handover must not be confirmed. There is another of the same key, other than an
-    /// unconfirmed one that it supersedes, or the old recovery key has since started a device that it would disown.
-    pub fn is_contested(&self, handover: &Revocation) -> bool {
-        let is_rival = |Held { revocation, is_confirmed, .. }: &Held| {
-            revocation != handover && (*is_confirmed || !handover.supersedes(revocation))
-        };
+    /// The next step towards handing over this link code or recovery key. `None` once that is decided.
+    pub fn handover_step(&self, key: DeviceId) -> Option<HandoverStep> {
+        let attempts = self.handovers_of(key).map(|held| &held.revocation);
+        if self.is_handed_over(key) { None } else { self.locks.next_step(key, attempts) }
+    }
+
+    /// The next step for each key that is locked, and whose decision may therefore exist unpublished.
+    pub fn locked_steps(&self) -> impl Iterator<Item = HandoverStep> {
+        self.locks.keys().filter_map(|key| self.handover_step(key))
+    }
+
+    pub fn is_handed_over(&self, key: DeviceId) -> bool {
+        self.handovers_of(key).any(|held| held.is_confirmed)
+    }
+
+    /// Whether relays will give it no lock, and hold none on its key. A higher attempt has come, or the old recovery
+    /// key has since started a device that it would disown.
+    pub fn is_hopeless(&self, handover: &Revocation) -> bool {
         let is_left_out = |(_, list): (DeviceId, &List)| handover.disowns(&list.packages[0].credential);
-        self.handovers_of(handover.device).any(is_rival)
-            || handover.replaces_recovery_key() && self.device_lists().any(is_left_out)
-    }
-
-    /// Whether a later handover is to take this one's place. A relay then takes no confirmation of it from a device.
-    pub fn is_barred(&self, handover: &Revocation) -> bool {
-        handover.replaces_recovery_key()
-            && !self.revocation(&handover.hash()).is_some_and(|(_, is_confirmed)| is_confirmed)
-            && self.handovers_of(handover.device).any(|later| later.revocation.supersedes(handover))
-    }
-
-    /// How many relays must endorse it. Any one may hold the confirmation of a handover that it supersedes, and
-    /// groups would follow that. Once all have endorsed it, none does or ever will.
-    pub fn endorsers_needed(&self, revocation: &Revocation) -> usize {
-        let supersedes = |earlier: &Held| revocation.supersedes(&earlier.revocation);
-        if self.handovers_of(revocation.device).any(supersedes) { RELAYS } else { MAJORITY }
-    }
-
-    /// Whether another handover of the same key is confirmed.
-    pub fn has_lost(&self, handover: &Revocation) -> bool {
-        self.handovers_of(handover.device).any(|rival| rival.is_confirmed && rival.revocation != *handover)
+        self.handover_step(handover.device).filter(HandoverStep::is_first).is_some_and(|step| {
+            step.handover != *handover
+                || handover.replaces_recovery_key() && self.device_lists().any(is_left_out)
+        })
     }
 
     /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.
@@ -238,26 +246,29 @@ impl Directory {
         self.trust.all().filter(move |held| held.revocation.device == key && held.revocation.is_handover())
     }
 
-    /// The unconfirmed revocations that a relay with this directory and this date endorses, and the
-    /// [bars](Revocation::bar) of those that no other has beaten yet.
-    pub fn endorsable(&self, unix_s: u64) -> Vec<Hash> {
-        let is_sound = |revocation: &&Revocation| match revocation.signer.code() {
-            _ if !revocation.is_handover() => self.trusts(&revocation.signer),
-            _ if self.is_contested(revocation) => false,
-            None => self.trusts(&revocation.signer),
+    /// The unconfirmed revocations and the steps of handovers that a relay endorses, if it has this directory and this
+    /// date, and hears nothing from the `silent` relays.
+    pub fn endorsable(&self, unix_s: u64, silent: RelaySet) -> Vec<Hash> {
+        let is_sound = |HandoverStep { handover, .. }: &HandoverStep| match handover.signer.code() {
+            _ if self.is_hopeless(handover) => false,
+            None => self.trusts(&handover.signer),
             Some(code) => {
                 let is_open = |package: &KeyPackage| {
-                    package.credential == revocation.signer.certifier()
+                    package.credential == handover.signer.certifier()
                         && self.trusts(&package.credential)
                         && unix_s < package.expires_unix_s
                 };
                 self.code_package(code).is_some_and(is_open)
-                    && revocation.spared == Vec::from_iter(revocation.signer.claimed_device())
+                    && handover.spared == Vec::from_iter(handover.signer.claimed_device())
             }
         };
-        let unconfirmed = || self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
-        let barred = unconfirmed().filter(|known| self.is_barred(known) && !self.has_lost(known));
-        unconfirmed().filter(is_sound).map(Revocation::hash).chain(barred.map(Revocation::bar)).collect()
+        let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
+        let (handovers, plain): (Vec<_>, Vec<_>) = unconfirmed.partition(|known| known.is_handover());
+        let keys: BTreeSet<_> = handovers.iter().map(|known| known.device).chain(self.locks.keys()).collect();
+        let steps = keys.into_iter().filter_map(|key| self.handover_step(key)).filter(is_sound);
+        let steps = steps.flat_map(|step| [step.despite(silent), Some(step)]).flatten();
+        let plain = plain.into_iter().filter(|known| self.trusts(&known.signer));
+        plain.map(Revocation::hash).chain(steps.map(|step| step.hash())).collect()
     }
 
     pub fn code_package(&self, code: DeviceId) -> Option<&KeyPackage> {
@@ -362,26 +373,36 @@ impl Directory {
         let (author, topic, record) =
             (authored.header.author, Topic::Keys(self.user), record.to_vec().into());
         let is_signed = || authored.header.kind == Kind::Mail && authored.is_signed_for(&topic);
-        let (revocation, endorsements) = match decode(authored.body) {
-            Ok(Mail::Packages { generation, packages }) => {
-                return self.insert_list(author, List { generation, packages, record }, is_signed);
-            }
-            Ok(Mail::Revocation(revocation)) => (revocation, None),
-            Ok(Mail::Confirmed(revocation, endorsements)) => (revocation, Some(endorsements)),
-            _ => return false,
-        };
-        let hash = revocation.hash();
-        let is_majority = |endorsements: &Vec<Endorsement>| {
+        let endorsers = |endorsements: &[Endorsement], hash: Hash| -> RelaySet {
             let counted =
                 endorsements.iter().take(RELAYS).filter(|by| by.statement.0 == hash && is_genuine(by));
-            counted.map(|by| by.relay).collect::<RelaySet>().len() >= MAJORITY
+            counted.map(|by| by.relay).collect()
         };
-        let held = Held { revocation, is_confirmed: endorsements.is_some(), record };
-        let is_news = held.revocation.user() == self.user
-            && self.trust.is_news(&held)
-            && is_signed()
-            && held.revocation.is_signed()
-            && endorsements.as_ref().is_none_or(is_majority);
+        let Ok(mail) = decode::<Mail>(authored.body) else { return false };
+        if let Mail::Packages { generation, packages } = mail {
+            return self.insert_list(author, List { generation, packages, record }, is_signed);
+        }
+        let Some(revocation) = mail.revocation().filter(|it| it.user() == self.user) else { return false };
+        let is_sound = || {
+            let is_endorsed = || match &mail {
+                Mail::Confirmed(_, by) => endorsers(by, revocation.hash()).len() >= MAJORITY,
+                Mail::Passed(step, by) => step.is_passed_by(endorsers(by, step.hash())),
+                _ => true,
+            };
+            is_signed() && revocation.is_signed() && is_endorsed()
+        };
+        if let Mail::Passed(lock, _) = &mail
+            && !lock.is_decision()
+        {
+            let is_news = !self.locks.holds(lock) && !self.is_handed_over(revocation.device) && is_sound();
+            if is_news {
+                self.locks.insert(lock.clone(), record);
+            }
+            return is_news;
+        }
+        let is_confirmed = !matches!(mail, Mail::Revocation(_));
+        let held = Held { revocation: revocation.clone(), is_confirmed, record };
+        let is_news = self.trust.is_news(&held) && is_sound();
         if is_news {
             self.trust.insert(held);
         }

@@ -74,11 +74,6 @@ impl Revocation {
         Hash::of("tessellate revocation", self)
     }
 
-    /// What a relay endorses to say that it has no confirmation of this handover, and will take none.
-    pub fn bar(&self) -> Hash {
-        Hash::of("tessellate barred handover", self)
-    }
-
     pub fn user(&self) -> UserId {
         self.signer.user
     }
@@ -104,6 +99,12 @@ impl Revocation {
     /// Whether it is a later handover of the same key, made to take the other's place.
     pub fn supersedes(&self, earlier: &Revocation) -> bool {
         self.device == earlier.device && self.spared.contains(&earlier.tag())
+    }
+
+    /// How many attempts a handover names, which follow the new recovery key among the spared.
+    pub(crate) fn superseded_count(&self) -> u32 {
+        let after_key = self.spared.iter().rev().position(|name| name.0.starts_with(RECOVERY_MARK));
+        after_key.unwrap_or(0) as u32
     }
 
     pub fn disowns(&self, credential: &Credential) -> bool {

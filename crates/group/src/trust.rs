@@ -70,7 +70,7 @@ impl Trust {
         self.handed_over = handed_over;
     }
 
-    /// A handover's endorsements may be published after another has taken its place. Together they would spare neither
+    /// Under earlier releases, a handover's endorsements could be published after another has taken its place. Together they would spare neither
     /// new key. The later one was endorsed by a majority that held no confirmation of the earlier, so it counts.
     fn superseded(&self) -> Vec<&Revocation> {
         let confirmed = self.all().filter(|held| held.is_confirmed).map(|held| &held.revocation);

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_group::{Directory, Mail, Revocation};
+use tessellate_group::{Directory, HandoverStep, Mail, Revocation};
 use tessellate_wire::device::Request;
-use tessellate_wire::ids::RELAYS;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::listing::{Breadth, Endorsement};
 use tessellate_wire::{Hash, RelaySet, Time, UserId};
 
@@ -16,14 +16,13 @@ use crate::rows::Table;
 use crate::timers::LONGEST_RETRY;
 
 const ATTEMPTS_PER_RELAY: u32 = 5;
+const ATTEMPTS_IN_A_SYNC: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Confirming {
     /// By the revocation's hash. Each is a part of its change, if it has one.
     awaited: BTreeMap<Hash, Option<ChangeId>>,
     endorsements: BTreeMap<Hash, Vec<Endorsement>>,
-    /// The relays that have barred each awaited handover.
-    barred_by: BTreeMap<Hash, RelaySet>,
     retry: Retry,
     /// Asked once the confirmation of a new recovery key is saved.
     check: Option<Lookup>,
@@ -44,8 +43,23 @@ impl Confirming {
         self.awaited.is_empty()
     }
 
-    pub fn is_barred(&self) -> bool {
-        !self.barred_by.is_empty()
+    /// Whether a sync need not wait for it. A lock that lacks a fourth relay holds one up only briefly, as does
+    /// another device's replacement of the recovery key.
+    pub fn is_settled(&self, directory: &Directory) -> bool {
+        let lacks_a_fourth = |hash: &Hash| {
+            let step = directory.revocation(hash).and_then(|(own, _)| directory.handover_step(own.device));
+            step.and_then(|step| self.endorsements.get(&step.hash())).is_some_and(|by| by.len() >= MAJORITY)
+        };
+        !self.has_work(directory)
+            || self.retry.attempts() >= ATTEMPTS_IN_A_SYNC && self.awaited.keys().all(lacks_a_fourth)
+    }
+
+    fn has_work(&self, directory: &Directory) -> bool {
+        !self.is_idle() || self.steps(directory).next().is_some()
+    }
+
+    pub fn awaits_a_new_key(&self, directory: &Directory) -> bool {
+        self.awaited_in(directory).any(|(own, _)| own.replaces_recovery_key())
     }
 
     /// Returns false if it is awaited already.
@@ -60,8 +74,8 @@ impl Confirming {
         is_new
     }
 
-    /// The mail that confirms a revocation, if this endorsement is the last that it needs. Other devices'
-    /// revocations are confirmed on the way, but not their handovers, which they may have given up.
+    /// The mail to publish, if this endorsement is the last that a revocation or a step of a handover needs.
+    /// Other devices' revocations are confirmed on the way.
     pub fn handle_endorsement(
         &mut self,
         host: &dyn Host,
@@ -69,45 +83,65 @@ impl Confirming {
         by: Endorsement,
     ) -> Option<Mail> {
         let hash = by.statement.0;
-        let is_bar_of =
-            |awaited: &&Hash| directory.revocation(awaited).is_some_and(|(own, _)| own.bar() == hash);
-        if let Some(barred) = self.awaited.keys().find(is_bar_of).filter(|_| by.is_current(host.federation()))
-        {
-            self.barred_by.entry(*barred).or_default().insert(by.relay);
+        if let Some((revocation, is_confirmed)) = directory.revocation(&hash) {
+            (!is_confirmed && !revocation.is_handover() && self.gather(host, by).len() >= MAJORITY)
+                .then_some(())?;
+            return Some(Mail::Confirmed(revocation.clone(), self.endorsements.remove(&hash)?));
         }
-        let (revocation, is_confirmed) = directory.revocation(&hash)?;
-        let is_wanted = !is_confirmed && (self.awaited.contains_key(&hash) || !revocation.is_handover());
-        let gathered = is_wanted.then(|| self.endorsements.entry(hash).or_default())?;
+        let step = self.steps(directory).find_map(|step| step.form(hash))?;
+        step.is_passed_by(self.gather(host, by)).then_some(())?;
+        self.retry = Retry::default();
+        Some(Mail::Passed(step, self.endorsements.remove(&hash)?))
+    }
+
+    fn gather(&mut self, host: &dyn Host, by: Endorsement) -> RelaySet {
+        let gathered = self.endorsements.entry(by.statement.0).or_default();
         if gathered.iter().all(|known| known.relay != by.relay) && by.is_current(host.federation()) {
             gathered.push(by);
         }
-        let is_enough = gathered.len() >= directory.endorsers_needed(revocation);
-        Some(Mail::Confirmed(revocation.clone(), is_enough.then(|| self.endorsements.remove(&hash))??))
+        gathered.iter().map(|known| known.relay).collect()
     }
 
-    /// The change that its confirmation is a part of. A replacement of the recovery key may outlast a refusal of that.
+    /// The steps that this device publishes. A recovery key that is locked is as good as replaced, and its user must
+    /// not go on relying on it, so every device sees that through.
+    fn steps(&self, directory: &Directory) -> impl Iterator<Item = HandoverStep> {
+        let handovers = self.awaited_in(directory).map(|(own, _)| own).filter(|own| own.is_handover());
+        let own = handovers.filter_map(|own| {
+            directory.handover_step(own.device).filter(|step| !step.is_first() || step.handover == *own)
+        });
+        own.chain(directory.locked_steps().filter(|step| step.handover.replaces_recovery_key()))
+    }
+
+    fn awaited_in<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = (&'a Revocation, bool)> {
+        self.awaited.keys().filter_map(|hash| directory.revocation(hash))
+    }
+
+    /// The change that its confirmation is a part of. A handover's steps may outlast a refusal.
     pub fn change_of(&self, confirmation: &Mail) -> Option<ChangeId> {
         match confirmation {
-            Mail::Confirmed(revocation, _) if !revocation.replaces_recovery_key() => {
-                *self.awaited.get(&revocation.hash())?
-            }
+            Mail::Confirmed(revocation, _) => *self.awaited.get(&revocation.hash())?,
             _ => None,
         }
     }
 
-    /// Whether a replacement of the recovery key is confirmed, but may have been superseded while its endorsements
-    /// waited to be published.
+    /// Whether a replacement of the recovery key is confirmed here, and relays have yet to be asked about it.
+    /// A confirmation that an earlier release left in the outbox may have been superseded.
     pub fn is_in_doubt(&self, directory: &Directory) -> bool {
-        let mut awaited = self.awaited.keys().filter_map(|hash| directory.revocation(hash));
-        awaited.any(|(revocation, is_confirmed)| is_confirmed && revocation.replaces_recovery_key())
+        self.awaited_in(directory).any(|(own, is_confirmed)| is_confirmed && own.replaces_recovery_key())
     }
 
     pub fn double_check(&mut self, lookups: &mut Lookups, user: UserId) {
         self.check.get_or_insert_with(|| lookups.want_for_app(user));
     }
 
-    /// Removes a revocation that is confirmed or never will be.
-    pub fn poll(&mut self, host: &mut dyn Host, directory: &Directory) -> Option<(Option<ChangeId>, Ending)> {
+    /// Removes a revocation that is confirmed or never will be. A directory that is not `is_fresh` may lack a lock
+    /// that a copy of this device has published.
+    pub fn poll(
+        &mut self,
+        host: &mut dyn Host,
+        directory: &Directory,
+        is_fresh: bool,
+    ) -> Option<(Option<ChangeId>, Ending)> {
         let is_checked = self.check.as_ref().is_some_and(Lookup::is_answered);
         let ending = |hash: &Hash| match directory.revocation(hash) {
             Some((revocation, true))
@@ -117,11 +151,10 @@ impl Confirming {
             }
             Some((revocation, true)) if revocation.replaces_recovery_key() && !is_checked => None,
             Some((revocation, true)) => Some(Ending::Confirmed(revocation.clone())),
-            // Its confirmation may have left, and then counts if any one relay has taken it.
-            Some((revocation, _)) if directory.is_barred(revocation) && !directory.has_lost(revocation) => {
-                self.barred_by.get(hash).filter(|relays| relays.len() == RELAYS).map(|_| Ending::Overtaken)
-            }
-            Some((revocation, _)) if revocation.is_handover() && directory.is_contested(revocation) => {
+            Some((own, _))
+                if own.is_handover()
+                    && (directory.is_handed_over(own.device) || is_fresh && directory.is_hopeless(own)) =>
+            {
                 Some(Ending::Overtaken)
             }
             Some((revocation, _)) if !directory.is_disowned(&revocation.signer) => None,
@@ -129,7 +162,6 @@ impl Confirming {
         };
         let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;
         host.rows_mut().delete(Table::Awaited.of(&hash));
-        self.barred_by.remove(&hash);
         let change = self.awaited.remove(&hash)?;
         if !self.is_in_doubt(directory) {
             self.check = None;
@@ -142,17 +174,20 @@ impl Confirming {
     }
 
     /// Asks for endorsements if that is due, and returns when it next is.
-    pub fn ask(&mut self, host: &mut dyn Host, user: UserId) -> Option<Time> {
-        if !self.is_idle() && self.retry.fire(host, FIRST_POLL, LONGEST_RETRY) {
-            if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
+    pub fn ask(&mut self, host: &mut dyn Host, directory: &Directory, user: UserId) -> Option<Time> {
+        if !self.has_work(directory) {
+            self.retry = Retry::default();
+            return None;
+        }
+        if self.retry.fire(host, FIRST_POLL, LONGEST_RETRY) {
+            if !self.is_idle() && self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 host.report_stuck();
             }
-            // The device may have passed over a confirmation of its own that other relays then refused.
-            let breadth = Breadth::All {
-                records_from: host.relay().into_iter().filter(|_| self.is_barred()).collect(),
-            };
-            host.send(Request::Lookup { user, nonce: 0, breadth });
+            // The device may have passed over another's decision for its own, which relays then refused.
+            let wants_records = self.retry.attempts() > 1 && self.awaits_a_new_key(directory);
+            let records_from = host.relay().into_iter().filter(|_| wants_records).collect();
+            host.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All { records_from } });
         }
-        (!self.is_idle()).then(|| self.retry.at())
+        Some(self.retry.at())
     }
 }

@@ -72,8 +72,9 @@ impl Membership {
             let user = account.identity().user();
             account.confirming.double_check(lookups, user);
         }
+        let is_fresh = !self.shared.stale.contains(&self.shared.account.keys_topic());
         while let Some((change, ending)) =
-            self.shared.account.confirming.poll(host, &self.shared.account.directory)
+            self.shared.account.confirming.poll(host, &self.shared.account.directory, is_fresh)
         {
             self.end_confirming(host, change, ending);
         }
@@ -87,7 +88,8 @@ impl Membership {
         let (user, is_posting) =
             (self.identity().user(), self.shared.changes.is_posting_to(self.shared.account.keys_topic()));
         let may_ask = !is_posting && self.reported_standing != DeviceStanding::CodeExpired;
-        may_ask.then(|| self.shared.account.confirming.ask(host, user))?
+        let account = &mut self.shared.account;
+        may_ask.then(|| account.confirming.ask(host, &account.directory, user))?
     }
 
     /// Follows the device from its first start until it needs neither link code nor recovery key.

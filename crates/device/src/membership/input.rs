@@ -30,7 +30,8 @@ impl Membership {
         for endorsement in std::mem::take(&mut listing.endorsements) {
             self.handle_endorsement(host, endorsement);
         }
-        if user == self.identity().user() && self.shared.account.confirming.is_barred() {
+        let account = &self.shared.account;
+        if user == account.identity().user() && account.confirming.awaits_a_new_key(&account.directory) {
             listing
                 .records
                 .iter()

@@ -128,7 +128,7 @@ impl Membership {
             && self.unsent.is_empty()
             && self.replacements.is_empty()
             && account.codes.unpublished.is_empty()
-            && account.confirming.is_idle()
+            && account.confirming.is_settled(&account.directory)
             && !changes.is_posting_to(account.keys_topic())
             && !self.groups.any(Group::is_returning)
     }

@@ -8,7 +8,7 @@ use crate::world::*;
 
 const DAY_S: u64 = 24 * 60 * 60;
 
-fn post(author: &Identity, user: UserId, mail: &Mail) -> Vec<u8> {
+pub fn post(author: &Identity, user: UserId, mail: &Mail) -> Vec<u8> {
     let header =
         Header { kind: Kind::Mail, epoch: 0, author: author.device(), stream: StreamId([0; 8]), sequence: 0 };
     Record::author(&Topic::Keys(user), header, &encode(mail), &author.key)

@@ -6,6 +6,7 @@ mod copies;
 mod devices;
 mod epochs;
 mod faulty;
+mod handovers;
 mod invites;
 mod limits;
 mod mailbox;

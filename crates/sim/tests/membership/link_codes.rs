@@ -60,8 +60,7 @@ fn a_code_works_once_and_shows_as_unused_until_then() {
 }
 
 #[test]
-fn of_two_devices_that_race_for_a_code_at_most_one_gets_it() {
-    let mut winners = 0;
+fn of_two_devices_that_race_for_a_code_just_one_gets_it() {
     for head_start in (0..1200).step_by(150) {
         let mut world = World::new(head_start);
         let [ann] = world.add_users();
@@ -74,17 +73,13 @@ fn of_two_devices_that_race_for_a_code_at_most_one_gets_it() {
         world.run_for(seconds(20));
         let active: Vec<_> =
             rivals.into_iter().filter(|rival| standing(&world, *rival) != DeviceStanding::CodeUsed).collect();
-        assert!(active.len() <= 1);
+        assert_eq!(active.len(), 1);
         world.settle();
         assert_eq!(world.members(group), [&[ann][..], &active].concat());
-        winners += active.len();
     }
-    assert!(winners > 0);
 }
 
-/// A known issue: a relay that holds both claims endorses neither.
 #[test]
-#[should_panic(expected = "both were refused")]
 fn of_two_devices_that_use_a_code_at_once_one_gets_it() {
     let mut world = World::new(1);
     let [ann] = world.add_users();

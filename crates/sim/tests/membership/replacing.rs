@@ -159,7 +159,11 @@ fn replace_twice_unpublished() -> (World, GroupId, [(Dev, RecoveryKey, ChangeId)
 }
 
 fn is_confirmation(request: &Request) -> bool {
-    submits(request, |mail| matches!(mail, Mail::Confirmed(..)))
+    submits(request, |mail| matches!(mail, Mail::Passed(..)))
+}
+
+fn is_decision(request: &Request) -> bool {
+    submits(request, |mail| matches!(mail, Mail::Passed(step, _) if step.is_decision()))
 }
 
 #[test]
@@ -196,22 +200,19 @@ fn with_a_lone_confirmation() -> (World, [Dev; 2], GroupId, [RecoveryKey; 2], Ch
 }
 
 #[test]
-fn a_replacement_whose_confirmation_only_one_relay_holds_is_not_superseded() {
-    let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
-    let (_, second) = replace(&mut world, phone, &key).unwrap();
-    world.run_for(seconds(20));
+fn a_replacement_whose_lock_only_one_relay_holds_gives_way_for_good() {
+    let (mut world, [laptop, phone], group, [key, _], change) = with_a_lone_confirmation();
+    let second = replaced(&mut world, phone, &key);
     world.start(laptop);
     world.run_for(seconds(30));
-    assert_eq!([world.outcome(laptop, change), world.outcome(phone, second)], [None, None]);
     world.heal();
-    world.await_outcome(laptop, change).unwrap();
-    assert!(world.await_outcome(phone, second).is_err());
-    assert_opens(&mut world, first, group);
+    assert!(world.await_outcome(laptop, change).is_err());
+    world.run_for(seconds(30));
+    assert_opens(&mut world, second, group);
 }
 
-/// A known issue: the relay that holds the first confirmation endorses the second replacement all the same.
+/// The relay that holds the first lock endorses the second replacement all the same.
 #[test]
-#[should_panic(expected = "reads diary")]
 fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
     let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
     world.distrust(relay(0));
@@ -232,4 +233,71 @@ fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
     world.start(phone);
     world.run_for(seconds(30));
     assert_opens(&mut world, first, group);
+}
+
+#[test]
+fn a_replacement_whose_decision_is_unpublished_is_seen_through_by_another_device() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    world.kill(phone);
+    let (first, change) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, is_decision);
+    world.start(phone);
+    let (_, second) = replace(&mut world, phone, &key).unwrap();
+    assert!(world.await_outcome(phone, second).is_err());
+    assert!(replace(&mut world, phone, &key).is_err(), "the old key is still current");
+    world.start(laptop);
+    world.await_outcome(laptop, change).unwrap();
+    assert_opens(&mut world, first, group);
+}
+
+#[test]
+fn a_replacement_follows_an_unfinished_one_with_one_or_two_relays_down() {
+    for down in [4..5, 3..5] {
+        let (mut world, laptop, group, key) = with_a_diary();
+        let phone = linked(&mut world, laptop);
+        down.for_each(|seat| world.kill(relay(seat)));
+        world.run_for(seconds(6));
+        let (_, first) = replace(&mut world, laptop, &key).unwrap();
+        kill_at(&mut world, laptop, is_confirmation);
+        let second = replaced(&mut world, phone, &key);
+        world.start(laptop);
+        assert!(world.await_outcome(laptop, first).is_err());
+        assert_opens(&mut world, second, group);
+    }
+}
+
+#[test]
+fn of_two_replacements_that_are_asked_at_once_one_commits() {
+    for head_start in (0..600).step_by(100) {
+        let (mut world, laptop, group, key) = with_a_diary();
+        let phone = linked(&mut world, laptop);
+        let asked = [laptop, phone].map(|device| {
+            let asked = replace(&mut world, device, &key).ok();
+            world.run_for(ms(head_start));
+            asked.map(|(new, change)| (device, new, change))
+        });
+        let committed = (asked.into_iter().flatten())
+            .filter_map(|(device, new, change)| world.await_outcome(device, change).ok().map(|_| new));
+        let [key] = Vec::from_iter(committed).try_into().expect("just one commits");
+        assert_opens(&mut world, key, group);
+    }
+}
+
+#[test]
+fn a_replacement_that_waits_for_a_fourth_relay_holds_up_no_sync() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    world.kill(relay(4));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Directory(listing)) = &mut packet.message {
+            listing.endorsements.retain(|by| by.relay != relay(3));
+        }
+        Fate::Deliver
+    });
+    let (new, change) = replace(&mut world, laptop, &key).unwrap();
+    assert!(world.run_within(seconds(10), |world| world.device(laptop).membership().is_account_settled()));
+    assert_eq!(world.outcome(laptop, change), None);
+    world.stop_tampering();
+    world.await_outcome(laptop, change).unwrap();
+    assert_opens(&mut world, new, group);
 }

@@ -59,8 +59,7 @@ impl Carrying {
         user: UserId,
         record: &[u8],
     ) {
-        if let Some(Mail::Revocation(revocation) | Mail::Confirmed(revocation, _)) = Mail::in_record(record)
-            && is_carried(&revocation)
+        if Mail::in_record(record).as_ref().and_then(Mail::revocation).is_some_and(is_carried)
             && !follower.is_repairing()
         {
             self.due.entry(user).or_default().settled_at = shared.cx.now() + CARRYING_WAITS[1];

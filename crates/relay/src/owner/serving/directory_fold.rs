@@ -1,6 +1,6 @@
 //! Folding a user's `Keys` topic a page at a time, since it is never trimmed and may be far larger than memory.
 
-use tessellate_group::{Directory, Mail, PackageKind};
+use tessellate_group::{Directory, Mail, PackageKind, Revocation};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{Federation, UserId};
 
@@ -40,9 +40,8 @@ impl Fold {
     pub fn take_page(&mut self, records: &[&[u8]], is_last: bool, federation: &Federation) -> Next {
         let is_wanted = |record: &&&[u8]| match &self.pass {
             Pass::Plain => self.wants_packages || bears_on_trust(record),
-            Pass::RecoveryKeys => {
-                matches!(Mail::in_record(record), Some(Mail::Revocation(it) | Mail::Confirmed(it, _)) if it.is_by_user())
-            }
+            Pass::RecoveryKeys => Mail::in_record(record)
+                .is_some_and(|mail| mail.revocation().is_some_and(Revocation::is_by_user)),
             Pass::Sifted(by_user) => {
                 (self.wants_packages || bears_on_trust(record))
                     && signer_of(record).is_none_or(|signer| !by_user.is_disowned(&signer))
@@ -75,19 +74,17 @@ impl Fold {
 /// Without such a record, every device of the user is trusted.
 pub fn bears_on_trust(record: &[u8]) -> bool {
     match Mail::in_record(record) {
-        Some(Mail::Revocation(_) | Mail::Confirmed(..)) => true,
         Some(Mail::Packages { packages, .. }) => {
             packages.iter().any(|package| package.kind == PackageKind::Code)
         }
-        _ => false,
+        other => other.is_some_and(|mail| mail.revocation().is_some()),
     }
 }
 
 /// `None` for a recovery key, whose handover disowns the key itself and counts all the same.
 fn signer_of(record: &[u8]) -> Option<Credential> {
     match Mail::in_record(record)? {
-        Mail::Revocation(it) | Mail::Confirmed(it, _) => (!it.is_by_user()).then_some(it.signer),
         Mail::Packages { packages, .. } => packages.into_iter().next().map(|package| package.credential),
-        _ => None,
+        other => other.revocation().filter(|it| !it.is_by_user()).map(|it| it.signer.clone()),
     }
 }

@@ -1,7 +1,7 @@
 //! Submissions to a user's directory that can be judged only by what the directory holds. Each waits for a lookup.
 
 use tessellate_group::{Directory, Mail};
-use tessellate_storage::{LogSpan, Store};
+use tessellate_storage::Store;
 use tessellate_wire::device::Operation;
 use tessellate_wire::log::Records;
 use tessellate_wire::{Federation, Refusal, Topic};
@@ -21,9 +21,6 @@ pub(in crate::owner) struct KeysMail {
     records: Records,
     /// The quota that they exceed, and how many copies of each the directory has.
     past_quota: Option<(Refusal, Vec<usize>)>,
-    /// If they confirm a new recovery key, the logs that they are judged by. A rival could come in meanwhile,
-    /// or be among the records that a node has yet to get back.
-    judged_by: Option<Vec<LogSpan>>,
 }
 
 impl KeysMail {
@@ -43,8 +40,7 @@ impl KeysMail {
         }
     }
 
-    /// Spares the user's other devices the revocations that a revoked one would send in revenge, and takes no
-    /// confirmation of a [barred](Directory::is_barred) handover. Past a quota, only
+    /// Spares the user's other devices the revocations that a revoked one would send in revenge. Past a quota, only
     /// what is needed to revoke is taken. A directory that is too large to fold must not keep those out.
     pub fn judge(&self, directory: Option<Directory>, federation: &Federation) -> Result<(), Refusal> {
         let Some(mut directory) = directory else {
@@ -55,7 +51,6 @@ impl KeysMail {
                 directory.revocation(&revocation.hash()).is_none()
                     && directory.is_disowned(&revocation.signer)
             }
-            Some(Mail::Confirmed(handover, _)) => directory.is_barred(&handover),
             _ => false,
         };
         if self.records.iter().any(is_unwanted) {
@@ -77,10 +72,8 @@ impl<S: Store> Owner<S> {
         let count = self.check_records(caller, topic, &records)?;
         let mail = || records.iter().map(Mail::in_record);
         let room = self.reserve_share.take(records.0.len());
-        let replaces_key =
-            mail().any(|mail| matches!(mail, Some(Mail::Confirmed(it, _)) if it.replaces_recovery_key()));
         let past_quota = match room.and_then(|()| self.charge(caller, topic, &records, count)) {
-            Ok(()) if replaces_key || mail().any(|mail| matches!(mail, Some(Mail::Revocation(_)))) => None,
+            Ok(()) if mail().any(|mail| matches!(mail, Some(Mail::Revocation(_)))) => None,
             Ok(()) => {
                 self.take_all(topic, records, Some(caller.session));
                 return Ok(());
@@ -94,25 +87,16 @@ impl<S: Store> Owner<S> {
             }
             Err(refusal) => return Err(refusal),
         };
-        let judged_by = replaces_key.then(|| self.logs_of(topic));
-        let purpose = Purpose::Submission(KeysMail { caller, records, past_quota, judged_by });
+        let purpose = Purpose::Submission(KeysMail { caller, records, past_quota });
         self.lookups.start(&mut self.shared, caller.user, purpose)
     }
 
     pub(super) fn finish_keys_mail(&mut self, mail: KeysMail, verdict: Result<(), Refusal>) {
         let (topic, session) = (Topic::Keys(mail.caller.user), mail.caller.session);
-        let is_current =
-            mail.judged_by.is_none_or(|logs| logs == self.logs_of(topic) && !self.follower.is_repairing());
         match verdict {
-            Ok(()) if is_current && self.shared.cx.owns(topic.shard()) => {
-                self.take_all(topic, mail.records, Some(session))
-            }
+            Ok(()) if self.shared.cx.owns(topic.shard()) => self.take_all(topic, mail.records, Some(session)),
             Ok(()) => self.shared.refuse(session, topic, Operation::Submit, Refusal::Later { retry_ms: 500 }),
             Err(refusal) => self.shared.refuse(session, topic, Operation::Submit, refusal),
         }
-    }
-
-    fn logs_of(&mut self, topic: Topic) -> Vec<LogSpan> {
-        self.shared.peek(&topic, |state, _| state.logs.to_vec())
     }
 }

@@ -9,10 +9,10 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::listing::{Breadth, Endorsement, Listing};
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, ListingQuestion, PeerMessage};
-use tessellate_wire::{DeviceId, NodeId, Refusal, Topic, UserId};
+use tessellate_wire::{DeviceId, NodeId, Refusal, RelayId, Topic, UserId};
 
 use super::lookup::{Answer, Found, InboxFetch, Purpose, invitations};
-use crate::epochs::Caller;
+use crate::epochs::{Caller, LONG_SILENCE};
 use crate::owner::{Owner, Shared};
 
 /// Leaves room for the other messages of its frame.
@@ -59,7 +59,15 @@ impl<S: Store> Owner<S> {
             Breadth::Nearest => asker == self.shared.cx.id,
             Breadth::All { records_from } => records_from.contains(self.shared.cx.id.relay),
         };
-        self.start_lookup(question.user, Purpose::Listing { asker, question, signer, sends_records, unix_s })
+        let (cx, shard) = (&self.shared.cx, Topic::Keys(question.user).shard());
+        let is_silent = |relay: &RelayId| {
+            cx.peers.get(cx.federation.owner(*relay, shard)).is_some_and(|peer| peer.silence >= LONG_SILENCE)
+        };
+        let silent = cx.id.relay.others().filter(is_silent).collect();
+        self.start_lookup(
+            question.user,
+            Purpose::Listing { asker, question, signer, sends_records, unix_s, silent },
+        )
     }
 
     /// Queues the fetch unless the caller turns out to be revoked.

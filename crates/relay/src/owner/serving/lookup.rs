@@ -8,7 +8,9 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::listing::{Endorses, Listed, Listing};
 use tessellate_wire::log::{Head, Heads, Records};
 use tessellate_wire::peer::{DirectoryCheck, ListingQuestion};
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, NodeId, Refusal, RelaySigner, Topic, UserId};
+use tessellate_wire::{
+    DeviceId, Federation, GroupId, Hash, NodeId, Refusal, RelaySet, RelaySigner, Topic, UserId,
+};
 
 use super::backfill::{Page, read_page};
 use super::directory_fold::{Fold, Next, bears_on_trust};
@@ -72,6 +74,7 @@ pub(in crate::owner) enum Purpose {
         signer: Box<RelaySigner>,
         sends_records: bool,
         unix_s: u64,
+        silent: RelaySet,
     },
     InboxFetch(InboxFetch),
     /// `asker` is the node of this relay that owns the group.
@@ -161,11 +164,11 @@ impl Reading {
         let Reading { user, purpose, fold, federation, .. } = self;
         let directory = fold.into_directory();
         match purpose {
-            Purpose::Listing { asker, question, signer, sends_records, unix_s } => {
+            Purpose::Listing { asker, question, signer, sends_records, unix_s, silent } => {
                 let records: Records = directory.records().into_iter().collect();
                 let listed = Listed { user, nonce: question.nonce, records: Listed::digest_of(&records) };
                 let endorsed: Vec<Hash> =
-                    if question.is_by_user { directory.endorsable(unix_s) } else { Vec::new() };
+                    if question.is_by_user { directory.endorsable(unix_s, silent) } else { Vec::new() };
                 let listing = Listing {
                     signed: signer.sign(listed),
                     records: if sends_records { records } else { Records::default() },
