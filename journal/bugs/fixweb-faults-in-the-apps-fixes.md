@@ -8,6 +8,14 @@
 | A duplicate of an image that had not loaded lost its picture when the original was erased. | With no file to upload, the new shape was written at once and held nothing. | It waits until the page has loaded and stored the file. |
 | After two rounds of Delete and Undo, undoing one's own typing also deleted another member's words. | Yjs merges copies that have consecutive clocks into one item, and its Undo deletes the whole item that holds the first letter. | The app splits such items at the start of the Undo's transaction. A split made any earlier is merged again. |
 
-The tester also modelled 18,000 histories of Undo, of which six lost letters. The shortest was the third row, and nobody has read the others or repeated the model since.
+A later model tester showed that the first two fixes were incomplete. Their tests had each stopped a step short of the first tester's script, and we had not read why that script timed out.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The same Undo was made offline, and the page reloaded. The words were erased for everyone once the line returned. | The ids were stored together with the deletions, and so only while all was saved. | Ids are stored at once, and deletions when they are saved. |
+| The original was erased while the duplicate waited. The duplicate was then saved without a picture. | Once the file's entry had gone, the shape looked like a dropped drawing's image that never had one. | The page remembers which files the board has had. It takes the duplicate back, and says so. |
+
+The first tester also modelled 18,000 histories of Undo, of which six lost letters. The shortest was the third row, and nobody has read the others or repeated the model since.
 
 **Tests.** "words that a user has restored stay when an old text is opened" in `web/tests/old-board.test.ts`, "a duplicate of an image that has not loaded" in `keeping.test.ts`, and "Undo of one’s own typing leaves the other’s words" in `notes.test.ts`.
+The later two are "so do words that are restored offline" and "an image is erased before it has loaded", which failed before their fixes.

@@ -204,6 +204,32 @@ test('a duplicate of an image that has not loaded is not saved before it has the
   await agree(both);
 });
 
+for (const duplicates of [0, 1])
+  test(`an image is erased before it has loaded, and ${duplicates ? 'its duplicate is taken back' : 'just goes'}`, async () => {
+    bo.line.kbitPerS = 100;
+    await ada.pasteImage(AT, PICTURE, 'image/png');
+    await bo.seesShapes(['image']);
+    bo.line.cut();
+    bo.line.kbitPerS = Infinity;
+    if (duplicates) {
+      await bo.page.mouse.click(...AT);
+      await press(bo, 'Control+d');
+      await bo.seesShapes(['image', 'image']);
+    }
+    const { page } = await program(world, link);
+    await page.waitForFunction(() => provider.doc.getMap('images').size === 1);
+    await press(ada, 'Delete');
+    await ada.seesShapes([]);
+    await ada.sees('Saved');
+    await ada.page.reload();
+    await page.waitForFunction(() => provider.doc.getMap('images').size === 0);
+    bo.line.mend();
+    await bo.seesShapes([]);
+    assert.deepEqual((await agree(both)).shapes, []);
+    assert.equal(await bo.page.getByText('deleted before it had loaded').count(), duplicates);
+    await page.close();
+  });
+
 test('an erased image’s attachment is freed, and a duplicate that was made offline keeps its picture', async () => {
   await ada.pasteImage(AT, PICTURE, 'image/png');
   await hasPictures(bo);

@@ -166,3 +166,28 @@ test('words that a user has restored stay when an old text is opened, which chan
   assert.equal((await agree(both)).notes, NOTES);
   await page.close();
 });
+
+test('so do words that are restored offline under the new client, in a later visit', async () => {
+  const { send, page } = await program(world, await newBoard(ada, bo));
+  await send(fixture('board.yjs'));
+  await shows(ada, 'board', NOTES);
+  const { shapes } = await agree(both);
+  await ada.type('');
+  await press(ada, 'Control+a', 'Delete');
+  assert.equal((await agree(both)).notes, '');
+  ada.line.cut();
+  await openText(ada, await middleOf(ada, shapes.findLast(({ type }) => type === 'text') as Shape));
+  await press(ada, 'Escape');
+  await ada.type('');
+  await press(ada, 'Control+z');
+  await ada.sees('On this device only');
+  await ada.page.reload();
+  await ada.sees('On this device only');
+  ada.line.mend();
+  await ada.sees('Saved');
+  // Her next Undo is a moment at which surplus words are looked for.
+  await ada.type('');
+  await press(ada, 'Control+Home', 'Delete', 'Control+z');
+  assert.equal((await agree(both)).notes, NOTES);
+  await page.close();
+});

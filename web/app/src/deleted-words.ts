@@ -46,24 +46,28 @@ export function bindDeletedWords(client: Tessellate, provider: TessellateProvide
   const { steps, clients } = ownIn(doc);
   const own = (): Deletions => ({ clients: [...clients], runs: [...steps.values()].flat() });
   let earlier: Deletions[] = [];
+  let saved: Run[] = [];
   let remembered = '';
 
   const drop = () => dropSurplusWords(doc, [own(), ...earlier]);
-  // A deletion that is not saved may never happen, and must then take no words later.
+  // A deletion that is not saved may never happen, and must then take no words later. An Undo's client is stored at
+  // once, or the next visit would take that Undo for someone else's.
   const remember = () => {
-    if (provider.saveState !== 'saved') return;
-    const deletions = own();
+    if (provider.saveState === 'saved') saved = own().runs;
+    const deletions = { ...own(), runs: saved };
     if (deletions.runs.length === 0 || remembered === (remembered = JSON.stringify(deletions))) return;
     try {
       localStorage.setItem(prefix + visit, JSON.stringify({ ...deletions, at: Date.now() } satisfies Stored));
     } catch {
-      // With storage full, this page still knows them.
+      // With storage full, only this page knows them.
+      localStorage.removeItem(prefix + visit);
     }
   };
   const listVisits = () =>
     keptKeys().flatMap((key) => (key.startsWith(prefix) ? key.slice(prefix.length) : []));
   const stops = [
     onRestoredWords(doc, drop),
+    onRestoredWords(doc, remember),
     afterOtherVisits(client, provider, visit, listVisits, (ended) => {
       earlier = ended.flatMap((visit) => read(prefix + visit) ?? []);
       drop();

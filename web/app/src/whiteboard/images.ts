@@ -2,7 +2,7 @@
 // several: a visit that makes a shape of a file stores it itself, since another's attachment may never be uploaded, or
 // may be freed before the new shape arrives.
 
-import { getDataURL } from '@excalidraw/excalidraw';
+import { CaptureUpdateAction, getDataURL } from '@excalidraw/excalidraw';
 import type { ExcalidrawImageElement } from '@excalidraw/excalidraw/element/types';
 import type { BinaryFileData, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
 import { toHexString } from 'lib0/buffer';
@@ -43,6 +43,16 @@ export function imagesIn(doc: Y.Doc): Map<string, StoredImage[]> {
   return files;
 }
 
+const listed = new WeakMap<Y.Doc, Set<string>>();
+
+/** The files that the board has had at any time while this page watched. */
+function filesEverIn(doc: Y.Doc): Set<string> {
+  const files = listed.get(doc) ?? new Set();
+  listed.set(doc, files);
+  for (const file of imagesIn(doc).keys()) files.add(file);
+  return files;
+}
+
 /** A new image's shape waits until this visit has loaded and stored its file, if it has one. */
 export function isBeingStored(
   api: ExcalidrawImperativeAPI,
@@ -52,7 +62,7 @@ export function isBeingStored(
 ): boolean {
   if (doc.getMap('shapes').has(id)) return false;
   const isHeld = () => storedImages(doc).some(([, { file, heldBy }]) => file === fileId && heldBy === visit);
-  return !fileId || ((fileId in api.getFiles() || imagesIn(doc).has(fileId)) && !isHeld());
+  return !fileId || ((fileId in api.getFiles() || filesEverIn(doc).has(fileId)) && !isHeld());
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
@@ -70,6 +80,8 @@ export function bindImages(
   const [started, failed] = [new Set<string>(), new Set<string>()];
   /** Attachments that have not come soon, so that the file's next one is tried too. */
   const slow = new Set<string>();
+  /** Images' shapes that the document has, or had before they were erased. */
+  const written = new Set<string>();
   let isUploading = false;
   let isBound = true;
 
@@ -103,8 +115,24 @@ export function bindImages(
     api.addFiles([file]);
   };
 
+  /** A duplicate of a placeholder can get no picture once the original's has been freed. */
+  const takeBackOrphans = () => {
+    const [files, stored, all] = [api.getFiles(), imagesIn(doc), api.getSceneElementsIncludingDeleted()];
+    const freed = [...filesEverIn(doc)].filter((file) => !(file in files) && !stored.has(file));
+    for (const { id, type } of all) if (type === 'image' && doc.getMap('shapes').has(id)) written.add(id);
+    const elements = all.filter(
+      (one) => one.type !== 'image' || written.has(one.id) || !freed.includes(one.fileId ?? ''),
+    );
+    if (elements.length === all.length) return;
+    const appState = {
+      errorMessage: 'An image was deleted before it had loaded, so your copy of it was not made.',
+    };
+    api.updateScene({ elements, appState, captureUpdate: CaptureUpdateAction.NEVER });
+  };
+
   const transfer = () => {
     if (!isBound) return;
+    takeBackOrphans();
     const [files, stored] = [api.getFiles(), imagesIn(doc)];
     let [isUnstored, isMissing] = [false, false];
     for (const element of api.getSceneElements()) {
