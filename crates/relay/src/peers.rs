@@ -7,7 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessellate_wire::ids::{MAJORITY, RELAYS, common_shards};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::peer::{BatchNews, Health, Pong};
+use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 use crate::timers::{
@@ -28,6 +28,7 @@ pub struct Peer {
     pub shards: Range<u16>,
     /// Pings come back, so the link works in both directions.
     pub is_up: bool,
+    /// Of a keeper: it offers votes, and so was the shards' last owner.
     pub can_vote: bool,
     pub is_repaired: bool,
     pub is_level: bool,
@@ -103,8 +104,10 @@ impl Peers {
     }
 
     /// A node offers these shards, which is its heartbeat. Returns whether it is new, or its shards are.
-    pub fn note_keeper(&mut self, node: NodeId, shards: &Range<u16>, now: Time) -> bool {
-        let keeper = Peer { shards: shards.clone(), is_up: true, answered_at: now, ..Peer::default() };
+    pub fn note_keeper(&mut self, node: NodeId, Bequest { shards, votes, .. }: &Bequest, now: Time) -> bool {
+        let can_vote = !votes.is_empty();
+        let keeper =
+            Peer { shards: shards.clone(), is_up: true, can_vote, answered_at: now, ..Peer::default() };
         self.keepers.insert(node, keeper).is_none_or(|earlier| earlier.shards != *shards)
     }
 

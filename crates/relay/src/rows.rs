@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use strum::{EnumIter, IntoEnumIterator};
 use tessellate_storage::Store;
-use tessellate_wire::{decode, encode};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::{Shard, decode, encode};
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, EnumIter)]
 #[repr(u8)]
 pub enum Table {
     // The acceptor's, which `epochs::rows` describes.
@@ -60,7 +62,7 @@ pub enum Table {
     PledgeNumbers = b'n',
     /// A batch's number and a row's, to what shows that the batch was saved.
     Pledges = b'p',
-    /// Present until the node has caught up after losing data.
+    /// What the node has yet to catch up with after losing data or gaining shards.
     Repairing = b'r',
     /// A topic whose records a full disk has turned away, until the node has caught up with them.
     TurnedAway = b'g',
@@ -78,37 +80,51 @@ pub enum Table {
     Trims = b'w',
     /// A snapshot's blob, to how much of the board it can cover.
     Uploads = b'x',
+    /// A group and an epoch that came without its Welcome.
+    Unwelcomed = b'y',
+}
+
+/// What becomes of a table's rows when their shard moves to another node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum InAMove {
+    /// The heir comes by its own, and the keeper's are erased.
+    Rebuilt,
+    /// Nothing else leads to them, so the keeper hands them over as notes before they are erased.
+    Noted,
+    /// The table's owner sees to both.
+    Apart,
+    /// They are about the node.
+    Stays,
 }
 
 impl Table {
-    /// Those whose ids begin with a group's, and which go when its shard has been handed over. List every new one.
-    pub const BY_SHARD: &[Table] = &[
-        Table::Acceptors,
-        Table::Assents,
-        Table::Certificates,
-        Table::Standing,
-        Table::Forks,
-        Table::Horizons,
-        Table::Intents,
-        Table::Chapters,
-        Table::Losses,
-        Table::Seats,
-        Table::Observers,
-        Table::Attention,
-        Table::Rosters,
-        Table::Resets,
-        Table::Withheld,
-        Table::Bodies,
-        Table::Welcomes,
-        Table::Cuts,
-        Table::Erasing,
-        Table::Trims,
-        Table::Uploads,
-        Table::Snapshots,
-        Table::Released,
-        Table::Usage,
-        Table::Samples,
-    ];
+    /// It has no default, so that a move can forget no table.
+    pub fn in_a_move(self) -> InAMove {
+        use Table::*;
+        match self {
+            // An heir copies its keeper's votes.
+            Acceptors | Assents => InAMove::Rebuilt,
+            // It learns the epochs, which lead to these.
+            Certificates | Bodies | Welcomes | Chapters | Horizons | Standing | Rosters | Observers
+            | Seats | Losses | Resets | Withheld | Attention | Erasing | Unwelcomed => InAMove::Rebuilt,
+            // It pulls the records and their notices, which lead to these.
+            Cuts | Trims | Usage | Samples | Carrying => InAMove::Rebuilt,
+            Forks | Intents | Snapshots | Released | Uploads => InAMove::Noted,
+            // These are not in order of shard. Pledges are noted, and seatings follow from the epochs.
+            Pledges | Seatings => InAMove::Apart,
+            // Quotas count at each node separately.
+            Allowances => InAMove::Stays,
+            // An heir has its own gaps and migrations, and repeats the rounds that came while it was being filled.
+            TurnedAway | SeatingsDue | DirectoriesDue | EarlyRounds => InAMove::Stays,
+            Memory | Proposals | Boots | Changes | Feed | Log | Marks | PledgeNumbers | Repairing
+            | Shedding => InAMove::Stays,
+        }
+    }
+
+    /// Those whose ids begin with a group's or a user's, and which go when its shard has been handed over.
+    pub fn by_shard() -> impl Iterator<Item = Table> {
+        Table::iter().filter(|table| matches!(table.in_a_move(), InAMove::Rebuilt | InAMove::Noted))
+    }
 
     pub fn key(self, id: &[u8]) -> Vec<u8> {
         [&[self as u8], id].concat()
@@ -133,6 +149,20 @@ impl Table {
     /// The first `limit` rows whose id is at least `from`, with their keys.
     pub fn scan_from(self, store: &(impl Store + ?Sized), from: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
         store.scan(&self.key(from)[..]..&[self as u8 + 1][..], limit)
+    }
+
+    /// The same, of a table that is in order of shard and before `end_shard`.
+    pub fn scan_shards(
+        self,
+        store: &impl Store,
+        from: &[u8],
+        end_shard: u16,
+        limit: usize,
+    ) -> Vec<(Bytes, Bytes)> {
+        if end_shard >= SHARDS {
+            return self.scan_from(store, from, limit);
+        }
+        store.scan(&self.key(from)[..]..&self.key(&Shard(end_shard).first_key())[..], limit)
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Topic;
 use crate::log::{Heads, Records, Run};
+use crate::{GroupId, Topic};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
@@ -21,6 +22,42 @@ pub enum RepairMessage {
         id: u64,
         pages: Vec<TopicPage>,
     },
+    /// "What do you know of these shards, beyond their records, epochs and votes?"
+    AskNotes {
+        id: u64,
+        shards: Range<u16>,
+        from: NotePlace,
+    },
+    /// Each is encoded by itself, and the relay gives them their meaning.
+    Notes {
+        id: u64,
+        notes: Records,
+        next: Option<NotePlace>,
+    },
+    AskWelcomes {
+        group: GroupId,
+        epochs: Vec<u64>,
+    },
+    /// As many as fit a page. With none, the sender has none.
+    Welcomes {
+        group: GroupId,
+        welcomes: Vec<(u64, Bytes)>,
+    },
+}
+
+/// Where a page of notes begins. They come in this order, and other relays get only the first kind.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NotePlace {
+    /// The numbers of the batches that are left, and a row of the first.
+    Pledges { numbers: Range<u64>, row: u16 },
+    /// A topic's key.
+    Boards(Vec<u8>),
+    /// A row's key.
+    Rows(Vec<u8>),
+}
+
+impl NotePlace {
+    pub const FIRST: NotePlace = NotePlace::Pledges { numbers: 0..u64::MAX, row: 0 };
 }
 
 /// "Which topics in these shards changed since this mark?"
@@ -42,6 +79,8 @@ pub struct Changes {
     pub next: Mark,
     /// Set on the last page: every change older than this has been listed.
     pub complete_age_us: Option<u64>,
+    /// Some of the shards have moved to the node, and what their last owner held has yet to follow.
+    pub is_unfilled: bool,
 }
 
 /// A place in a node's feed of changed topics.

@@ -62,6 +62,10 @@ impl Custody {
         self.kept.iter().map(|kept| kept.shards.clone()).collect()
     }
 
+    pub fn keeps(&self, shard: u16) -> bool {
+        self.kept.iter().any(|kept| kept.shards.contains(&shard))
+    }
+
     /// Where the kept votes that include this shard's end.
     pub fn kept_votes_end(&self, shard: u16) -> Option<u16> {
         let kept = self.kept.iter().find(|kept| kept.shards.contains(&shard))?;

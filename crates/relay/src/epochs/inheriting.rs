@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use tessellate_wire::epoch::{EpochPeerMessage, Findings, Incarnation, Subject};
 use tessellate_wire::peer::Bequest;
-use tessellate_wire::{GroupId, NodeId, Time};
+use tessellate_wire::{Federation, GroupId, NodeId, Time};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::Custody;
@@ -62,6 +62,16 @@ impl Epochs {
         }
         inheriting.prompt(host);
         self.inheriting.insert(keeper, inheriting);
+    }
+
+    /// Whether this disk answers for the group, as its owner or its keeper.
+    pub fn holds(&self, group: GroupId) -> bool {
+        self.memory.owns(group) || self.memory.custody.keeps(group.shard().0)
+    }
+
+    /// The shards that this start has brought to the disk, and that another node has owned.
+    pub fn arrived_shards(&self, federation: &Federation) -> Vec<Range<u16>> {
+        self.memory.arrived_shards(federation)
     }
 
     pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Range<u16>) {

@@ -61,6 +61,8 @@ pub struct Step {
     pub transition: Transition,
     pub standing: Standing,
     pub reset_by: Option<DeviceId>,
+    /// Its header names one, which did not come with it.
+    pub lacks_welcome: bool,
     /// With its whole Welcome, of which a proposal has only the outline.
     pub value: Value,
     pub chapter: Option<Chapter>,
@@ -133,6 +135,7 @@ fn follow(
         };
         let (next, transition) = if index < vouched { batch::waived(step) } else { step() }?;
         let reset_by = value.header.is_reset.then_some(value.header.committer);
+        let lacks_welcome = value.header.welcome.is_some() && next.welcome().is_none();
         let value = Value { welcome: next.welcome().cloned().unwrap_or_default(), ..sent.clone() };
         if value.size() > MAX_VALUE_BYTES {
             return Err(Error::Invalid("the value is too large"));
@@ -141,6 +144,7 @@ fn follow(
             transition,
             standing: standing(next.roster()),
             reset_by,
+            lacks_welcome,
             value,
             chapter: next.chapter().cloned(),
         });

@@ -281,7 +281,7 @@ impl<H: Host> Group<'_, H> {
         let newest = epochs.last().expect("a job has at least one value").certificate.choice;
         let (mut acceptor, mut vacated) = (self.row.acceptor.clone(), BTreeSet::new());
         let mut checkpoints = Vec::new();
-        for (epoch, Step { transition, standing, reset_by, value, chapter }) in
+        for (epoch, Step { transition, standing, reset_by, lacks_welcome, value, chapter }) in
             epochs.into_iter().zip(advance.steps)
         {
             let store = self.host.store();
@@ -317,7 +317,7 @@ impl<H: Host> Group<'_, H> {
             acceptor.advance();
             self.note_learned(&transition);
             let revoked_in = transition.revokes().then_some(choice.slot);
-            self.learned.push_back(Learned { group: id, standing, revoked_in });
+            self.learned.push_back(Learned { group: id, standing, revoked_in, lacks_welcome });
         }
         self.review_horizon(checkpoints.last().copied());
         vacated.extend(checkpoints);

@@ -43,6 +43,9 @@ pub struct Memory {
     /// Whether this start gave the node shards that the disk was not following.
     #[serde(skip)]
     pub has_gained: bool,
+    /// Whether this start found the disk empty.
+    #[serde(skip)]
+    is_new: bool,
     /// It has a row of its own.
     #[serde(skip)]
     pub custody: Custody,
@@ -76,6 +79,7 @@ impl Memory {
             forgetful: BTreeSet::new(),
             heard: RelaySet::default(),
             has_gained: false,
+            is_new: true,
             custody: Custody::default(),
         });
         if boot == Boot::Lost {
@@ -107,6 +111,14 @@ impl Memory {
 
     pub fn is_intact(&self, group: GroupId) -> bool {
         self.intact_end(group.shard().0).is_some()
+    }
+
+    pub fn arrived_shards(&self, federation: &Federation) -> Vec<Range<u16>> {
+        let mut moved = federation.operator(self.relay).tenures_of(&self.owned);
+        moved.retain(|tenure| tenure.since > 0 && (self.has_gained || self.is_new));
+        runs(|shard| {
+            moved.iter().any(|tenure| tenure.shards.contains(&shard)) && self.intact_end(shard).is_none()
+        })
     }
 
     /// Whether a keeper's votes would add to what is intact here, and are not known to be out of date. Had this node

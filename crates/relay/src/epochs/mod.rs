@@ -30,6 +30,7 @@ mod sweep;
 pub(crate) mod timers;
 mod turns;
 mod voting;
+mod welcomes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -102,6 +103,8 @@ pub struct Learned {
     pub standing: Standing,
     /// The first epoch since the last report that took rights away.
     pub revoked_in: Option<u64>,
+    /// It came without its Welcome.
+    pub lacks_welcome: bool,
 }
 
 impl Epochs {

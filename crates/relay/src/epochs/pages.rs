@@ -13,7 +13,7 @@ use super::busy::Group;
 use super::learning::tell_holds;
 use super::rows::{self, Welcomes};
 use super::timers::{LONGEST_PAUSE, PAGES_BURST};
-use super::{Host, chapters};
+use super::{Host, chapters, welcomes};
 
 /// A page this small is charged but holds nothing up, so routine changes never wait for a budget.
 const SMALL_PAGE_BYTES: u64 = 16 << 10;
@@ -66,6 +66,24 @@ impl PageBudgets {
             budget.spend(now, chapters_size(&page), host.limits().repair_bytes_per_s);
             host.send(to, EpochPeerMessage::Chapters { group, page });
         }
+    }
+
+    /// A peer that is over its budget gets `None`, and asks again.
+    pub fn read_welcomes(
+        &mut self,
+        host: &mut impl Host,
+        to: NodeId,
+        group: GroupId,
+        epochs: &[u64],
+    ) -> Option<Vec<(u64, Bytes)>> {
+        let (now, budget) = (host.clock().now, &mut self.peers[to.relay.index()]);
+        budget.wait(now, PAGES_BURST).is_zero().then(|| {
+            let page = welcomes::page(host.store(), group, epochs);
+            let bytes = page.iter().map(|(_, welcome)| welcome.len()).sum::<usize>()
+                + epochs.len() * CERTIFICATE_BYTES;
+            budget.spend(now, bytes as u64, host.limits().repair_bytes_per_s);
+            page
+        })
     }
 
     /// Needs no busy group, so that serving a peer's repair costs no memory. A peer that is over its budget

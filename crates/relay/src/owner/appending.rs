@@ -88,7 +88,7 @@ impl<S: Store> Owner<S> {
                         self.snapshot_questions.inspect_chunk(&mut self.shared, group, header, bytes.len())
                     });
                 }
-                Topic::Keys(user) => self.carrying.inspect(&mut self.shared, &self.follower, user, bytes),
+                Topic::Keys(user) => self.carrying.inspect(&mut self.shared, user, bytes),
                 Topic::Inbox(_) => break,
             }
         }

@@ -1,8 +1,9 @@
 //! Handing moved shards from their keeper to their heir, within one relay.
 //!
 //! The keeper offers them at every tick, since only it knows that it has them. The heir pulls their records as from
-//! any peer, and has the acceptor copy their votes. It releases the keeper once it can vote for every group and has
-//! all those records on disk. The keeper then [erases](super::space::shedding) its copy.
+//! any peer, has the acceptor copy their votes, and takes the keeper's [notes](super::repair::notes). It releases the
+//! keeper once it can vote for every group and has all that on disk. The keeper then [erases](super::space::shedding)
+//! its copy.
 
 use std::ops::Range;
 
@@ -26,6 +27,7 @@ impl<S: Store> Owner<S> {
     pub fn vouch(&mut self, shards: &Range<u16>) {
         for shards in runs(|shard| shards.contains(&shard) && !self.shedding.is_released(shard)) {
             self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
+            self.follower.note_filled(&mut self.shared.store, &shards);
         }
     }
 
@@ -70,11 +72,18 @@ impl<S: Store> Owner<S> {
         {
             return;
         }
-        if cx.peers.note_keeper(keeper, &bequest.shards, cx.clock.now) {
+        if cx.peers.note_keeper(keeper, &bequest, cx.clock.now) {
             self.follower.update_sources(&self.shared, &mut self.pulls);
         }
         self.run_epochs(|epochs, host| epochs.handle_bequest(host, keeper, &bequest));
-        if self.shared.epochs.is_recovered() && self.follower.caught_up_at(keeper).is_some() {
+        if !self.follower.has_all_of(keeper) {
+            return;
+        }
+        bequest
+            .votes
+            .iter()
+            .for_each(|(shards, _)| self.follower.note_filled(&mut self.shared.store, shards));
+        if self.shared.epochs.is_recovered() {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
         }
     }
@@ -82,6 +91,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn handle_inherited(&mut self, heir: NodeId, bequest: Bequest) {
         if self.shared.with_epochs(|epochs, host| epochs.handle_inherited(host, heir, &bequest)) {
             self.shedding.begin(&mut self.shared.store, &bequest.shards);
+            self.pledges.review_all_again();
         }
     }
 }

@@ -48,7 +48,10 @@ impl<S: Store> Owner<S> {
         self.ask_directories();
     }
 
-    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in }: &Learned) {
+    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in, lacks_welcome }: &Learned) {
+        if lacks_welcome {
+            self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
+        }
         let board = Topic::Board(group);
         if let Some(intents) = self.shared.topics.get_mut(&Topic::Intents(group)) {
             intents.standing = Some(standing);
@@ -83,10 +86,14 @@ impl<S: Store> Owner<S> {
     fn raise_fence(&mut self, group: GroupId, epoch: u64) {
         let heads = self.shared.topic(&Topic::Board(group)).heads();
         if !heads.is_empty() {
-            let fence = Record::Fence(self.shared.cx.signer.sign(Fence { group, epoch, heads }));
-            self.take(Topic::Board(group), Records::one(&encode(&fence)), None);
+            self.append_fence(Fence { group, epoch, heads });
             self.publish_pledges_of(group);
         }
+    }
+
+    pub(super) fn append_fence(&mut self, fence: Fence) {
+        let board = Topic::Board(fence.group);
+        self.take(board, Records::one(&encode(&Record::Fence(self.shared.cx.signer.sign(fence)))), None);
     }
 }
 

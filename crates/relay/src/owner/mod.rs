@@ -26,6 +26,7 @@ use backpressure::Backpressure;
 use directories::carrying::Carrying;
 use repair::feed::Feed;
 use repair::follower::Follower;
+use repair::notes;
 use repair::peer_reads::PeerReads;
 use repair::pulls::Pulls;
 use replication::copies::Copies;
@@ -103,7 +104,8 @@ impl<S: Store> Owner<S> {
         if boot == Boot::Lost && continued.is_some() {
             log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
         }
-        let follower = Follower::open(&mut shared.store, boot, now);
+        let arrived = shared.epochs.arrived_shards(&shared.cx.federation);
+        let follower = Follower::open(&mut shared.store, boot, arrived, now);
         let mut owner = Owner {
             cuts: CutQueue::default(),
             trims: Trims::open(&shared.store, now),
@@ -111,6 +113,7 @@ impl<S: Store> Owner<S> {
             pledges: Pledges::open(&shared.store),
             reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
+            pulls: Pulls::open(&shared.store),
             shared,
             shedding,
             feed,
@@ -118,7 +121,6 @@ impl<S: Store> Owner<S> {
             origin: Origin::new(log),
             copies: Copies::default(),
             follower,
-            pulls: Pulls::default(),
             new_logs: NewLogs::default(),
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
@@ -275,8 +277,7 @@ impl<S: Store> Owner<S> {
             self.want_now(peer, holding);
         }
         self.copies.expire(&mut self.shared);
-        let (now, has_room) =
-            (self.shared.cx.now(), self.disk_behind_since.is_none() && !self.reserve.is_reached());
+        let (now, has_room) = (self.shared.cx.now(), self.has_room_for_repair());
         if self.pulls.start(&mut self.shared, |peer| has_room && self.follower.is_backlog_due(peer, now)) {
             self.act_on_epochs();
         }
@@ -355,6 +356,7 @@ impl<S: Store> Owner<S> {
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);
+        self.ask_for_notes();
         self.backfill.tidy(&mut self.shared);
         self.reserve.tick(&mut self.shared.store, &self.follower);
         self.review_health();
@@ -464,6 +466,10 @@ impl<S: Store> Owner<S> {
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 
+    fn has_room_for_repair(&self) -> bool {
+        self.disk_behind_since.is_none() && !self.reserve.is_reached()
+    }
+
     /// Its backlog is no hiccup, and batches would fill the memory.
     fn is_disk_stuck(&self) -> bool {
         self.disk_behind_since.is_some_and(|since| self.shared.cx.now() - since > 4 * LATE)
@@ -471,7 +477,10 @@ impl<S: Store> Owner<S> {
 
     fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {
         match message {
-            RepairMessage::AskChanges(ask) => self.peer_reads.queue_changes(from, ask),
+            RepairMessage::AskChanges(ask) => {
+                let is_unfilled = self.follower.is_unfilled(&ask.shards);
+                self.peer_reads.queue_changes(from, ask, is_unfilled)
+            }
             RepairMessage::Pull { id, is_urgent, cursors } => {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
@@ -481,6 +490,13 @@ impl<S: Store> Owner<S> {
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
+            RepairMessage::AskNotes { id, shards, from: mut place } => {
+                self.pledges.limit(&mut place);
+                self.peer_reads.queue_notes(from, notes::Question { id, shards, place })
+            }
+            RepairMessage::Notes { id, notes, next } => self.handle_notes(from, id, &notes, next),
+            RepairMessage::AskWelcomes { group, epochs } => self.send_welcomes(from, group, &epochs),
+            RepairMessage::Welcomes { group, welcomes } => self.handle_welcomes(from, group, welcomes),
         }
     }
 

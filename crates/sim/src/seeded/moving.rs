@@ -1,12 +1,15 @@
 //! Runs in which operators move shards without regard to each other, while nodes restart and one disk is lost.
 
 use rand::{RngExt, SeedableRng};
+use tessellate_device::membership::Change;
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
 use super::faults::{Fault, Faults};
 use super::work::Work;
 use super::{Plan, STEPS, build_world, pick, some};
-use crate::{World, ms};
+use crate::checks::PLAINTEXT;
+use crate::{Dev, Fate, Message, World, ms};
 
 /// Plays the seed, and panics if a promise breaks. Returns the most relays that were moving shards at once.
 pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
@@ -19,9 +22,16 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let (mut operators, wipe_at) =
         (Operators { skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
+    if seed.is_multiple_of(3) {
+        // Release 0.4 left trimmed boards without any.
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Endorsement(_)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+    }
     for step in 0..STEPS {
         faults.step(&mut world, rng);
-        operators.step(&mut world, rng);
+        operators.step(&mut world, rng, &work);
         if step == wipe_at {
             let node = pick(rng, &world.nodes());
             world.wipe(node);
@@ -32,6 +42,11 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
     }
     world.note(format_args!("FAULT the faults end"));
     world.settle();
+    // By now the boards are trimmed, and their writers may have changed since.
+    if rng.random_ratio(1, 2) {
+        RelayId::ALL.into_iter().for_each(|relay| world.move_shards(relay, &[3]));
+        world.settle();
+    }
     work.finish(&mut world);
     operators.most_at_once
 }
@@ -47,7 +62,7 @@ struct Operators {
 
 impl Operators {
     /// Each waits only for its own relay's last move, as the manual asks.
-    fn step(&mut self, world: &mut World, rng: &mut Rng) {
+    fn step(&mut self, world: &mut World, rng: &mut Rng, work: &Work) {
         let now = world.now();
         self.tellings.extract_if(.., |(due, _)| *due <= now).for_each(|(_, node)| world.tell_map(node));
         let settled: Vec<RelayId> =
@@ -56,14 +71,50 @@ impl Operators {
             return;
         }
         let movers = some(rng, &settled, 0.7);
+        let mut stopped = Vec::new();
+        if let [first, .., last] = movers[..]
+            && rng.random_ratio(1, 3)
+        {
+            remove_a_writer_unheard_by([first, last], work, world);
+            stopped.extend(world.nodes().into_iter().filter(|node| [first, last].contains(&node.relay)));
+            stopped.iter().for_each(|node| world.kill(*node));
+            world.heal();
+        }
         for relay in &movers {
             if self.skips_maps {
                 world.sign_idle_map(*relay);
             }
             world.move_shards(*relay, pick(rng, &[&[0][..], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]]));
         }
+        for node in stopped {
+            world.tell_map(node);
+            world.start(node);
+        }
         self.most_at_once = self.most_at_once.max(movers.len());
         let delays = [0, 0, 200, 200, 1_000, 3_000];
         self.tellings.extend(world.nodes().into_iter().map(|node| (now + ms(pick(rng, &delays)), node)));
     }
+}
+
+/// Those two then hold all that shows its last edit to be saved, since the writer never returns.
+fn remove_a_writer_unheard_by(signers: [RelayId; 2], work: &Work, world: &mut World) {
+    let (group, spared) = (work.groups[0], work.needed_users(world));
+    let may_write = |device: &Dev| {
+        world.is_awake(*device)
+            && !spared.contains(&world.user(*device))
+            && world.device(*device).document(group).is_some()
+            && world.device(*device).check_writable(group).is_ok()
+    };
+    let Some(writer) = world.devices().into_iter().find(may_write) else { return };
+    if !world.is_awake(work.founder) {
+        return;
+    }
+    world.partition(&[signers[0].into(), signers[1].into(), writer.into()]);
+    let edit = world.try_set(writer, group, "a", PLAINTEXT);
+    let removal = world.try_change(work.founder, group, Change::Remove { user: world.user(writer) });
+    world.run_within(ms(10_000), |world| {
+        edit.iter().all(|edit| world.is_saved(*edit))
+            && removal.iter().all(|removal| world.outcome(work.founder, *removal).is_some())
+    });
+    world.destroy(writer);
 }

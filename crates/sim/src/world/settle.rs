@@ -139,6 +139,8 @@ impl World {
             let status = self.status(node).expect("every node was started");
             require(status.can_vote, || format!("{:?} cannot vote", Place::from(node)))?;
             require(status.is_repaired, || format!("{:?} is not repaired", Place::from(node)))?;
+            let is_level = status.is_level || !self.checks.liars.is_empty();
+            require(is_level, || format!("{:?} has not caught up with every peer", Place::from(node)))?;
             require(status.kept_shards.is_empty(), || format!("{:?} still keeps shards", Place::from(node)))?;
         }
         Ok(())

@@ -17,7 +17,7 @@ use crate::liars::{show, swallow_last_edit, tell, tell_signing_all_but};
 use crate::{await_key, count_events, message_to, meter, move_to, pin, snapshots, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
-fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
+pub fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob, _, eve], group) = team(&mut world);
     world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
@@ -114,9 +114,8 @@ fn an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_dis
     await_key(&mut world, bob, group, "late");
 }
 
-/// Each of the three is refilled before the removal, and so has the edit again but not the signatures.
+/// Each of the three is refilled before the removal, and needs the signatures again as well as the edit.
 #[test]
-#[should_panic(expected = "the saved edit does not count")]
 fn an_edit_at_three_relays_counts_though_five_disks_are_lost_in_turn() {
     let mut world = World::new(7);
     let ([ann, bob, eve], group) = team(&mut world);

@@ -15,6 +15,7 @@ mod late_relays;
 mod leaving;
 mod liars;
 mod lone_copies;
+mod moves;
 mod names;
 mod narrow_links;
 mod new_operator;

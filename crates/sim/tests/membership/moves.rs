@@ -3,14 +3,18 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Enrolment};
+use tessellate_group::Mail;
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_storage::Store;
+use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Topic};
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Topic, encode};
 
+use crate::devices::revoke;
+use crate::revoking::{is_seated, linked};
 use crate::support::{Membership, seconds};
 use crate::trimming::{age, world_with_checkpoints};
 
@@ -73,6 +77,94 @@ fn votes_that_only_keepers_have_still_bind_the_next_proposer() {
     (0..3).for_each(|seat| world.move_shards(relay(seat), &[1]));
     world.settle();
     world.commit(bob, group, Change::Rotate);
+}
+
+/// No member returns to propose it again.
+#[test]
+fn heirs_see_through_a_proposal_that_their_keepers_voted_for() {
+    let mut world = World::new(4);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let epoch = world.epoch(ann, group) + 1;
+    choose_unseen(&mut world, [ann, bob], group);
+    (0..3).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    let certificate = [&b"C"[..], &group.0, &encode(&epoch)].concat();
+    world.run_until("the epoch comes out", |world| world.store(node(4, 0)).get(&certificate).is_some());
+}
+
+/// Bob's laptop is lost before it has confirmed the revocation, which relays therefore carry only after a wait.
+#[test]
+fn heirs_carry_a_revocation_that_their_keepers_had_yet_to() {
+    let mut world = World::new(13);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let phone = linked(&mut world, bob);
+    world.run_until("the phone is in", |world| world.is_member(phone, group));
+    world.destroy(phone);
+    let is_first = |record: &[u8]| matches!(Mail::in_record(record), Some(Mail::Revocation(_)));
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { records, .. }))
+            if !records.iter().all(is_first) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    revoke(&mut world, bob, phone);
+    world.run_for(seconds(3));
+    world.destroy(bob);
+    world.stop_tampering();
+    assert!(is_seated(&mut world, ann, group, phone));
+    (0..5).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    world.run_until("the seat is gone", |world| !is_seated(world, ann, group, phone));
+}
+
+/// The first relay learns of the recovery key's seat from Ann, who has no Welcomes. The others then get it from there.
+#[test]
+fn a_welcome_outlasts_moves_and_refills_beside_a_relay_that_a_device_has_told_of_its_epoch() {
+    for is_wiped in [false, true] {
+        let mut world = World::new(14);
+        let (ann, key) = world.add_user();
+        world.kill(relay(0));
+        let group = world.group_of(ann, &[]);
+        world.save(ann, group, "kept");
+        (1..5).for_each(|seat| world.kill(relay(seat)));
+        world.start(relay(0));
+        world.set(ann, group, "more", "1");
+        world.run_for(seconds(30));
+        assert_eq!(
+            world.store(node(0, 0)).scan(&b"C"[..]..b"D", 9).len() as u64,
+            world.epoch(ann, group) + 1
+        );
+        world.destroy(ann);
+        // Only the first relay's epochs ever arrive.
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Epochs { .. }))
+                if packet.from.relay() != Some(relay(0)) =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Deliver,
+        });
+        world.end_faults();
+        for seat in 1..5 {
+            world.run_for(seconds(5));
+            if is_wiped {
+                world.wipe(relay(seat))
+            } else {
+                world.move_shards(relay(seat), &[1])
+            }
+            world.end_faults();
+            world.run_until("it is filled", |world| world.has_handed_over(relay(seat)));
+        }
+        world.run_for(seconds(30));
+        world.stop_tampering();
+        let found = world.add_device(Enrolment::Recover(key));
+        world.await_key(found, group, "kept");
+    }
 }
 
 /// Of the three that voted, two lose their disks and one is away. The first's keeper knows nothing of the vote.

@@ -13,7 +13,6 @@ use tessellate_wire::{GroupId, Time, Topic, UserId};
 use super::old_revocations::OldRevocations;
 use crate::epochs::seatings;
 use crate::owner::Shared;
-use crate::owner::repair::follower::Follower;
 use crate::owner::timers::CARRYING_WAITS;
 use crate::rows::Table;
 
@@ -51,17 +50,9 @@ impl Carrying {
         Carrying { due: due.collect(), ..Carrying::default() }
     }
 
-    /// A record has been added to the user's directory. A node that is being refilled reads old ones.
-    pub fn inspect(
-        &mut self,
-        shared: &mut Shared<impl Store>,
-        follower: &Follower,
-        user: UserId,
-        record: &[u8],
-    ) {
-        if Mail::in_record(record).as_ref().and_then(Mail::revocation).is_some_and(is_carried)
-            && !follower.is_repairing()
-        {
+    /// A record has been added to the user's directory. Even an old one may be uncarried, if every relay has moved it.
+    pub fn inspect(&mut self, shared: &mut Shared<impl Store>, user: UserId, record: &[u8]) {
+        if Mail::in_record(record).as_ref().and_then(Mail::revocation).is_some_and(is_carried) {
             self.due.entry(user).or_default().settled_at = shared.cx.now() + CARRYING_WAITS[1];
             self.plan(shared, user);
         }
@@ -93,7 +84,7 @@ impl Carrying {
         self.rounds.push_back(Round { user, revocations, groups });
     }
 
-    /// Takes a step of the migration, if the store needs it.
+    /// Takes a step of the migration, if the store needs it. A node that is being filled lacks seatings too.
     pub fn note_old_seatings(&mut self, store: &mut impl Store) {
         if !self.has_all_seatings && seatings::migrate(store) {
             self.has_all_seatings = true;
@@ -115,11 +106,12 @@ impl Carrying {
         due.take(MAX_ROUNDS_AT_ONCE.saturating_sub(self.rounds.len())).collect()
     }
 
-    /// The user's lookup has started, or is now another node's to make.
+    /// The user's lookup has started, or is now an heir's to make. The row then stays, since the shard may come back.
     pub fn plan_next(&mut self, Shared { cx, store, .. }: &mut Shared<impl Store>, user: UserId) {
         let due = self.due.remove(&user).unwrap_or_default();
         let number = due.number + 1;
-        match CARRYING_WAITS.get(number).filter(|_| cx.owns(Topic::Keys(user).shard())) {
+        match CARRYING_WAITS.get(number) {
+            _ if !cx.owns(Topic::Keys(user).shard()) => {}
             Some(wait) => _ = self.due.insert(user, Due { at: cx.now() + *wait, number, ..due }),
             None => Table::Carrying.delete(store, &user.0),
         }

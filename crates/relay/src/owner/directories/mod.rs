@@ -43,7 +43,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn tend_carrying(&mut self) {
-        self.carrying.note_old_seatings(&mut self.shared.store);
+        if !self.follower.is_repairing() {
+            self.carrying.note_old_seatings(&mut self.shared.store);
+        }
         self.search_old_directories();
         for user in self.carrying.due(self.shared.cx.now()) {
             if !self.shared.cx.owns(Topic::Keys(user).shard())

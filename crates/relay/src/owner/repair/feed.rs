@@ -124,6 +124,7 @@ impl Feed {
         now: Time,
         from: NodeId,
         ask: AskChanges,
+        is_unfilled: bool,
     ) -> Listing {
         if ask.up_to_now {
             self.end_era(store, now);
@@ -143,6 +144,7 @@ impl Feed {
             holdings: Vec::new(),
             next: Mark { boot: self.rows.boot, sequence, listing_from },
             complete_age_us: Some((now - told.ended_at).as_micros() as u64),
+            is_unfilled,
         };
         Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
     }

@@ -4,28 +4,35 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tessellate_storage::Store;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards, runs};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
-use tessellate_wire::{NodeId, RelayId, Time, encode};
+use tessellate_wire::{NodeId, RelayId, Shard, Time, encode};
 
+use super::notes::Reading;
 use super::pulls::Pulls;
 use crate::Boot;
 use crate::owner::Shared;
 use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
 use crate::owner::timers::{LONGEST_REPAIR, POLL_EVERY, REPAIR_TIMEOUT};
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 
 const MOST_DOUBLINGS: u32 = 2;
 const MOST_OPEN_QUESTIONS: usize = 8;
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
+const PLEDGES_ROW: &[u8] = b"pledges";
+const UNFILLED_ROW: &[u8] = b"unfilled";
 
 pub struct Follower {
     sources: BTreeMap<NodeId, Source>,
     /// Set until the node has caught up after a start on a disk that may have lost something.
     repairing_since: Option<Time>,
+    /// Set after such a start until every peer's pledges have been copied.
+    lacks_pledges: bool,
+    /// Shards that another node has owned, until their keeper or three other relays have filled this one in.
+    unfilled: Vec<Range<u16>>,
 }
 
 /// A peer, as a source of what this node lacks.
@@ -35,6 +42,11 @@ struct Source {
     /// It is a node of this relay that keeps moved shards, and no other relay.
     is_keeper: bool,
     caught_up_at: Option<Time>,
+    /// The same, by a listing that the peer made when it was filled. Empty heirs must not fill each other in.
+    filled_at: Option<Time>,
+    /// At any page of the last whole listing, and of the one under way.
+    was_listed_unfilled: bool,
+    is_listing_unfilled: bool,
     /// Until then the backlog waits, since a routine listing names records that are still in batches.
     pull_from: Time,
     stored: Option<Mark>,
@@ -50,6 +62,7 @@ struct Source {
     is_listed_since_outage: bool,
     /// The peer has batches that this node missed, and has not been asked since it said so.
     has_missed: bool,
+    notes: Reading,
 }
 
 impl Source {
@@ -63,11 +76,52 @@ impl Source {
 }
 
 impl Follower {
-    pub fn open(store: &mut impl Store, boot: Boot, now: Time) -> Follower {
+    /// `arrived` are the shards that have moved to this disk since it last ran.
+    pub fn open(store: &mut impl Store, boot: Boot, arrived: Vec<Range<u16>>, now: Time) -> Follower {
+        let unfilled = [Table::Repairing.get(store, UNFILLED_ROW).unwrap_or_default(), arrived].concat();
+        Table::Repairing.put(store, UNFILLED_ROW, &unfilled);
         if matches!(boot, Boot::Founding | Boot::Unproven | Boot::Lost) {
-            Table::Repairing.put(store, &[], &());
+            [&[], PLEDGES_ROW].into_iter().for_each(|id| Table::Repairing.put(store, id, &()));
         }
-        Follower { sources: BTreeMap::new(), repairing_since: Table::Repairing.get(store, &[]).map(|()| now) }
+        Follower {
+            sources: BTreeMap::new(),
+            repairing_since: Table::Repairing.get(store, &[]).map(|()| now),
+            lacks_pledges: Table::Repairing.get::<()>(store, PLEDGES_ROW).is_some(),
+            unfilled,
+        }
+    }
+
+    /// Whether this relay may have held something of the shard that this node lacks.
+    pub fn may_lack(&self, peers: &Peers, shard: Shard) -> bool {
+        let has_it = |keeper: &Peer| keeper.can_vote && keeper.shards.contains(&shard.0);
+        self.is_repairing() || self.unfinished_keepers(peers).any(has_it)
+    }
+
+    /// Whether the keeper's records and notes are here.
+    pub fn has_all_of(&self, keeper: NodeId) -> bool {
+        self.sources.get(&keeper).is_some_and(|source| source.notes.has_ended())
+    }
+
+    pub fn is_unfilled(&self, shards: &Range<u16>) -> bool {
+        self.unfilled.iter().any(|unfilled| !common_shards(unfilled, shards).is_empty())
+    }
+
+    /// The disk has all that this relay had of these shards.
+    pub fn note_filled(&mut self, store: &mut impl Store, shards: &Range<u16>) {
+        if self.is_unfilled(shards) {
+            self.unfilled = runs(|shard| !shards.contains(&shard) && self.is_unfilled(&(shard..shard + 1)));
+            Table::Repairing.put(store, UNFILLED_ROW, &self.unfilled);
+        }
+    }
+
+    /// The sources whose notes are wanted now. Those come after the records that they are about.
+    pub fn unread_notes(&mut self) -> impl Iterator<Item = (NodeId, &Range<u16>, &mut Reading)> {
+        let lacks_pledges = self.lacks_pledges;
+        let is_wanted = move |source: &Source| {
+            (source.is_keeper || lacks_pledges) && source.caught_up_at.is_some() && !source.notes.has_ended()
+        };
+        let sources = self.sources.iter_mut().filter(move |(_, source)| is_wanted(source));
+        sources.map(|(node, source)| (*node, &source.shards, &mut source.notes))
     }
 
     /// Whether the disk may still lack something that it once held.
@@ -97,11 +151,13 @@ impl Follower {
     /// saved, so three of the four may all lack one.
     pub fn is_level(&self, peers: &Peers) -> bool {
         peers.iter().all(|(node, peer)| self.caught_up_at(node) >= Some(peer.up_since))
-            && !self.lacks_kept(peers)
+            && !self.lacks_pledges
+            && self.unfinished_keepers(peers).next().is_none()
     }
 
-    fn lacks_kept(&self, peers: &Peers) -> bool {
-        peers.keepers().any(|(node, keeper)| keeper.is_up && self.caught_up_at(node).is_none())
+    fn unfinished_keepers<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = &'a Peer> {
+        let unfinished = peers.keepers().filter(|(node, keeper)| keeper.is_up && !self.has_all_of(*node));
+        unfinished.map(|(_, keeper)| keeper)
     }
 
     /// The latest time at which three other relays, or all that answer if those are fewer, had nothing that this
@@ -115,10 +171,15 @@ impl Follower {
     }
 
     fn caught_up_with(&self, relays: usize) -> Option<Time> {
+        self.latest_for(relays, |source| source.caught_up_at)
+    }
+
+    /// The latest time that all the nodes of so many other relays have reached.
+    fn latest_for(&self, relays: usize, time_of: impl Fn(&Source) -> Option<Time>) -> Option<Time> {
         let mut times = RelayId::ALL.map(|relay| {
             let sources =
                 self.sources.iter().filter(|(node, source)| node.relay == relay && !source.is_keeper);
-            sources.map(|(_, source)| source.caught_up_at).min().flatten()
+            sources.map(|(_, source)| time_of(source)).min().flatten()
         });
         times.sort_unstable();
         times[times.len() - relays]
@@ -182,7 +243,9 @@ impl Follower {
         pulls.want_listed(from, in_shards);
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
+        source.is_listing_unfilled |= changes.is_unfilled;
         if let Some(age_us) = changes.complete_age_us {
+            source.was_listed_unfilled = std::mem::take(&mut source.is_listing_unfilled);
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
             if source.is_routine {
                 (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
@@ -197,6 +260,8 @@ impl Follower {
             let backlog = pulls.backlog(*node);
             if backlog == 0 && !pulls.has_backlog_in_flight(*node) {
                 source.caught_up_at = source.caught_up_at.max(source.listed_at);
+                source.filled_at =
+                    source.filled_at.max(source.listed_at.filter(|_| !source.was_listed_unfilled));
                 if source.stored != source.listed {
                     source.stored.clone_from(&source.listed);
                     let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
@@ -230,15 +295,23 @@ impl Follower {
                     shards: source.shards.clone(),
                     since: source.listed.clone(),
                     stored: source.stored.clone(),
-                    up_to_now: !source.is_routine,
+                    // A routine listing could leave out the last of what filled the peer.
+                    up_to_now: !source.is_routine
+                        || source.was_listed_unfilled && self.repairing_since.is_some(),
                 };
                 cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
             }
         }
-        if self
-            .repairing_since
-            .is_some_and(|since| self.has_caught_up_since(since) && !self.lacks_kept(&cx.peers))
+        if self.lacks_pledges && self.sources.values().all(|it| it.is_keeper || it.notes.has_ended()) {
+            self.lacks_pledges = false;
+            Table::Repairing.delete(store, PLEDGES_ROW);
+        }
+        if let Some(since) = self.repairing_since
+            && (self.sources.is_empty()
+                || self.latest_for(MAJORITY, |source| source.filled_at) >= Some(since))
+            && self.unfinished_keepers(&cx.peers).next().is_none()
         {
+            self.note_filled(store, &(0..SHARDS));
             self.repairing_since = None;
             Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");

@@ -3,6 +3,8 @@
 mod claims;
 pub mod feed;
 pub mod follower;
+pub mod notes;
 pub mod peer_reads;
 mod pull_window;
 pub mod pulls;
+mod welcomes;

@@ -10,6 +10,7 @@ use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::{Feed, Listing};
+use super::notes;
 use crate::owner::Shared;
 use crate::owner::serving::backfill::read_page;
 use crate::owner::topics::hash_at;
@@ -22,15 +23,16 @@ const MAX_OFFERS_PER_LOG: usize = 64;
 
 #[derive(Default)]
 pub struct PeerReads {
-    /// Urgent pulls, other pulls, and listings.
-    queues: [VecDeque<(NodeId, Read)>; 3],
+    /// Urgent pulls, other pulls, listings and notes.
+    queues: [VecDeque<(NodeId, Read)>; 4],
     budget: Budget,
 }
 
 enum Read {
     Pull(Pull),
-    Changes(AskChanges),
+    Changes { ask: AskChanges, is_unfilled: bool },
     Listing(Box<Listing>),
+    Notes(notes::Question),
 }
 
 struct Pull {
@@ -55,9 +57,14 @@ impl PeerReads {
     }
 
     /// A peer waits only for the answer to its last question.
-    pub fn queue_changes(&mut self, from: NodeId, ask: AskChanges) {
+    pub fn queue_changes(&mut self, from: NodeId, ask: AskChanges, is_unfilled: bool) {
         self.queues[2].retain(|(peer, _)| *peer != from);
-        self.queues[2].push_back((from, Read::Changes(ask)));
+        self.queues[2].push_back((from, Read::Changes { ask, is_unfilled }));
+    }
+
+    pub fn queue_notes(&mut self, from: NodeId, question: notes::Question) {
+        self.queues[3].retain(|(peer, _)| *peer != from);
+        self.queues[3].push_back((from, Read::Notes(question)));
     }
 
     /// The queues take turns, so that none can starve another.
@@ -70,15 +77,20 @@ impl PeerReads {
             let mut spent = 0;
             for queue in 0..self.queues.len() {
                 let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
-                let rest = match read {
-                    Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
-                    Read::Changes(ask) => {
-                        Some(Read::Listing(Box::new(feed.begin_listing(&mut shared.store, now, peer, ask))))
-                    }
-                    Read::Listing(listing) => {
-                        feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
-                    }
-                };
+                let rest =
+                    match read {
+                        Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
+                        Read::Changes { ask, is_unfilled } => Some(Read::Listing(Box::new(
+                            feed.begin_listing(&mut shared.store, now, peer, ask, is_unfilled),
+                        ))),
+                        Read::Listing(listing) => {
+                            feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
+                        }
+                        Read::Notes(question) => {
+                            spent += notes::answer(shared, peer, question);
+                            None
+                        }
+                    };
                 rest.into_iter().for_each(|rest| self.queues[queue].push_front((peer, rest)));
             }
             shared.cx.scheduler.charge(Class::Answering, spent);

@@ -13,6 +13,7 @@ use tessellate_wire::{Map, NodeId, Time, Topic};
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
 use super::pull_window::PullWindow;
+use super::welcomes::Unwelcomed;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
@@ -42,13 +43,14 @@ pub struct Pulls {
     /// Pulls may start without anything else arriving first.
     has_work: bool,
     rotation: usize,
+    pub unwelcomed: Unwelcomed,
 }
 
 /// What a peer's feed has listed, and is not yet asked for.
 #[derive(Default)]
 struct Backlog {
     ready: VecDeque<Holding>,
-    /// Held back until the group's epochs are here. With when they were last asked for.
+    /// Held back until the group's epochs and Welcomes are here. With when they were last asked for.
     awaiting_epochs: Vec<(Holding, Time)>,
     /// Held back until another pull of the same topic ends.
     deferred: usize,
@@ -86,6 +88,10 @@ struct Claim {
 }
 
 impl Pulls {
+    pub fn open(store: &impl Store) -> Pulls {
+        Pulls { unwelcomed: Unwelcomed::open(store), ..Pulls::default() }
+    }
+
     pub fn deadline(&self, now: Time) -> Option<Time> {
         self.has_work.then_some(now)
     }
@@ -261,6 +267,8 @@ impl Pulls {
                 // page is thrown away for want of one.
                 self.backlog_of(peer).awaiting_epochs.push((holding, now));
                 has_asked = true;
+            } else if !is_urgent && self.unwelcomed.asks(shared, peer, topic) {
+                self.backlog_of(peer).awaiting_epochs.push((holding, now));
             } else if plan.is_some() && self.busy.contains_key(&topic) {
                 self.defer(Claim { peer: claimant, is_urgent, holding });
             } else if let Some((cursor, had)) = plan {

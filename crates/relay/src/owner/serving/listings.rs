@@ -84,7 +84,7 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn start_lookup(&mut self, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
         let topic = Topic::Keys(user);
         // A node that is still catching up may lack a revocation.
-        let may_lack_some = self.follower.is_repairing()
+        let may_lack_some = self.follower.may_lack(&self.shared.cx.peers, topic.shard())
             || self.reserve.has_gap_in(&topic)
             || !self.shared.cx.owns(topic.shard());
         if may_lack_some {

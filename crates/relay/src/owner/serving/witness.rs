@@ -93,7 +93,7 @@ impl<S: Store> Owner<S> {
     /// A node that may have lost data, or has turned some away, never says "that is all". Nor does one that has
     /// freed a blob: a reader would take its edit for one that was never made, and not look for the snapshot.
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
-        if !self.follower.is_repairing()
+        if !self.follower.may_lack(&self.shared.cx.peers, topic.shard())
             && !self.reserve.has_gap_in(&topic)
             && !self.shared.is_released(&topic)
             && self.shared.cx.owns(topic.shard())

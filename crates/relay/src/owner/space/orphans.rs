@@ -40,6 +40,16 @@ impl<S: Store> Shared<S> {
         }
     }
 
+    /// The keeper saw the signature while its author could write.
+    pub(in crate::owner) fn inherit_upload(&mut self, group: GroupId, blob: BlobId) {
+        let topic = Topic::Blob(group, blob);
+        if !self.store.logs(&topic).is_empty()
+            && Table::Uploads.get::<Upload>(&self.store, &topic.key()).is_none()
+        {
+            Table::Uploads.put(&mut self.store, &topic.key(), &(blob, None::<Heads>));
+        }
+    }
+
     /// Call it on trimming by a snapshot with these `covers`, when this node has caught up with its peers.
     pub(super) fn free_orphans(&mut self, group: GroupId, covers: &Heads, listed: &Snapshots) {
         let [first, last] =

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::ids::{SHARDS, runs};
+use tessellate_wire::ids::runs;
 use tessellate_wire::{NodeId, Shard};
 
 use crate::epochs::seatings;
@@ -29,7 +29,7 @@ pub struct Shedding {
     cursor: Cursor,
 }
 
-/// Within the first shard: the place in [`Table::BY_SHARD`], after which come the topics, and the last id erased.
+/// Within the first shard: the place in [`Table::by_shard`], after which come the topics, and the last id erased.
 #[derive(Default)]
 struct Cursor {
     table: usize,
@@ -88,12 +88,12 @@ impl Shedding {
             *id = Shard(shard).first_key();
             (*table == 0).then(|| forget_marks(store, shard));
         }
-        let (count, bytes) = match Table::BY_SHARD.get(*table) {
-            Some(table) => erase_rows(store, *table, shard, id),
+        let (count, bytes) = match Table::by_shard().nth(*table) {
+            Some(table) => erase_rows(store, table, shard, id),
             None => (erase_topics(store, shard, id), 0),
         };
         if count < PAGE {
-            (*table, *id) = ((*table + 1) % (Table::BY_SHARD.len() + 1), Vec::new());
+            (*table, *id) = ((*table + 1) % (Table::by_shard().count() + 1), Vec::new());
             self.unerased[0].start += u16::from(*table == 0);
             self.unerased.retain(|shards| !shards.is_empty());
         }
@@ -107,9 +107,7 @@ impl Shedding {
 
 /// Returns how many rows that was, and their bytes.
 fn erase_rows(store: &mut impl Store, table: Table, shard: u16, from: &mut Vec<u8>) -> (usize, usize) {
-    let end =
-        if shard + 1 < SHARDS { table.key(&Shard(shard + 1).first_key()) } else { vec![table as u8 + 1] };
-    let rows = store.scan(&table.key(from)[..]..&end[..], PAGE);
+    let rows = table.scan_shards(store, from, shard + 1, PAGE);
     for (key, _) in &rows {
         store.delete(key);
         *from = key[1..].to_vec();

@@ -75,10 +75,23 @@ impl Snapshots {
         self.confirmed().rev().any(|other| other.replaces(snapshot))
     }
 
-    pub fn has_room_to_confirm(&self, new: &Snapshot) -> bool {
-        self.confirmed().count() < MAX_CONFIRMED
-            && self.confirmed().map(size_of).sum::<usize>() < MAX_CONFIRMED_BYTES
-            && self.standing().filter(|standing| !new.replaces(standing)).count() < MAX_STANDING
+    /// Returns where the snapshot then is, if there is room to confirm it.
+    ///
+    /// Only trims empty the list. They wait for this node to catch up, and that can take a snapshot that a peer tells of.
+    /// So such a one ousts the newest of those that it replaces. A later trim frees their blobs as orphans.
+    pub fn make_room_to_confirm(&mut self, mut place: usize, is_from_peer: bool) -> Option<usize> {
+        if self.standing().filter(|standing| !self.0[place].replaces(standing)).count() >= MAX_STANDING {
+            return None;
+        }
+        while self.confirmed().count() >= MAX_CONFIRMED
+            || self.confirmed().map(size_of).sum::<usize>() >= MAX_CONFIRMED_BYTES
+        {
+            let is_spent = |old: &Snapshot| is_from_peer && old.is_confirmed && self.0[place].replaces(old);
+            let spent = self.0.iter().rposition(is_spent)?;
+            self.0.remove(spent);
+            place -= usize::from(spent < place);
+        }
+        Some(place)
     }
 
     /// Forgets unconfirmed ones while there are too many. Returns the blobs that a trim would have freed.

@@ -120,13 +120,20 @@ impl<S: Store> Owner<S> {
         if snapshot.is_confirmed
             || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
             || !record.is_signed_for(&board)
-            || snapshot.signers.first().is_some_and(|(first, _)| {
-                !self.shared.seconders(group, *first)(author) || !snapshots.has_room_to_confirm(snapshot)
-            })
-            || !self.shared.rewrites.admit(teller, bytes, &snapshots, self.shared.cx.now())
+            || snapshot
+                .signers
+                .first()
+                .is_some_and(|(first, _)| !self.shared.seconders(group, *first)(author))
         {
             return;
         }
+        let place = match snapshot.signers.is_empty() {
+            true => Some(place),
+            false => snapshots.make_room_to_confirm(place, teller.is_some()),
+        };
+        let is_admitted =
+            |_: &usize| self.shared.rewrites.admit(teller, bytes, &snapshots, self.shared.cx.now());
+        let Some(place) = place.filter(is_admitted) else { return };
         let snapshot = &mut snapshots.0[place];
         snapshot.signers.push((author, digest));
         snapshot.keep_record(bytes);
@@ -194,7 +201,14 @@ impl<S: Store> Owner<S> {
     }
 
     /// At most one relay lies, so a snapshot that two call confirmed is. One of them may show both signatures.
-    fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8], offered: &Records) {
+    /// The word of this relay's keeper is this node's own.
+    pub(in crate::owner) fn note_voucher(
+        &mut self,
+        group: GroupId,
+        teller: RelayId,
+        bytes: &[u8],
+        offered: &Records,
+    ) {
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
         let blob = notice.blob;
@@ -207,17 +221,17 @@ impl<S: Store> Owner<S> {
         let place = snapshots.place_of(notice);
         let snapshot = &snapshots.0[place];
         let is_new_voucher = !snapshot.vouchers.contains(teller);
+        let is_own = teller == self.shared.cx.id.relay;
         let offered = offered.iter().take(MAX_NOTICES_FROM_PEER).filter(|_| !snapshot.is_confirmed);
         let endorsements = statement.find_in(offered, &self.shared.cx.federation);
         let confirms = endorsements.is_some()
-            || (!snapshot.is_confirmed && is_new_voucher && !snapshot.vouchers.is_empty());
+            || (!snapshot.is_confirmed && (is_own || is_new_voucher && !snapshot.vouchers.is_empty()));
         // The rest of a voucher's records may follow the one that has settled it.
-        if (snapshot.is_confirmed && is_new_voucher)
-            || (confirms && !snapshots.has_room_to_confirm(snapshot))
-            || !record.is_signed_for(&Topic::Board(group))
-        {
+        if (snapshot.is_confirmed && is_new_voucher) || !record.is_signed_for(&Topic::Board(group)) {
             return;
         }
+        let place = if confirms { snapshots.make_room_to_confirm(place, true) } else { Some(place) };
+        let Some(place) = place else { return };
         let snapshot = &mut snapshots.0[place];
         snapshot.vouchers.insert(teller);
         snapshot.is_confirmed |= confirms;

@@ -46,6 +46,10 @@ impl Trims {
                 shared.cx.now() - *learned >= grace && follower.has_caught_up_since(*learned)
             };
             let Some((_, group, blob)) = self.0.pop_front_if(is_due) else { break };
+            // A keeper catches up with nobody for what it keeps. The row stays in case the shard comes back.
+            if !shared.cx.owns(group.shard()) {
+                continue;
+            }
             Table::Trims.delete(&mut shared.store, &Topic::Blob(group, blob).key());
             apply_snapshot(shared, group, blob);
             questions.consider(shared, group);

@@ -131,7 +131,7 @@ impl<S: Store> Shared<S> {
         matches!(topic, Topic::Blob(..)) && Table::Released.get::<()>(&self.store, &topic.key()).is_some()
     }
 
-    pub(super) fn release_blob(&mut self, group: GroupId, blob: BlobId) {
+    pub(in crate::owner) fn release_blob(&mut self, group: GroupId, blob: BlobId) {
         let topic = Topic::Blob(group, blob);
         Table::Released.put(&mut self.store, &topic.key(), &());
         self.erase(topic);

@@ -30,6 +30,28 @@ fn make_snapshot(world: &mut World, writer: Dev, group: GroupId) {
     world.run_for(ms(15_000));
 }
 
+/// The first relay trims nothing while it reaches only two others, so its list of snapshots fills up.
+#[test]
+fn a_relay_with_a_full_list_of_snapshots_follows_a_trim_that_it_has_missed() {
+    let mut world = world(1, 5_000);
+    let ([ann], group) = team(&mut world);
+    crate::move_to(&mut world, ann, relay(1));
+    (3..5).for_each(|seat| world.cut(relay(0), relay(seat)));
+    let make_snapshots = |world: &mut World, count| {
+        for _ in 0..count {
+            write(world, ann, group, 2);
+            ask_for_snapshot(world, ann, 1, group);
+            world.run_for(ms(5_000));
+        }
+    };
+    make_snapshots(&mut world, 70);
+    world.kill(relay(0));
+    make_snapshots(&mut world, 5);
+    world.run_for(MINUTE);
+    world.settle();
+    world.run_until("old snapshots are freed", |world| blobs(world, group) < 16);
+}
+
 /// Eve uploads a snapshot, and nothing that she sends to the board arrives.
 fn upload_without_notice(world: &mut World, eve: Dev, seat: usize, group: GroupId) {
     world.tamper(move |packet| match request_from(packet, eve) {

@@ -3,8 +3,9 @@
 //! An edit that four relays cover ends up under two fences, even if they lose their disks one after another: each
 //! is refilled by three others, two of which then fence it. Until then each signer has the other's signature on
 //! its own disk, and [publishes](publishing) both if the author is removed. Those rows normally go within half a
-//! second, and the rest wait for a review.
+//! second, and the rest wait for a review. An heir or a refilled node [copies](copying) them.
 
+pub mod copying;
 mod index;
 mod publishing;
 mod rescue;
@@ -23,6 +24,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
 
+use self::copying::Known;
 use self::index::PledgeIndex;
 use self::publishing::{pledges_of, read_batch};
 use self::review::Review;
@@ -45,8 +47,8 @@ pub struct Pledges {
     /// Who has said that it covers a batch that is not open. A node that is behind hears that before the batch.
     heard: Map<Hash, RelaySet>,
     heard_order: VecDeque<(Time, Hash)>,
-    /// Open batches whose records came again, under another origin's signature.
-    replaced: Set<u64>,
+    /// Recent batches that are not open: they were copied, or their records came again under another origin's signature.
+    closed: Set<u64>,
     /// The numbers of batches that were left for a review lie in here.
     overdue: Range<u64>,
     next_number: u64,
@@ -57,6 +59,8 @@ pub struct Pledges {
     told_at: Time,
     review: Option<Review>,
     index: PledgeIndex,
+    /// While another node's are being copied.
+    known: Option<Known>,
 }
 
 /// A recent batch that too few relays are known to cover.
@@ -94,6 +98,11 @@ impl Pledges {
         Pledges { overdue: 0..next_number, next_number, ..Pledges::default() }
     }
 
+    /// A review leaves the rows of shards that this node keeps for an heir.
+    pub fn review_all_again(&mut self) {
+        self.overdue = 0..self.opened.front().map_or(self.next_number, |(.., number)| *number);
+    }
+
     /// Call it before any receipt for the batch is given or passed on.
     pub fn begin(&mut self, cx: &Context, store: &mut impl Store, batch: &Batch, digests: &[Hash]) {
         let (root, taken) = (batch.taken.statement.root, &batch.taken);
@@ -109,7 +118,7 @@ impl Pledges {
         let covered_by = self.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
         let open = Open { number, taken: row.taken, group, receipts: 0, covered_by, is_in_doubt: false };
         if let Some(replaced) = self.open.insert(root, open) {
-            self.replaced.insert(replaced.number);
+            self.closed.insert(replaced.number);
         }
         self.opened.push_back((cx.now(), root, number));
     }
@@ -181,7 +190,7 @@ impl Pledges {
         {
             self.close_if_covered(store, &root);
             let is_open = self.open.get(&root).is_some_and(|open| open.number == number);
-            if (is_open && self.open.remove(&root).is_some()) || self.replaced.remove(&number) {
+            if (is_open && self.open.remove(&root).is_some()) || self.closed.remove(&number) {
                 let start = if self.overdue.is_empty() { number } else { self.overdue.start };
                 self.overdue = start..number + 1;
             }

@@ -2,6 +2,7 @@
 //!
 //! A signer publishes them with its fence. A pledge that waited in its rows would go with its disk.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use tessellate_storage::Store;
@@ -80,13 +81,16 @@ fn pledges_for(
 ) -> Vec<(GroupId, Pledge)> {
     let mut published = Vec::new();
     let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
+    // The last receipts cover the most.
+    let receipts: Vec<_> = receipts.iter().rev().map(|receipt| (receipt, OnceCell::new())).collect();
     for (group, mut leaves) in in_doubt {
         let board = Topic::Board(group);
         let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(group.shard())) else { continue };
-        // The last receipts cover the most.
-        for receipt in receipts.iter().rev() {
-            let is_genuine = receipt.is_valid(&shared.cx.federation);
-            let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
+        for &(receipt, ref is_genuine) in &receipts {
+            let is_covered = |leaf: &mut u16| {
+                !receipt.statement.except.contains(leaf)
+                    && *is_genuine.get_or_init(|| receipt.is_valid(&shared.cx.federation))
+            };
             let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
             if !covered.is_empty() && !shared.topic(&board).is_gone() {
                 let pledge =

@@ -60,7 +60,7 @@ fn is_review_due(shared: &Shared<impl Store>, follower: &Follower, review: &Revi
                 review.copied_at.get(&node).is_some_and(|at| follower.caught_up_at(node) >= Some(*at))
             })
     };
-    RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
+    shared.cx.shards.is_empty() || RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
 }
 
 fn ask_whether_copied(shared: &mut Shared<impl Store>, review: &Review) {
@@ -84,9 +84,13 @@ fn go_on_reviewing(
             return numbers.start = numbers.end;
         };
         leaves += batch.digests.len() + 8 * (1 + receipts.len());
+        let is_kept = |group: GroupId| !shared.cx.owns(group.shard()) && shared.epochs.holds(group);
+        let awaits_heir = batch.edits.iter().any(|edits| is_kept(edits.group));
         published.extend(pledges_of(shared, batch, &receipts));
-        let rows = pledge_rows(shared, number..number + 1, usize::MAX);
-        rows.iter().for_each(|(key, _)| shared.store.delete(key));
+        if !awaits_heir {
+            let rows = pledge_rows(shared, number..number + 1, usize::MAX);
+            rows.iter().for_each(|(key, _)| shared.store.delete(key));
+        }
         numbers.start = number + 1;
     }
 }

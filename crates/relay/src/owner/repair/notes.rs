@@ -1,0 +1,276 @@
+//! Copying what a node knows of its shards that their records, epochs and votes do not show.
+//!
+//! An heir takes all such *notes* from its keeper. A node that may have lost data takes the other relays' pledges,
+//! which are the only notes that need no trust. Taking a note twice does no harm, so no place is stored.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_storage::Store;
+use tessellate_wire::epoch::{Certificate, EpochPeerMessage};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::log::Records;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::record::{Fence, Record};
+use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
+use tessellate_wire::{BlobId, GroupId, NodeId, Shard, Time, Topic, decode, encode};
+
+use crate::owner::replication::pledges::copying::{self, Pledged};
+use crate::owner::space::snapshot_list::Snapshots;
+use crate::owner::timers::REPAIR_TIMEOUT;
+use crate::owner::{Owner, Shared};
+use crate::rows::{Table, parse};
+use crate::scheduler::LOOKUP_BYTES;
+
+/// A page ends after so many batches, topics or rows, or with the one that passes so many bytes.
+const PAGE_READS: usize = 512;
+const PAGE_BYTES: usize = 512 << 10;
+const TABLES: [Table; 5] = [Table::Forks, Table::Intents, Table::Snapshots, Table::Released, Table::Uploads];
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    Pledged(Pledged),
+    /// What the keeper holds of a board, and so held before it knew of any later epoch.
+    Board(Holding),
+    Fork(Box<[Certificate; 2]>),
+    Intent(GroupId, Bytes),
+    /// The records of each confirmed snapshot.
+    Snapshots(GroupId, Vec<Records>),
+    Released(GroupId, BlobId),
+    Upload(GroupId, BlobId),
+}
+
+pub struct Question {
+    pub id: u64,
+    pub shards: Range<u16>,
+    pub place: NotePlace,
+}
+
+/// How far one node's notes have been copied.
+pub enum Reading {
+    At { place: NotePlace, question: Option<(u64, Time)> },
+    Ended,
+}
+
+impl Default for Reading {
+    fn default() -> Reading {
+        Reading::At { place: NotePlace::FIRST, question: None }
+    }
+}
+
+impl Reading {
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Reading::Ended)
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(in crate::owner) fn ask_for_notes(&mut self) {
+        if self.follower.unread_notes().next().is_none() {
+            return self.pledges.end_copying();
+        }
+        if !self.has_room_for_repair() || !self.pledges.is_ready_to_copy(&self.shared) {
+            return;
+        }
+        let cx = &mut self.shared.cx;
+        for (node, shards, reading) in self.follower.unread_notes() {
+            if let Reading::At { place, question } = reading
+                && question.is_none_or(|(_, asked_at)| cx.now() - asked_at >= REPAIR_TIMEOUT)
+                && cx.peers.round_trip(node).is_some()
+            {
+                // A late answer is as good as any.
+                let id = question.map_or_else(|| cx.random(), |(id, _)| id);
+                *question = Some((id, cx.now()));
+                let ask = RepairMessage::AskNotes { id, shards: shards.clone(), from: place.clone() };
+                cx.send(node, Lane::Bulk, &PeerMessage::Repair(ask));
+            }
+        }
+    }
+
+    pub(in crate::owner) fn handle_notes(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        notes: &Records,
+        next: Option<NotePlace>,
+    ) {
+        let is_keeper = from.relay == self.shared.cx.id.relay;
+        let is_awaited = |reading: &Reading| matches!(reading, Reading::At { question: Some((asked, _)), .. } if *asked == id);
+        let mut unread = self.follower.unread_notes();
+        let Some((.., reading)) = unread.find(|(node, _, reading)| *node == from && is_awaited(reading))
+        else {
+            return;
+        };
+        let next = next.filter(|next| is_keeper || matches!(next, NotePlace::Pledges { .. }));
+        *reading = next.map_or(Reading::Ended, |place| Reading::At { place, question: None });
+        drop(unread);
+
+        let mut bytes = 0;
+        for note in notes.iter().take(PAGE_READS) {
+            match decode(note) {
+                Ok(Note::Pledged(pledged)) => {
+                    let pledges = self.pledges.copy(&mut self.shared, pledged);
+                    self.publish_pledges(pledges);
+                }
+                Ok(note) if is_keeper => self.inherit(from, note),
+                _ => {}
+            }
+            bytes += note.len();
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        self.follower.follow_feeds(&mut self.shared, &self.pulls);
+        self.ask_for_notes();
+    }
+
+    fn inherit(&mut self, keeper: NodeId, note: Note) {
+        match note {
+            Note::Pledged(_) => {}
+            // This node's own fence lacks whatever it pulled after it had learned of the removal.
+            Note::Board(Holding { topic, epoch, heads }) => {
+                let epoch = epoch.map_or(1, |epoch| epoch + 1);
+                if let Topic::Board(group) = topic
+                    && self.shared.last_revocation(&topic) >= epoch
+                    && !self.shared.topic(&topic).is_gone()
+                {
+                    self.append_fence(Fence { group, epoch, heads });
+                }
+            }
+            Note::Fork(evidence) => self.run_epochs(|epochs, host| {
+                epochs.handle_peer(host, keeper, EpochPeerMessage::Fork(evidence))
+            }),
+            Note::Intent(group, record) => {
+                if let Ok(Record::Authored(record)) = Record::parse(&record) {
+                    self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
+                }
+            }
+            Note::Snapshots(group, snapshots) => {
+                if !self.shared.peek(&Topic::Board(group), |state, _| state.is_gone()) {
+                    for records in &snapshots {
+                        records
+                            .iter()
+                            .for_each(|record| self.note_voucher(group, keeper.relay, record, records));
+                    }
+                }
+            }
+            Note::Released(group, blob) => self.shared.release_blob(group, blob),
+            Note::Upload(group, blob) => self.shared.inherit_upload(group, blob),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Page {
+    notes: Vec<u8>,
+    reads: usize,
+    bytes: usize,
+}
+
+impl Page {
+    fn is_full(&self) -> bool {
+        self.reads >= PAGE_READS || self.bytes >= PAGE_BYTES
+    }
+
+    fn add(&mut self, bytes_read: usize, note: Option<Note>) {
+        let before = self.notes.len();
+        note.iter().for_each(|note| Records::push(&mut self.notes, &encode(note)));
+        (self.reads, self.bytes) = (self.reads + 1, self.bytes + bytes_read.max(self.notes.len() - before));
+    }
+}
+
+/// Sends one page, and returns what that has cost.
+pub fn answer(
+    shared: &mut Shared<impl Store>,
+    to: NodeId,
+    Question { id, shards, place }: Question,
+) -> usize {
+    let is_heir = to.relay == shared.cx.id.relay;
+    let (mut page, mut next) = (Page::default(), Some(place));
+    while let Some(place) = next.take_if(|_| !page.is_full()) {
+        next = match place {
+            NotePlace::Pledges { mut numbers, mut row } => {
+                match copying::read_next(shared, &shards, &mut numbers, &mut row) {
+                    Some((bytes, pledged)) => {
+                        page.add(bytes, pledged.map(Note::Pledged));
+                        Some(NotePlace::Pledges { numbers, row })
+                    }
+                    None => is_heir.then(|| NotePlace::Boards(first_key(&shards))),
+                }
+            }
+            _ if !is_heir => None,
+            NotePlace::Boards(key) => Some(read_boards(shared, &shards, &key, &mut page)),
+            NotePlace::Rows(key) => read_row(&shared.store, &shards, &key, &mut page).map(NotePlace::Rows),
+        };
+    }
+    let cost = page.bytes + page.reads * LOOKUP_BYTES / 8;
+    let answer = RepairMessage::Notes { id, notes: Records(page.notes.into()), next };
+    shared.cx.send(to, Lane::Bulk, &PeerMessage::Repair(answer));
+    cost
+}
+
+fn first_key(shards: &Range<u16>) -> Vec<u8> {
+    Shard(shards.start.min(SHARDS - 1)).first_key()
+}
+
+fn read_boards(
+    shared: &mut Shared<impl Store>,
+    shards: &Range<u16>,
+    from: &[u8],
+    page: &mut Page,
+) -> NotePlace {
+    let topics = shared.store.topics(from, PAGE_READS + 1).into_iter();
+    for topic in topics.take_while(|topic| topic.shard().0 < shards.end) {
+        if page.is_full() {
+            return NotePlace::Boards(topic.key().to_vec());
+        }
+        let holding =
+            matches!(topic, Topic::Board(_)).then(|| shared.peek(&topic, |state, _| state.holding(topic)));
+        page.add(0, holding.filter(|holding| !holding.heads.is_empty()).map(Note::Board));
+    }
+    NotePlace::Rows(TABLES[0].key(&first_key(shards)))
+}
+
+/// Returns the key to go on from.
+fn read_row(store: &impl Store, shards: &Range<u16>, from: &[u8], page: &mut Page) -> Option<Vec<u8>> {
+    let (letter, id) = from.split_first()?;
+    let mut tables = TABLES.into_iter().skip_while(|table| *table as u8 != *letter);
+    let table = tables.next()?;
+    let Some((key, row)) = table.scan_shards(store, id, shards.end, 1).pop() else {
+        return tables.next().map(|next| next.key(&first_key(shards)));
+    };
+    page.add(row.len(), note_of(table, &key[1..], &row));
+    Some([&key[..], &[0]].concat())
+}
+
+fn note_of(table: Table, id: &[u8], row: &[u8]) -> Option<Note> {
+    let group = GroupId(*id.first_chunk()?);
+    let blob = || {
+        Topic::from_key(id).and_then(|topic| if let Topic::Blob(_, blob) = topic { Some(blob) } else { None })
+    };
+    Some(match table {
+        Table::Forks => Note::Fork(parse(row)),
+        Table::Intents => Note::Intent(group, parse::<(u64, Bytes)>(row).1),
+        Table::Snapshots => {
+            let confirmed = parse::<Snapshots>(row).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
+            Note::Snapshots(group, confirmed.map(|snapshot| snapshot.records.iter().collect()).collect())
+        }
+        Table::Released => Note::Released(group, blob()?),
+        Table::Uploads => Note::Upload(group, blob()?),
+        _ => unreachable!("each of the tables has its note"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::InAMove;
+
+    #[test]
+    fn a_keeper_hands_over_every_table_that_an_heir_cannot_rebuild() {
+        for table in Table::by_shard() {
+            assert_eq!(TABLES.contains(&table), table.in_a_move() == InAMove::Noted, "{table:?}");
+        }
+    }
+}
