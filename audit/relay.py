@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 from pathlib import Path
@@ -135,7 +136,10 @@ class Node:
 
     def has_recovered(self, seconds: int = 60) -> bool:
         command = [str(self.program), "operator", "status", "--config", str(self.config), "--wait", str(seconds)]
-        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode:
+            print(self.folder.name, done.stderr.strip(), file=sys.stderr)
+        return done.returncode == 0
 
 
 def is_dead(pid: int) -> bool:

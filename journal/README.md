@@ -227,7 +227,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [Crafted updates leave items in different orders](bugs/crafted-orders.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
 - **Partly open:** [A writer that signed twice split boards](bugs/signing-twice.md)
-- **Partly open:** [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
+- [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
 - [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
 - [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
@@ -353,6 +353,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Operators and disks
 
+- [A move of shards lost a removed writer's saved edits](bugs/fixops-move-loses-removed-writers-edit.md)
+- [Moves and refills could erase every copy of a Welcome](bugs/manual-refills-lose-welcomes.md)
+- [Empty heirs called each other caught up](bugs/manual-empty-heirs-vouch-for-each-other.md)
+- [Five moves at once stranded a trimmed board](bugs/fixops-five-moves-strand-trimmed-board.md)
+- [A relay with a full list of snapshots never caught up](bugs/full-list-of-snapshots-never-catches-up.md)
 - [A node that missed a map disowned or withheld its votes](bugs/two-maps-at-once-disown-votes.md)
 - **Partly open:** [The federation's keys have three weak points](bugs/weak-points-of-the-federations-keys.md)
 - [A node never freed the shards that it gave up, or its log's files](bugs/given-up-shards-never-freed.md)

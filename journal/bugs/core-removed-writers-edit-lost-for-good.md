@@ -18,16 +18,18 @@ In the first route the pledge waited for a review. In the second it had been dro
 **The option that lost.** A refilled relay could second any fence that it finds, in place of the one that it can no longer raise. But a liar's late fence would then count after any later refill or move of the shard. Requiring that the relay's own fence
 is absent does not help once a trim has dropped the fences, since the liar can replay the others'.
 
-**What is left.** A relay that is refilled before the removal holds the edit again, but has no pledge. If two relays stay full while all three holders are refilled, and two of those then miss the removal and lose their disks again, one fence is left. That takes five lost disks during one spell of two full relays.
-`an_edit_at_three_relays_counts_though_five_disks_are_lost_in_turn` shows it, and is expected to fail. We weighed three fixes, and built none.
+**Five disks in turn.** That fix left one route. A relay that was refilled before the removal held the edit again, but had no pledge. If two relays stayed full while all three holders were refilled, and two of those then missed the removal and lost their disks again, one fence was left.
+
+A node that may have lost data now copies its peers' pledges after their records, as an heir does its keeper's (`pledges/copying.rs`), and `status --wait` waits for that. It keeps each pair of a batch and a receipt once, or every reboot in an outage would multiply them.
+It checks their signatures only when it publishes them. `an_edit_at_three_relays_counts_though_five_disks_are_lost_in_turn` shows the route. These options lost:
 
 | Option | Where it stops |
 |---|---|
 | Publish every pledge that is overdue | With two relays down that is a second record for each edit, just when room is short, and devices keep each proved digest for good. |
 | Publish them when a peer is being refilled | A peer that has merely rebooted looks the same, so each restart in such a spell would publish hours of them. |
-| Then publish one fence for each such board instead, ahead of any removal | We think that this works, since repair copies it. It needs a new kind of record: readers take a fence as word that its relay knows of the removal. |
+| Then publish one fence for each such board instead, ahead of any removal | It needs a new kind of record, since readers take a fence as word that its relay knows of the removal. It also fails for an edit at only two relays, where the first to be refilled has no pledge left to prompt its fence. |
 
-**Cost.** Nothing with four or five relays at work. With two relays down or full, the rows of about 100 bytes for each edit stay until a fourth returns, where that used to take three down. Each removal reads the pledge rows of the last half second.
+**Cost.** Nothing with four or five relays at work. With two relays down or full, the rows of about 100 bytes for each edit stay until a fourth returns, where that used to take three down. Each removal reads the pledge rows of the last half second. A reboot in such a spell reads each peer's rows, 512 batches to a round trip.
 
 **Tests.** `a_saved_edit_counts_though_its_signers_lose_their_disks_in_turn` and `an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_disks_in_turn`, in `crates/sim/tests/edits/evidence.rs`.
 

@@ -18,6 +18,7 @@ What it then sends is just what an honest relay sends while it carries everyone'
 | Take for free what two relays offer. | That leaves the same case, since the liar offers its records to only one. |
 | Charge the relay that a log is named after. | Nothing signs a log's name, so the liar uses another's. |
 | Let origins sign their heads, and refuse the largest origin once the disk runs short. | A page ends before the signed head, old logs have no signatures, and both need one of the allowances above. The liar would still take most of the disk, since an honest relay may. |
+| Refuse only what no batch builds on, so that junk in made-up groups need not spread. | The liar puts its junk in real boards, where the next honest batch builds on it. Bounding each board still leaves it 1.5 million of them. |
 
 In each case, what one honest relay has taken the others must take too. That holds only if the rule looks at the records, and not at who sent them or when.
 

@@ -10,4 +10,5 @@
 
 **Test.** `status_waits_for_an_heir_to_take_up_its_map_and_no_number_is_used_twice`.
 
-The record begins with the first map that this release signs, so a number that an earlier release dropped can still be given out once.
+Release 0.4 kept no such record, and a second model tester got a twin by draining before the upgrade and adding after it. Without a record, the next number now skips one for each map after the first, since each may have dropped a node.
+`a_number_that_release_0_4_dropped_is_not_used_again` shows that.

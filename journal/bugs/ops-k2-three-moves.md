@@ -42,7 +42,8 @@ Replacing an *operator* still has no handover, since the old one may be the reas
 
 ## Scripts that wait for the old node first
 
-Three testers' scripts wait for the replaced node to exit before they start its heir, and now wait for ever. The manual of 0.4.0 did not ask for that order, but it worked. No safe way to let them finish was found:
+Three testers' scripts wait for the replaced node to exit before they start its heir, and now wait for ever. That order worked under 0.4.0, but is not in its manual. That went from putting the file in place straight to starting the new node, and said of `replace-node` only that it works "whether or not the old one still runs".
+It did say that a *drained* node stops by itself, and that still holds, since its heir is running. One of the scripts also asks that a move keep the relay's copy until the new node has it, which is what the wait is. No safe way to let them finish was found:
 
 | Design | Why not |
 |---|---|

@@ -22,3 +22,5 @@ That device knows nothing that the thief does not. An expiry date on the file wo
 ## The key that signs tokens cannot be changed (open)
 
 It needs a new kind of amendment and a command, which is a feature. A stolen one admits users to the relays, and to no group. `the_key_that_signs_tokens_can_be_changed` is marked as expected to fail.
+
+Editing the key in every operator's file is no way round. It is part of the hash that amendments follow, so devices with the old file would refuse the next one. The smallest feature would be a setting of each node, since only gateways check tokens.

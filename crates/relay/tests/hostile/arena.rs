@@ -17,7 +17,7 @@ use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, Health, Lane, PeerMessage, Pong};
 use tessellate_wire::receipt::{Holds, Taken, Witness};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
+use tessellate_wire::repair::{Changes, Holding, Mark, NotePlace, RepairMessage, TopicPage};
 use tessellate_wire::*;
 
 use crate::device::Device;
@@ -41,6 +41,8 @@ pub struct Arena {
     pub group: GroupId,
     /// What the liar answers to the next pull of each topic, by each relay.
     offers: BTreeMap<(NodeId, Topic), Vec<TopicPage>>,
+    /// The pages that it answers the next questions about its notes with.
+    pub notes: Vec<Records>,
     /// Since the relays last came to rest.
     sent_bytes: usize,
 }
@@ -58,7 +60,8 @@ impl Arena {
         let (member, value) = Member::create(&mal.identity, actions, 0, &mut rig.rng).unwrap();
         mal.member = Some(member);
         let group = value.group();
-        let mut arena = Arena { rig, mal, client, group, offers: BTreeMap::new(), sent_bytes: 0 };
+        let mut arena =
+            Arena { rig, mal, client, group, offers: BTreeMap::new(), notes: Vec::new(), sent_bytes: 0 };
         arena.request(client, Request::Epoch { group, request: EpochRequest::Create(value.to_wire()) });
         arena.run_ms(300);
         // A node that has just started puts a group's first request off, and this client never repeats one.
@@ -267,6 +270,21 @@ impl Arena {
                 };
                 let pages = cursors.into_iter().flat_map(offered).collect();
                 PeerMessage::Repair(RepairMessage::Pulled { id, pages })
+            }
+            PeerMessage::Repair(RepairMessage::AskChanges(ask)) if !self.notes.is_empty() => {
+                let next = Mark { boot: 0, sequence: 0, listing_from: None };
+                let changes = Changes {
+                    id: ask.id,
+                    holdings: vec![],
+                    next,
+                    complete_age_us: Some(0),
+                    is_unfilled: false,
+                };
+                PeerMessage::Repair(RepairMessage::Changes(changes))
+            }
+            PeerMessage::Repair(RepairMessage::AskNotes { id, .. }) => {
+                let Some(notes) = self.notes.pop() else { return };
+                PeerMessage::Repair(RepairMessage::Notes { id, notes, next: Some(NotePlace::FIRST) })
             }
             _ => return,
         };

@@ -13,3 +13,4 @@ mod metered;
 mod rig;
 mod seeded;
 mod seeded_epochs;
+mod seeded_repair;

@@ -73,6 +73,9 @@ fn attack(seed: u64) {
         }
         attacker.arena.rest_briefly();
     }
+    if seed % 4 == 1 {
+        attacker.attack_repair();
+    }
     attacker.arena.check_service();
 }
 

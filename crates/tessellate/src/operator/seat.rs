@@ -41,9 +41,8 @@ struct Ledger {
     map_version: u64,
     /// The key that signed that map. Once it is retired, a map of its that had not spread counts for nothing.
     signed_by: Option<PublicKey>,
-    /// Of every node that has been in a map.
-    #[serde(default)]
-    highest_number: u16,
+    /// Of every node that has been in a map. Release 0.4 did not record it.
+    highest_number: Option<u16>,
     endorsed: Vec<Amendment>,
 }
 
@@ -68,8 +67,8 @@ impl Seat {
     /// Signs `nodes` as the next map, and writes the federation file.
     pub fn publish(&mut self, nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
         let mut ledger = self.current_ledger()?;
-        let numbers = self.operator().nodes.iter().chain(&nodes).map(|node| node.number);
-        ledger.highest_number = numbers.fold(ledger.highest_number, u16::max);
+        let numbers = nodes.iter().map(|node| node.number);
+        ledger.highest_number = Some(numbers.fold(self.highest_number(&ledger), u16::max));
         ledger.signed_by = Some(self.signer.secret.public());
         let (charter, seat) = (&mut self.file.charter, self.signer.relay);
         let operator = &mut charter.federation.relays[seat.index()];
@@ -83,11 +82,14 @@ impl Seat {
 
     /// A number is never used twice, so that a dropped node that starts again cannot pass for a new one.
     pub fn unused_number(&self) -> anyhow::Result<u16> {
-        let numbers = self.operator().nodes.iter().map(|node| node.number);
-        numbers
-            .fold(self.ledger()?.highest_number, u16::max)
-            .checked_add(1)
-            .context("there are no numbers left")
+        self.highest_number(&self.ledger()?).checked_add(1).context("there are no numbers left")
+    }
+
+    /// Without a record, each map after the first may have dropped one node with a higher number than those that are left.
+    fn highest_number(&self, ledger: &Ledger) -> u16 {
+        let listed = self.operator().nodes.iter().map(|node| node.number).max().unwrap_or(0);
+        let dropped = self.operator().map_version.saturating_sub(1).try_into().unwrap_or(u16::MAX);
+        ledger.highest_number.map_or(listed.saturating_add(dropped), |highest| highest.max(listed))
     }
 
     pub fn endorse(&self, amendment: &Amendment) -> anyhow::Result<Signature> {
@@ -128,7 +130,7 @@ impl Seat {
                 version: VERSION,
                 map_version: 0,
                 signed_by: None,
-                highest_number: 0,
+                highest_number: None,
                 endorsed: Vec::new(),
             });
         }

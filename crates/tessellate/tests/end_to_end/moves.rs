@@ -91,6 +91,18 @@ fn status_waits_for_an_heir_to_take_up_its_map_and_no_number_is_used_twice() {
 }
 
 #[test]
+fn a_number_that_release_0_4_dropped_is_not_used_again() {
+    let relays = Relays::start_with(2, |_| {});
+    let (dir, seat) = (relays.cluster.dir.clone(), seat("washington"));
+    operator(&dir, &format!("drain-node {seat} --number 1 --unchecked")).expect(0);
+    let ledger = relays.node(0).dir.join("operator.keys.signed");
+    assert!(ledger.exists());
+    std::fs::write(ledger, "version = 1\nmap_version = 2\nendorsed = []\n").unwrap();
+    let nodes = operator(&dir, &format!("add-node {seat} --unchecked --node {}", free_address())).expect(0);
+    assert!(nodes.contains("washington-2") && !nodes.contains("washington-1"), "{nodes}");
+}
+
+#[test]
 fn a_lost_ledger_does_not_lead_to_two_maps_of_one_version_unnoticed() {
     let mut relays = Relays::start();
     let (dir, keys) = (relays.cluster.dir.clone(), relays.node(0).dir.join("operator.keys"));
