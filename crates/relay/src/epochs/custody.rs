@@ -1,6 +1,6 @@
 //! What a disk holds of shards that are moving between a relay's nodes.
 //!
-//! A node that gives up shards is their *keeper* until the new owner, the *heir*, has their records and votes. An
+//! A node that gives up shards is their *keeper* until the new owner, the *heir*, has all that it knew of them. An
 //! heir that has copied its keeper's votes stands where a rebooted node does: it answers other relays' recoveries,
 //! and votes once three have answered its own. So any number of relays may move a shard at once.
 
