@@ -8,4 +8,6 @@
 
 **Fix.** The word of a node's own keeper is enough, as it already was for checkpoints and new logs. The heir then trims by the snapshot itself, and so gathers endorsements. A keeper no longer trims: it catches up with nobody for those shards, so it might not have had the snapshot's blob.
 
-**Test.** `five_heirs_take_over_a_trimmed_board_whose_signers_have_left`, and the moving seeds.
+**The same with dropped epochs.** Another model tester found that five moves never ended if a group had dropped over 64 epochs. The heir took its keeper's checkpoint, and asked only the other relays for the chapters before it. It now asks the keeper too.
+
+**Tests.** `five_heirs_take_over_a_trimmed_board_whose_signers_have_left`, `five_heirs_get_the_chapters_of_an_old_group_from_their_keepers`, and the moving seeds.

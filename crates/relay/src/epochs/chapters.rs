@@ -50,13 +50,18 @@ impl<H: Host> Group<'_, H> {
         self.spawn(Work::Resume { checkpoint, source, chapters });
     }
 
-    /// Asks every peer, since the one that offered the checkpoint may withhold them.
+    /// Asks every peer, since the one that offered the checkpoint may withhold them. If that is this relay's keeper,
+    /// no peer need have them.
     pub fn fetch_chapters(&mut self, checkpoint: Epoch, source: NodeId, wanted: Hash) {
         let own = held(self.host.store(), self.id, Some(wanted));
         let Some(wanted) = self.busy.learner.chapters.add(wanted, own) else {
             return self.resume_from(checkpoint, source);
         };
-        self.tell_peers(&EpochPeerMessage::FetchChapters { group: self.id, newest: wanted });
+        let question = EpochPeerMessage::FetchChapters { group: self.id, newest: wanted };
+        self.tell_peers(&question);
+        if source.relay == self.host.id().relay {
+            self.host.send(source, question);
+        }
         self.learner.gathering = Some(Gathering {
             checkpoint,
             source,

@@ -13,6 +13,7 @@ use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Topic, encode};
 
+use crate::chapters::reach_chapter;
 use crate::devices::revoke;
 use crate::revoking::{is_seated, linked};
 use crate::support::{Membership, seconds};
@@ -199,6 +200,19 @@ fn any_number_of_relays_may_move_a_shard_at_once() {
         tell_all(&mut world);
         assert_whole(&mut world, bob, group);
     }
+}
+
+#[test]
+fn five_heirs_get_the_chapters_of_an_old_group_from_their_keepers() {
+    let mut world = world_with_checkpoints(15);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    reach_chapter(&mut world, ann, group, 1);
+    age(&mut world, ann, group);
+    save_and_vanish(&mut world, [ann, bob], group);
+    (0..5).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
 }
 
 #[test]
