@@ -262,7 +262,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device that had long been offline dialled only its nearest relay](bugs/offline-device-dials-only-the-nearest.md)
 - [A device said late that it was cut off](bugs/cut-off-said-late.md)
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
-- **Partly open:** [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
+- [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
+- [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
+- [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
+- [A reread hid that restored relays had lost an edit](bugs/reread-hides-a-restore.md)
+- [A relay that is late, but in touch, serves a removed device after the commit](bugs/late-relay-serves-a-removed-device.md)
 - [A lying relay and a member could fork a group](bugs/one-liar-can-fork-a-group.md)
 - [A pardon let an earlier thief back in](bugs/fixkeys-pardon-readmits-earlier-thief.md)
 - [A member's visit just after a revocation left the seat in place](bugs/member-revoked-outlasts-member-visit.md)

@@ -18,7 +18,8 @@ pub use assent::Assents;
 pub use certificate::{Tally, is_certified, is_fork, is_valid_certificate};
 pub use offers::Offers;
 pub use phase1::{
-    is_free_choice, is_genuine_vote, is_justified, is_signed_prepare, is_signed_proposal, is_valid_claim,
+    is_free_choice, is_genuine_vote, is_justified, is_signed_prepare, is_signed_proposal, is_unvouched,
+    is_valid_claim,
 };
 pub use proposer::{Proposer, Step};
 pub use recovery::Ledger;

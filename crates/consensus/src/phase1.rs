@@ -81,6 +81,13 @@ pub fn is_free_choice(accept: &Accept) -> bool {
     allowed(&accept.promises.iter().collect::<Vec<_>>(), accept.proposal.choice.slot) == Allowed::Any
 }
 
+/// Whether nothing in a justified proposal shows that an honest relay has ever approved its value.
+#[must_use]
+pub fn is_unvouched(accept: &Accept) -> bool {
+    is_free_choice(accept)
+        || has_lone_bare_vote(&accept.promises.iter().collect::<Vec<_>>(), accept.proposal.choice.slot)
+}
+
 /// Whether the vote shows that a member has made a proposal in the slot.
 #[must_use]
 pub fn is_genuine_vote(

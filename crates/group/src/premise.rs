@@ -39,6 +39,15 @@ impl Premise {
 }
 
 impl Directory {
+    /// Whether a revocation makes the premise false, as opposed to a record that this copy may lack.
+    pub fn refutes(&self, premise: &Premise) -> bool {
+        match premise {
+            Premise::Holder { credential, .. } => self.is_disowned(credential),
+            Premise::Revocation(_) => false,
+            Premise::Author { .. } => !self.bears_out(premise),
+        }
+    }
+
     pub fn bears_out(&self, premise: &Premise) -> bool {
         match premise {
             Premise::Holder { credential, code_expiry } => {

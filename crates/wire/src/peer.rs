@@ -112,7 +112,7 @@ pub enum DirectoryMessage {
     },
     Checked {
         check: DirectoryCheck,
-        agrees: bool,
+        finding: Finding,
     },
     /// A user's revocations in force, for every group of the receiver's in which the user may have a seat.
     Carry {
@@ -249,6 +249,17 @@ pub struct BatchEntry {
     pub run: Run,
     /// How much of the topic's other logs the origin held. The run may build on any of it.
     pub builds_on: SmallVec<[(LogId, u64); 4]>,
-    /// The last epoch known to the sender that took rights away, or zero. A relay without it must not take the run.
+    /// Twice the last epoch known to the sender that took rights away, or zero. It is one less for an epoch that is
+    /// only proposed. A relay that knows less must not take the run.
     pub revoked: u64,
+}
+
+/// What a directory says to a proposal's assumptions, best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
+    Agrees,
+    /// This copy may only lack a record.
+    Disagrees,
+    /// It holds the revocation of a device that the proposal trusts.
+    Revoked,
 }

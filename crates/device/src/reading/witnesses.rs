@@ -317,7 +317,8 @@ impl Witnesses {
             let is_majority_unproven =
                 round.asked.len() == RELAYS && witnessed.len() >= MAJORITY && covered.len() < MAJORITY;
             let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());
-            if let Some(own) = own.filter(|_| is_majority_unproven) {
+            // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
+            if let Some(own) = own.filter(|_| is_majority_unproven && round.confirmed.is_empty()) {
                 feed.reread_unproven(&own.statement.heads, &witnessed);
             }
             let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };

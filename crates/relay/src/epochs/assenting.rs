@@ -1,20 +1,29 @@
 //! Exchanging the assents that a vote waits for. Each leaves only once it is durable.
 
-use tessellate_consensus::{Rejection, is_justified};
-use tessellate_wire::NodeId;
-use tessellate_wire::epoch::{Accept, Assent, Assented, EpochPeerMessage};
+use tessellate_consensus::{is_justified, is_unvouched};
+use tessellate_wire::epoch::{Accept, Assent, Assented, Choice, EpochPeerMessage, Value};
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{NodeId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
+use super::timers::ASK_AGAIN_AFTER;
+
+const MOST_SHARINGS: u32 = 2;
+
+/// Of the proposal that this node has assented to.
+pub struct Sharing {
+    choice: Choice,
+    next_at: Time,
+    count: u32,
+}
 
 impl<H: Host> Group<'_, H> {
-    /// Takes a justified proposal. A node that has yet to recover the group only says whether it could assent.
-    pub fn assent(&mut self, accept: &Accept) -> Result<(), Rejection> {
+    /// Takes a justified proposal, in a group that has been recovered. Returns whether the acceptor allows it.
+    pub fn assent(&mut self, accept: &Accept) -> bool {
         let mut acceptor = self.row.acceptor.clone();
-        acceptor.assent(accept)?;
-        if !self.is_recovered() {
-            return Ok(());
+        if acceptor.assent(accept).is_err() {
+            return false;
         }
         if acceptor.state().assented != self.row.acceptor.state().assented {
             self.set_acceptor(acceptor);
@@ -25,7 +34,32 @@ impl<H: Host> Group<'_, H> {
             self.assents.add(assent.clone());
             self.peers().into_iter().for_each(|peer| self.send_assents(peer, vec![assent.clone()]));
         }
-        Ok(())
+        true
+    }
+
+    /// The same, if that takes no check of the value.
+    pub fn assent_unchecked(&mut self, accept: &Accept) -> bool {
+        (self.has_assented(accept.proposal.choice) || !is_unvouched(accept)) && self.assent(accept)
+    }
+
+    pub fn has_assented(&self, choice: Choice) -> bool {
+        self.row.acceptor.state().assented == Some(choice)
+    }
+
+    /// Passes the proposal to relays that keep this node's vote waiting, since its sender may not reach them.
+    pub fn share_proposal(&mut self, accept: &Accept, value: &Value, awaited: RelaySet) {
+        let (choice, wait) = (accept.proposal.choice, ASK_AGAIN_AFTER + self.host.own_lag());
+        let earlier = self.busy.voter.sharing.take().filter(|sharing| sharing.choice == choice);
+        let mut sharing = earlier.unwrap_or(Sharing { choice, next_at: self.now + wait, count: 0 });
+        if sharing.count < MOST_SHARINGS && self.is_due(sharing.next_at) {
+            (sharing.next_at, sharing.count) = (self.now + 2 * wait, sharing.count + 1);
+            self.wake_by(sharing.next_at);
+            for peer in self.peers().into_iter().filter(|peer| awaited.contains(peer.relay)) {
+                self.host
+                    .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
+            }
+        }
+        self.voter.sharing = Some(sharing);
     }
 
     pub fn handle_assents(&mut self, from: NodeId, assents: Vec<Assent>) {
@@ -54,7 +88,7 @@ impl<H: Host> Group<'_, H> {
             self.tell_newest(from);
         } else if choice.slot == self.slot() && self.is_justified(&accept) {
             // An empty answer is all that the asker needs to know of a refusal.
-            _ = self.assent(&accept);
+            self.assent_unchecked(&accept);
         }
         let held = self.assents.to(choice).cloned().collect();
         self.send_assents(from, held);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tessellate_consensus::{Acceptor, Assents};
 use tessellate_group::Roster;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
-use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
+use tessellate_wire::{DeviceId, GroupId, NodeId, RelayId, RelaySet, Time};
 
 use super::acceptor_row::AcceptorRow;
 use super::clearance::Clearance;
@@ -106,10 +106,10 @@ impl<H: Host> Group<'_, H> {
         }
         self.tend_learning();
         self.tend_merging();
+        self.tend_suspension();
         self.tend_voting();
         self.tend_finishing();
         self.tend_inquiry();
-        self.tend_suspension();
         self.tend_release();
         self.tend_pages();
         self.tend_welcomes();
@@ -174,6 +174,11 @@ impl<H: Host> Group<'_, H> {
     pub fn peers(&self) -> Vec<NodeId> {
         let others = self.host.id().relay.others();
         others.map(|relay| self.host.federation().owner(relay, self.id.shard())).collect()
+    }
+
+    pub fn peers_in_touch(&self, is_wanted: impl Fn(RelayId) -> bool) -> RelaySet {
+        let in_touch = self.host.relays_in_touch(self.id);
+        self.host.id().relay.others().filter(|relay| in_touch.contains(*relay) && is_wanted(*relay)).collect()
     }
 
     pub fn tell_peers(&mut self, message: &EpochPeerMessage) {

@@ -1,22 +1,27 @@
-//! Holding back a vote until a majority of relays have found what the value assumes in users' directories.
+//! Holding back an assent until this relay has found what the value assumes in users' directories.
 //!
-//! Each relay asks its own directories and tells the others. Its own word would not do: one vote can bind every later
-//! proposer to a value, and this relay may have missed a revocation. Any majority includes a relay that endorsed it.
+//! One vote binds every later proposer to a value, and a liar can claim a vote for any value that has four assents. So
+//! the assents are what must prove the check. Any four include an honest relay that holds a confirmed revocation.
+//!
+//! A relay whose own directory gives no answer, or lacks a record, goes by the word of three others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_group::Assumption;
 use tessellate_wire::epoch::{Choice, EpochPeerMessage, EpochReply};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::peer::DirectoryCheck;
-use tessellate_wire::{Hash, NodeId, RelayId, UserId};
+use tessellate_wire::peer::{DirectoryCheck, Finding};
+use tessellate_wire::{Hash, NodeId, RelayId, Time, UserId};
 
 use super::Host;
 use super::busy::Group;
+use super::timers::OWN_CHECK_WITHIN;
 
 #[derive(Default)]
 pub struct Clearance {
     own: Option<OwnCheck>,
+    /// The end of this relay's last check of a value.
+    own_finding: Option<(Hash, Finding)>,
     /// Each relay's latest word: a value, and whether its directories agree with it.
     verdicts: [Option<(Hash, bool)>; RELAYS],
     /// For the node to pass to the directories' owners.
@@ -27,6 +32,7 @@ struct OwnCheck {
     value: Hash,
     nonce: u64,
     unanswered: BTreeSet<UserId>,
+    worst: Finding,
     /// The proposer has asked again, so a message may have been lost or a directory may have changed.
     is_outdated: bool,
     has_told_proposer: bool,
@@ -43,39 +49,77 @@ impl Clearance {
 }
 
 impl<H: Host> Group<'_, H> {
-    /// Whether this node may vote for the value that it has validated. `from` has the proposer's session.
+    /// Whether this node may assent to a new value. `since` is when it came.
+    pub fn may_assent(&mut self, choice: &Choice, since: Time) -> bool {
+        let own = self.clearance.own_finding.filter(|(value, _)| *value == choice.value);
+        match own.map(|(_, finding)| finding) {
+            _ if self.learner.validated(&choice.value).is_some() && self.learner.assumptions().is_empty() => {
+                true
+            }
+            Some(Finding::Agrees) => true,
+            Some(Finding::Revoked) => false,
+            Some(Finding::Disagrees) => self.is_agreed(choice),
+            None => self.is_agreed(choice) && self.is_due(since + OWN_CHECK_WITHIN),
+        }
+    }
+
+    /// Whether this node may vote for the first epoch that it has validated, which has no round of assents.
     pub fn is_cleared(&mut self, choice: &Choice, from: NodeId) -> bool {
-        let me = self.host.id();
-        if self.learner.assumptions().is_empty() || self.learner.tally.has_vote(me.relay, choice) {
+        if self.learner.assumptions().is_empty() || self.learner.tally.has_vote(self.host.id().relay, choice)
+        {
             return true;
         }
         self.start_check(choice.value);
-        let says =
-            |relay: RelayId, agrees| self.clearance.verdicts[relay.index()] == Some((choice.value, agrees));
-        let agrees = |relay: &RelayId| says(*relay, true) || self.learner.tally.has_vote(*relay, choice);
-        if RelayId::ALL.into_iter().filter(agrees).count() >= MAJORITY {
-            return true;
+        let is_agreed = self.is_agreed(choice);
+        if !is_agreed {
+            self.tell_if_doubted(choice.value, from);
         }
-        // One other relay alone may be lying.
-        let is_doubted =
-            says(me.relay, false) || me.relay.others().filter(|other| says(*other, false)).count() > 1;
-        if is_doubted && from == me {
-            self.tell_doubted(choice.value);
-        }
-        false
+        is_agreed
     }
 
-    pub fn handle_directory_answer(&mut self, check: DirectoryCheck, agrees: bool) {
-        let Some(own) = self.clearance.own.as_mut().filter(|own| own.nonce == check.nonce) else { return };
-        if own.unanswered.remove(&check.user) && (!agrees || own.unanswered.is_empty()) {
+    /// One other relay alone may be lying.
+    pub fn is_doubted(&self, value: Hash) -> bool {
+        let me = self.host.id().relay;
+        let objects = |relay: &RelayId| self.clearance.verdicts[relay.index()] == Some((value, false));
+        objects(&me) || me.others().filter(objects).count() > 1
+    }
+
+    fn is_agreed(&self, choice: &Choice) -> bool {
+        let agrees = |relay: &RelayId| {
+            self.clearance.verdicts[relay.index()] == Some((choice.value, true))
+                || self.assents.to(*choice).any(|assent| assent.relay == *relay)
+                || self.learner.tally.has_vote(*relay, choice)
+        };
+        RelayId::ALL.into_iter().filter(agrees).count() >= MAJORITY
+    }
+
+    pub fn handle_directory_answer(&mut self, check: DirectoryCheck, finding: Finding) {
+        let clearance = &mut self.busy.clearance;
+        let Some(own) = clearance.own.as_mut().filter(|own| own.nonce == check.nonce) else { return };
+        if !own.unanswered.remove(&check.user) {
+            return;
+        }
+        let had_agreed = own.worst == Finding::Agrees;
+        own.worst = own.worst.max(finding);
+        let (value, agrees, is_final) = (
+            own.value,
+            own.worst == Finding::Agrees,
+            own.unanswered.is_empty() || own.worst == Finding::Revoked,
+        );
+        if is_final {
             own.unanswered.clear();
-            let value = own.value;
-            self.busy.clearance.note_verdict(self.host.id().relay, value, agrees);
+            clearance.own_finding = Some((value, own.worst));
+        }
+        if had_agreed && (is_final || !agrees) {
+            clearance.note_verdict(self.host.id().relay, value, agrees);
             self.tell_peers(&EpochPeerMessage::Checked { group: self.id, value, agrees });
         }
     }
 
     pub fn start_check(&mut self, value: Hash) {
+        if self.learner.assumptions().is_empty() {
+            return;
+        }
         let earlier = self.busy.clearance.own.take().filter(|own| own.value == value);
         if earlier.as_ref().is_some_and(|own| !own.is_outdated) {
             return self.clearance.own = earlier;
@@ -85,23 +129,30 @@ impl<H: Host> Group<'_, H> {
             by_user.entry(assumption.0.user()).or_default().push(assumption.clone());
         }
         // A check that is under way keeps its answers, so that a slow node ends it.
-        let nonce = match earlier.filter(|own| !own.unanswered.is_empty()) {
+        let (nonce, worst) = match earlier.filter(|own| !own.unanswered.is_empty()) {
             Some(unfinished) => {
                 by_user.retain(|user, _| unfinished.unanswered.contains(user));
-                unfinished.nonce
+                (unfinished.nonce, unfinished.worst)
             }
-            None => rand::Rng::next_u64(self.host.rng()),
+            None => (rand::Rng::next_u64(self.host.rng()), Finding::Agrees),
         };
         let (group, unanswered) = (self.id, by_user.keys().copied().collect());
         self.clearance.own =
-            Some(OwnCheck { value, nonce, unanswered, is_outdated: false, has_told_proposer: false });
+            Some(OwnCheck { value, nonce, unanswered, worst, is_outdated: false, has_told_proposer: false });
         let questions =
             by_user.into_iter().map(|(user, assumed)| (DirectoryCheck { group, user, nonce }, assumed));
         self.clearance.questions.extend(questions);
     }
 
-    fn tell_doubted(&mut self, value: Hash) {
-        if self.clearance.own.as_mut().is_some_and(|own| !std::mem::replace(&mut own.has_told_proposer, true))
+    /// `from` has the proposer's session.
+    pub fn tell_if_doubted(&mut self, value: Hash, from: NodeId) {
+        if from == self.host.id()
+            && self.is_doubted(value)
+            && self
+                .clearance
+                .own
+                .as_mut()
+                .is_some_and(|own| !std::mem::replace(&mut own.has_told_proposer, true))
         {
             for session in self.proposers() {
                 self.reply(session, EpochReply::Doubted(value));

@@ -87,12 +87,14 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Whether the newest ballot's proposer has done its part, and only other relays can bring it further.
-    pub fn awaits_only_assents(&self) -> bool {
+    pub fn awaits_only_relays(&self) -> bool {
         let Some(Open { awaited: Awaited::Assents(accept), .. }) = &self.inquiry.open else { return false };
         let choice = accept.proposal.choice;
-        choice.ballot >= self.row.acceptor.ballot()
+        let lacks_assents = self.has_assented(choice)
             && self.assents.proof(choice).is_none()
-            && !self.assents.has_rival(choice)
+            && !(self.assents.has_rival(choice) || self.is_doubted(choice.value));
+        choice.ballot >= self.row.acceptor.ballot()
+            && (lacks_assents || !self.yet_to_suspend(choice.value).is_empty())
     }
 
     fn open_inquiry(&mut self, awaited: Awaited) {
@@ -146,9 +148,11 @@ impl<H: Host> Group<'_, H> {
             }
             // Any peer may hold an assent that cannot come here directly.
             Awaited::Assents(accept) => {
-                let is_wanted =
-                    self.assents.proof(accept.proposal.choice).is_none() && self.assent(accept).is_ok();
-                is_wanted.then(|| (EpochPeerMessage::AskAssents(accept.clone()), RelaySet::default()))
+                let choice = accept.proposal.choice;
+                let is_asking = self.assents.proof(choice).is_none() && self.assent_unchecked(accept);
+                let settled = RelayId::ALL.into_iter().filter(|_| !is_asking).collect();
+                (is_asking || !self.yet_to_suspend(choice.value).is_empty())
+                    .then(|| (EpochPeerMessage::AskAssents(accept.clone()), settled))
             }
         }
     }

@@ -94,7 +94,6 @@ impl<H: Host> Group<'_, H> {
 
     /// From a peer, or carried here by a device, in which case `from` is this node.
     pub fn handle_epochs(&mut self, from: NodeId, mut epochs: Vec<Epoch>, newest: u64) {
-        self.note_holder(from.relay, newest);
         self.expect(from, newest.saturating_add(1));
         if epochs.len() > FEW_EPOCHS {
             self.load.history_at[from.relay.index()] = self.now;
@@ -341,7 +340,8 @@ impl<H: Host> Group<'_, H> {
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();
-        (self.inquiry, self.clearance, self.suspension, self.finishing) = Default::default();
+        self.suspension.close_slot();
+        (self.inquiry, self.clearance, self.finishing) = Default::default();
         let hears = self.host.relays_in_touch(id);
         // A release waits for this node's own disk too.
         let own = self.audience.is_withholding().then(|| self.host.id());

@@ -49,7 +49,7 @@ use serde::{Deserialize, Serialize};
 use sweep::Sweep;
 use tessellate_group::{Assumption, Intent, IntentId};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
-use tessellate_wire::peer::DirectoryCheck;
+use tessellate_wire::peer::{DirectoryCheck, Finding};
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Time};
 pub use timers::LONG_SILENCE;
@@ -235,6 +235,9 @@ impl Epochs {
             Message::Finish { vote, prepare } => {
                 self.visit(host, vote.choice.group, |group| group.handle_finish(from, &vote, prepare))
             }
+            Message::Suspended { group, value } => {
+                self.visit(host, group, |group| group.suspension.note_peer(from.relay, value))
+            }
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))
             }
@@ -385,9 +388,9 @@ impl Epochs {
         self.questions.pop_front()
     }
 
-    pub fn handle_answer(&mut self, host: &mut impl Host, check: DirectoryCheck, agrees: bool) {
+    pub fn handle_answer(&mut self, host: &mut impl Host, check: DirectoryCheck, finding: Finding) {
         if self.busy.contains_key(&check.group) {
-            self.visit_lazily(host, check.group, |group| group.handle_directory_answer(check, agrees));
+            self.visit_lazily(host, check.group, |group| group.handle_directory_answer(check, finding));
         }
     }
 

@@ -102,6 +102,8 @@ impl PageBudgets {
             Some(checkpoint) => host.send(to, EpochPeerMessage::Checkpoint(Box::new(checkpoint))),
             None => host.send(to, EpochPeerMessage::Epochs { group, epochs, newest }),
         }
+        // Those may not be on this disk yet, so they do not count towards a release.
+        tell_holds(host, to, group, newest);
     }
 }
 

@@ -21,11 +21,17 @@ pub const LINGER: Duration = Duration::from_secs(4);
 /// A relay that answers heartbeats but never takes the epoch delays its release this long, and twice its lag more:
 /// once to hear of the epoch, and once to fetch it.
 pub const WITHHOLDING: Duration = Duration::from_millis(2000);
+/// It delays a removal by this much at most, before and after the commit together.
+pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 /// After a time without a majority: a group is served again although the peers have not told its newest epoch.
 pub const LONGEST_BRIEFING: Duration = Duration::from_millis(2000);
 /// After a proposal that removes a device has led to no epoch: the device is served again. A commit by three relays
 /// has had its time.
 pub const LONGEST_SUSPENSION: Duration = LONG_SILENCE.saturating_mul(2);
+/// After such a proposal: a relay that is in touch, and has not said that it has suspended the device, is left out.
+pub const SUSPENSION_WITHIN: Duration = Duration::from_millis(2000);
+/// This relay has not validated a proposal, or its directories have not answered: it assents if three others have.
+pub const OWN_CHECK_WITHIN: Duration = Duration::from_millis(500);
 /// A group may tell another stranger that it has no seat, which takes a signature at each relay.
 pub const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 /// An intent that several epochs have passed over is being censored.

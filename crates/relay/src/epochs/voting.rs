@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_consensus::{
-    Acceptor, Rejection, Verifier, is_free_choice, is_signed_prepare, is_valid_claim,
+    Acceptor, Rejection, Verifier, is_free_choice, is_signed_prepare, is_unvouched, is_valid_claim,
 };
 use tessellate_group::{EpochValue, RULES_VERSION};
 use tessellate_wire::epoch::{
@@ -14,6 +14,7 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
+use super::assenting::Sharing;
 use super::busy::Group;
 use super::job::{self, Work};
 use super::timers::FIRST_BALLOT_GAP;
@@ -39,6 +40,7 @@ pub struct Voter {
     /// A device has asked for it, so the peers get it as soon as it is known to be valid.
     owes_creation: bool,
     pub verifier: Verifier,
+    pub sharing: Option<Sharing>,
     /// Kept so that a repeated request costs no signature.
     last_promise: Option<(Promise, RoundMark)>,
     /// Values that promises reported, for the local committer to finish.
@@ -59,16 +61,16 @@ pub enum Via {
 struct Pending<T> {
     from: NodeId,
     request: T,
+    came_at: Time,
     is_checked: bool,
     /// A proposal has met no objection, and counts as its ballot's step.
     is_taken_up: bool,
-    /// Its value is valid, and waits for the users' directories.
-    is_uncleared: bool,
+    was_validated: bool,
 }
 
 impl<T> Pending<T> {
-    fn new(from: NodeId, request: T) -> Pending<T> {
-        Pending { from, request, is_checked: false, is_taken_up: false, is_uncleared: false }
+    fn new(from: NodeId, request: T, came_at: Time) -> Pending<T> {
+        Pending { from, request, came_at, is_checked: false, is_taken_up: false, was_validated: false }
     }
 
     fn checked(&self) -> Option<&T> {
@@ -255,7 +257,7 @@ impl<H: Host> Group<'_, H> {
         self.expect(from, prepare.slot);
         let held = self.voter.prepares.get(&(from.relay, via)).and_then(Pending::checked);
         if held.is_none_or(|held| held.claim.ballot <= prepare.claim.ballot) {
-            self.voter.prepares.insert((from.relay, via), Pending::new(from, prepare));
+            self.busy.voter.prepares.insert((from.relay, via), Pending::new(from, prepare, self.now));
         }
     }
 
@@ -276,7 +278,7 @@ impl<H: Host> Group<'_, H> {
         let held = self.voter.accepts.get(&from.relay).and_then(Pending::checked);
         let held = held.map(|(accept, _)| order(accept.proposal.choice));
         if choice.slot > 0 && held <= Some(order(choice)) && value.hash() == choice.value {
-            self.voter.accepts.insert(from.relay, Pending::new(from, (accept, value)));
+            self.busy.voter.accepts.insert(from.relay, Pending::new(from, (accept, value), self.now));
             self.clearance.note_request();
         }
     }
@@ -400,46 +402,57 @@ impl<H: Host> Group<'_, H> {
             if !pending.is_checked {
                 return true;
             }
-            if choice.ballot >= self.row.acceptor.ballot() {
-                self.suspend_unseated(choice, value);
-            }
+            self.suspend_unseated(choice, value);
         }
-        let is_new = is_free_choice(accept);
-        if let Some(reason) = self.objection(value).filter(|_| is_new) {
-            if is_first_look {
-                self.object(pending.from, choice.slot, reason);
-            }
-            // This node's date may be the wrong one, and then the others must not wait for its assent.
-            return self.assent(accept).is_err();
+        // This node's date may be the wrong one, so an objection holds back only its vote.
+        let objection = self.objection(value).filter(|_| is_free_choice(accept));
+        if let Some(reason) = objection.filter(|_| is_first_look) {
+            self.object(pending.from, choice.slot, reason);
         }
-        if !std::mem::replace(&mut pending.is_taken_up, true) {
+        if objection.is_none() && !std::mem::replace(&mut pending.is_taken_up, true) {
             let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
             self.note_ballot(pending.from, &claim, Phase::Two);
             self.await_assents(accept);
         }
-        if let Err(rejection) = self.assent(accept) {
+        if let Err(rejection) = self.row.acceptor.clone().assent(accept) {
             if rejection == Rejection::Outbid && self.is_recovered() {
                 self.send_promise(pending.from);
             }
             return true;
         }
         // A rival has been validated since. The two must not take turns at that.
-        if pending.is_uncleared && self.learner.validated(&choice.value).is_none() {
+        if pending.was_validated && self.learner.validated(&choice.value).is_none() {
             return true;
         }
-        if !self.is_recovered() || !self.is_valid(choice.value, value) {
+        if !self.is_recovered() {
             return false;
         }
-        if is_new {
-            pending.is_uncleared = !self.is_cleared(&choice, pending.from);
-            if pending.is_uncleared {
+        let is_valid = self.is_valid(choice.value, value);
+        if is_valid {
+            pending.was_validated = true;
+            // A forced value cannot wait for this. A directory that now denies a seat has it taken away again.
+            self.start_check(choice.value);
+            if is_unvouched(accept) && self.assents.proof(choice).is_none() {
+                self.tell_if_doubted(choice.value, pending.from);
+            }
+        }
+        if !self.assent_unchecked(accept) {
+            if !(self.may_assent(&choice, pending.came_at) && self.assent(accept)) {
                 return false;
             }
-        } else {
-            // The vote cannot wait for this. A directory that now denies a seat has it taken away again.
-            self.start_check(choice.value);
+            self.await_assents(accept);
         }
-        let Some(assents) = self.assents.proof(choice) else { return false };
+        let (assents, mut awaited) = (self.assents.proof(choice), self.yet_to_suspend(choice.value));
+        if assents.is_none() {
+            let has_assented = |relay| self.assents.to(choice).any(|assent| assent.relay == relay);
+            awaited = self.peers_in_touch(|relay| awaited.contains(relay) || !has_assented(relay));
+        }
+        if !awaited.is_empty() {
+            self.share_proposal(accept, value, awaited);
+        }
+        let Some(assents) = assents.filter(|_| is_valid && objection.is_none() && awaited.is_empty()) else {
+            return false;
+        };
         let mut acceptor = self.row.acceptor.clone();
         acceptor.vote(accept, assents).expect("it has just assented");
         self.set_acceptor(acceptor);

@@ -44,6 +44,7 @@ impl<S: Store> Owner<S> {
         }
         while let Some(group) = self.shared.epochs.poll_suspended() {
             self.evict(group, SUSPENDED, |shared, device| shared.epochs.is_suspended(group, device));
+            self.copies.note_revoked(group);
         }
         self.ask_directories();
     }

@@ -2,6 +2,7 @@
 //!
 //! Records travel with the last revocation that their sender knew, and a relay stores none of them until it holds
 //! that epoch. So whatever it serves or passes on, by any path, came with no newer revocation than it enforces.
+//! While a removal waits for a late relay, they travel with that one, and its proposal will do in place of the epoch.
 //! A relay that claims a false epoch holds up only what it sends itself.
 
 use tessellate_storage::Store;
@@ -11,11 +12,16 @@ use tessellate_wire::{GroupId, NodeId, Refusal, Topic};
 
 use super::Owner;
 use super::shared::Shared;
-use crate::epochs::Access;
+use crate::epochs::{Access, Epochs};
 use crate::timers::SILENCE;
 
 /// For a reader whose removal may be committing.
 pub(super) const SUSPENDED: Refusal = Refusal::Later { retry_ms: 200 };
+
+/// The epoch that records with this [`revoked`](tessellate_wire::peer::BatchEntry::revoked) wait for.
+pub(super) fn marked_epoch(revoked: u64) -> u64 {
+    revoked.div_ceil(2)
+}
 
 impl<S: Store> Owner<S> {
     /// A node that may have missed a removal takes and serves none of the group's records until it has asked.
@@ -40,22 +46,30 @@ impl<S: Store> Owner<S> {
 impl<S: Store> Shared<S> {
     /// What to send with the topic's records. Zero for topics that hold nothing sealed.
     pub(super) fn last_revocation(&mut self, topic: &Topic) -> u64 {
-        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return 0 };
-        let standing = match self.topics.get(&Topic::Board(group)) {
-            Some(board) => board.standing,
-            None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
-        };
-        standing.map_or(0, |standing| standing.last_revocation)
+        self.revocation_mark(topic, Epochs::overdue_removal)
     }
 
     /// Whether records that a peer sent with `revoked` must wait. If so, the peer is asked for its epochs.
     pub(super) fn awaits_revocation(&mut self, peer: NodeId, topic: &Topic, revoked: u64) -> bool {
-        let is_behind = revoked > 0 && self.last_revocation(topic) < revoked;
+        let is_behind = revoked > 0 && self.revocation_mark(topic, Epochs::suspended_for) < revoked;
         if let Some(group) = topic.group().filter(|_| is_behind) {
             // This learns nothing at once, so no log grows under the caller.
-            self.with_epochs(|epochs, host| epochs.expect_soon(host, group, peer, revoked));
+            self.with_epochs(|epochs, host| epochs.expect_soon(host, group, peer, marked_epoch(revoked)));
         }
         is_behind
+    }
+
+    /// A proposal ranks below its commit, since a suspension can lapse.
+    fn revocation_mark(&mut self, topic: &Topic, proposed: fn(&Epochs, GroupId) -> Option<u64>) -> u64 {
+        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return 0 };
+        if let Some(epoch) = proposed(&self.epochs, group) {
+            return 2 * epoch - 1;
+        }
+        let standing = match self.topics.get(&Topic::Board(group)) {
+            Some(board) => board.standing,
+            None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
+        };
+        standing.map_or(0, |standing| 2 * standing.last_revocation)
     }
 
     /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.

@@ -190,7 +190,7 @@ fn choose_unseen(world: &mut World) -> Choice {
     let votes = Rc::new(RefCell::new(Vec::new()));
     let cast = votes.clone();
     world.tap = Box::new(move |from, to, message| match message {
-        EpochPeerMessage::Accept { .. } => to.relay.index() < 3,
+        EpochPeerMessage::Assents { .. } => to.relay.index() < 3,
         EpochPeerMessage::Vote(vote) => {
             cast.borrow_mut().extend((from == to).then_some(vote.statement.choice));
             false

@@ -49,6 +49,21 @@ fn a_relay_that_never_takes_a_removal_delays_it_only_so_long() {
 }
 
 #[test]
+fn a_removal_is_not_released_on_word_that_came_before_a_write() {
+    let mut world = World::new(3, 6);
+    world.tap = Box::new(|_, _, message| !matches!(message, EpochPeerMessage::Holds { .. }));
+    world.remove(0, 5);
+    assert!(world.run_until(ms(1000), |world| world.devices[0].epoch() == Some(1)));
+    let (group, epoch) = (world.group, newest_epoch(&world, 0));
+    world.request(0, EpochRequest::Carry(vec![epoch.clone()]));
+    for seat in 1..3 {
+        let page = EpochPeerMessage::Epochs { group, epochs: vec![epoch.clone()], newest: 1 };
+        world.at(node(0), |epochs, host| epochs.handle_peer(host, node(seat), page));
+    }
+    assert!(!world.run_until(ms(5000), |world| is_released(&world.devices[0])));
+}
+
+#[test]
 fn a_relay_that_restarts_goes_on_withholding_a_removal() {
     let mut world = World::new(3, 6);
     world.tap = Box::new(|_, to, _| to != node(4));

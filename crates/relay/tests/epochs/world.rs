@@ -11,6 +11,7 @@ use tessellate_relay::epochs::{Access, Caller, Epochs, JobDone};
 use tessellate_storage::MemoryStore;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::peer::Finding;
 use tessellate_wire::record::Record;
 use tessellate_wire::{Clock, Federation, GroupId, Hash, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
 
@@ -260,7 +261,7 @@ impl World {
         call(epochs, host);
         // No user has revoked anything.
         while let Some((check, _)) = epochs.poll_question() {
-            epochs.handle_answer(host, check, true);
+            epochs.handle_answer(host, check, Finding::Agrees);
         }
         while let Some(learned) = epochs.poll_learned() {
             for (session, (caller, is_member)) in host.sessions.clone() {

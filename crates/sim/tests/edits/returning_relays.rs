@@ -115,9 +115,23 @@ fn a_relay_that_has_the_proposal_hands_the_removed_device_nothing_however_late_i
 }
 
 #[test]
-#[should_panic(expected = "the removed device was handed edits")]
 fn a_relay_that_is_only_late_hands_the_removed_device_nothing_after_the_commit() {
     remove_eve_while_relay_4_hears_late(|_| true);
+}
+
+#[test]
+fn a_suspension_that_lapses_uncovers_no_edit_from_after_the_commit() {
+    let (mut world, [ann, _, eve], group) = with_eve_at_relay_4(1);
+    world.tamper(|packet| match &packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) => Fate::Deliver,
+        _ if is_epoch_news_for(packet, relay(4)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let handed = handed_to(&mut world, eve);
+    world.set(ann, group, "secret", "1");
+    world.run_for(ms(15_000));
+    assert_eq!(handed.get(), 0);
 }
 
 #[test]

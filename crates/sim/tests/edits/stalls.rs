@@ -53,6 +53,18 @@ fn with_three_relays_killed() {
 }
 
 #[test]
+fn when_an_editors_removal_is_asked_without_a_majority() {
+    for wait in [0, 300, 1000, 3000] {
+        let mut office = Office::new(2);
+        office.strike(World::kill, &[2, 3, 4]);
+        office.world.run_for(ms(wait));
+        let [admin, editor, ..] = office.devices();
+        office.world.change(admin, office.group, Change::Remove { user: office.world.user(editor) });
+        office.carries_on_for(12);
+    }
+}
+
+#[test]
 fn when_a_disk_is_lost_just_after_three_relays_were_paused() {
     let mut office = Office::new(3);
     office.strike(World::pause, &[2, 3, 4]);

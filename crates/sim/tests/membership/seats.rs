@@ -4,12 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rand::SeedableRng;
+use tessellate_consensus::Assents;
 use tessellate_device::membership::{Change, DeviceStanding, Enrolment, Host, Identity, Role, Status};
 use tessellate_group::{Action, INTENT_WINDOW_EPOCHS, Intent, Keyring, Mail, Member, Revocation};
-use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Setup, World, keys_mail, relay};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::epoch::{
+    Choice, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, PastVote, Promised,
+};
 use tessellate_wire::listing::{Endorses, Listed};
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
@@ -137,6 +140,18 @@ fn neither_a_link_nor_a_members_help_seats_an_outcast() {
     }
 }
 
+/// They still vote.
+fn keep_records_from_relays_3_and_4(world: &mut World) {
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if packet.to.relay() >= Some(relay(3)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+}
+
 #[test]
 fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_revocation() {
     let mut world = world(2);
@@ -148,15 +163,7 @@ fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_r
     world.prefer_relay(ann, relay(0));
     world.prefer_relay(lost, relay(4));
     world.run_for(seconds(20));
-    // Two relays copy no more records, and still vote.
-    world.tamper(|packet| match packet.message {
-        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
-            if packet.to.relay() >= Some(relay(3)) =>
-        {
-            Fate::Drop
-        }
-        _ => Fate::Deliver,
-    });
+    keep_records_from_relays_3_and_4(&mut world);
     lose(&mut world, ann, lost);
     world.mark_stolen(lost);
     collude(&mut world, lost, lost);
@@ -616,4 +623,85 @@ fn a_false_add_that_meets_its_authors_promotion_stalls_nobody() {
     world.await_outcome(bob, promotion).unwrap();
     world.run_for(seconds(10));
     assert!(!is_seated(&mut world, bob, group, thief));
+}
+
+#[test]
+fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat() {
+    let mut world = world(17);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    let link = invite(&mut world, bob, group, Role::Editor);
+    world.kill(bob);
+    world.prefer_relay(ann, relay(0));
+    world.prefer_relay(lost, relay(4));
+    world.run_for(seconds(20));
+    keep_records_from_relays_3_and_4(&mut world);
+    lose(&mut world, ann, lost);
+    world.mark_stolen(lost);
+    collude(&mut world, lost, lost);
+    world.make_liar(relay(2), &[Lie::Equivocate], 1.0);
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { agrees, .. })) =
+            &mut packet.message
+        {
+            *agrees |= packet.from.relay() == Some(relay(2));
+        }
+        Fate::Deliver
+    });
+    let welcomes = count_welcomes(&mut world);
+    accept(&mut world, lost, &link);
+    assert!(!world.run_within(seconds(20), |world| world.is_member(lost, group)), "it got a seat");
+    assert!(welcomes.get() > 0, "it has tried");
+}
+
+/// Relay 4 says that it has voted for the last proposal, with the assents that it has seen if they are enough.
+fn claim_votes_at_relay_4(world: &mut World) -> Rc<Cell<usize>> {
+    let (liar, claims) = (world.signer(relay(4)).clone(), Rc::new(Cell::new(0)));
+    let (counted, mut last, mut seen) = (claims.clone(), None, Assents::default());
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        let Message::Peer(PeerMessage::Epoch(message)) = &mut packet.message else { return Fate::Deliver };
+        match message {
+            EpochPeerMessage::Accept { accept, value } => {
+                last = Some((accept.proposal.clone(), value.clone()))
+            }
+            EpochPeerMessage::Assents { assents, .. } => assents.iter().for_each(|one| seen.add(one.clone())),
+            // Five promises would show that the value was never chosen.
+            EpochPeerMessage::Promise { promise, .. } if promise.relay == relay(3) => return Fate::Drop,
+            EpochPeerMessage::Promise { promise, values, .. } if promise.relay == relay(4) => {
+                let is_earlier = |choice: Choice| choice.ballot < promise.statement.ballot;
+                if let Some((proposal, value)) = last.as_ref().filter(|(one, _)| is_earlier(one.choice)) {
+                    let voted =
+                        vec![PastVote::new(proposal, seen.proof(proposal.choice).unwrap_or_default())];
+                    *promise = liar.sign(Promised { voted, ..promise.statement.clone() });
+                    *values = vec![value.clone()];
+                    counted.set(counted.get() + 1);
+                }
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    claims
+}
+
+#[test]
+fn a_liar_that_claims_a_vote_for_a_members_proposal_gives_an_outcast_no_seat() {
+    let mut world = world(18);
+    let (thief, _) = outcast(&mut world, "revoked");
+    let [eve] = world.add_users();
+    world.prefer_relay(eve, relay(0));
+    let group = world.group_of(eve, &[]);
+    world.run_for(seconds(10));
+    world.mark_stolen(thief);
+    collude(&mut world, eve, thief);
+    let claims = claim_votes_at_relay_4(&mut world);
+    let (stolen, helper) = (identity(&world, thief), identity(&world, eve));
+    let packages = vec![Keyring::new(&stolen, &mut rng(&world)).last_resort().clone()];
+    let add = Action::Add { user: stolen.user(), role: Role::Admin, packages, revocations: Vec::new() };
+    submit(&mut world, eve, &helper, group, add);
+    world.run_for(seconds(30));
+    assert!(!is_seated(&mut world, eve, group, thief));
+    assert!(claims.get() > 0, "the liar has tried");
 }

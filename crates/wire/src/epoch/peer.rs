@@ -116,6 +116,11 @@ pub enum EpochPeerMessage {
         vote: PastVote,
         prepare: Prepare,
     },
+    /// The sender hands nothing more to the devices that this value would remove.
+    Suspended {
+        group: GroupId,
+        value: Hash,
+    },
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -51,6 +51,8 @@ pub struct Audience {
 struct Withheld {
     epoch: u64,
     learned_at: Time,
+    /// The part of the wait that came before the commit.
+    spent: Duration,
     /// From before a restart. Which peers answer is not known yet, so all are awaited.
     is_resumed: bool,
 }

@@ -5,6 +5,7 @@
 //! after its release meets only relays that enforce it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
@@ -14,7 +15,7 @@ use tessellate_wire::{DeviceId, RelayId, Set};
 
 use super::{Group, Host, Withheld};
 use crate::epochs::rows::{self, SeatRow, Welcomes};
-use crate::epochs::timers::{ASK_AGAIN_AFTER, POLL, WITHHOLDING};
+use crate::epochs::timers::{ASK_AGAIN_AFTER, LONGEST_WITHHOLDING, POLL, WITHHOLDING};
 
 /// An epoch takes a while to reach this many listeners, so those who wait for it get a copy first: the
 /// committer, and the authors of its intents.
@@ -44,10 +45,11 @@ impl<H: Host> Group<'_, H> {
 
     pub fn note_learned(&mut self, transition: &Transition) {
         let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
+        let spent = self.spent_on_suspension();
         let (epoch, audience) = (transition.epoch, &mut self.busy.audience);
         audience.moved.extend(moves.map(|change| change.device));
         if transition.revokes() {
-            audience.withheld.push_back(Withheld { epoch, learned_at: self.now, is_resumed: false });
+            audience.withheld.push_back(Withheld { epoch, learned_at: self.now, spent, is_resumed: false });
             rows::WITHHELD.put(self.host.store(), self.id, &(), &audience.withheld[0].epoch);
         }
     }
@@ -61,7 +63,8 @@ impl<H: Host> Group<'_, H> {
 
     /// The node stopped while it was withholding the epochs from `first` on.
     pub fn resume_withholding(&mut self, first: u64) {
-        let resumed = |epoch| Withheld { epoch, learned_at: self.now, is_resumed: true };
+        let resumed =
+            |epoch| Withheld { epoch, learned_at: self.now, spent: Duration::ZERO, is_resumed: true };
         self.busy.audience.holders[self.host.id().relay.index()] = self.newest();
         self.busy.audience.withheld = (first..self.slot()).map(resumed).collect();
     }
@@ -111,7 +114,8 @@ impl<H: Host> Group<'_, H> {
                 || peers().filter(holds).any(|holder| self.audience.heard_by[holder.index()].contains(relay))
         };
         let has_had_time = |relay: RelayId| {
-            waited >= WITHHOLDING + 2 * self.host.lag(self.host.federation().owner(relay, self.id.shard()))
+            let lag = self.host.lag(self.host.federation().owner(relay, self.id.shard()));
+            waited >= (WITHHOLDING + 2 * lag).min(LONGEST_WITHHOLDING - next.spent)
         };
         // However slow their disks are, a crash of them all must not erase it.
         let is_durable = RelayId::ALL.into_iter().filter(holds).count() >= MAJORITY.min(in_touch.len() + 1);

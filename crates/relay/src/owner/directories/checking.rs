@@ -2,7 +2,7 @@
 
 use tessellate_group::{Assumption, Directory};
 use tessellate_storage::Store;
-use tessellate_wire::peer::{DirectoryCheck, DirectoryMessage};
+use tessellate_wire::peer::{DirectoryCheck, DirectoryMessage, Finding};
 use tessellate_wire::{NodeId, Topic, encode};
 
 use crate::owner::Owner;
@@ -34,6 +34,13 @@ impl<S: Store> Owner<S> {
             // The value may have had a vote before the revocation, and then has to be chosen.
             self.carrying.plan(&mut self.shared, check.user);
         }
-        self.tell_own_node(asker, DirectoryMessage::Checked { check, agrees });
+        let finding = if agrees {
+            Finding::Agrees
+        } else if assumptions.iter().any(|(premise, is_true)| *is_true && directory.refutes(premise)) {
+            Finding::Revoked
+        } else {
+            Finding::Disagrees
+        };
+        self.tell_own_node(asker, DirectoryMessage::Checked { check, finding });
     }
 }

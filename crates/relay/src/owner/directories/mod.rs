@@ -22,8 +22,8 @@ impl<S: Store> Owner<S> {
             DirectoryMessage::Check { check, assumptions } => {
                 decode(&assumptions).into_iter().for_each(|assumed| self.start_check(from, check, assumed))
             }
-            DirectoryMessage::Checked { check, agrees } => {
-                self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, agrees))
+            DirectoryMessage::Checked { check, finding } => {
+                self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, finding))
             }
             DirectoryMessage::Carry { user, invited, revocations } => {
                 self.carrying.start_round(&mut self.shared.store, user, invited, revocations)

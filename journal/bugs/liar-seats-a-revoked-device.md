@@ -1,0 +1,25 @@
+# A revoked device could get a seat through a lying relay
+
+**Found by** a model's review of the known bugs at 6dba9c2. The guarantees listed both cases as beyond any design, and they were not. Only the simulator has shown them, since they need a relay that lies.
+
+**How it showed.** In one script two relays had missed a revocation, and a third said that its directory agreed. In the other, a member with changed code proposed the seat, and a liar then claimed to have voted for it. The thief got its seat in both.
+
+**Cause.** Relays [checked directories](../checking-new-seats.md) before the vote, and three were enough. But they assented before any check, and four assents are all that a liar needs to claim a vote. A claimed vote forces the value on the next ballot, where no check may hold it back.
+
+**Fix.** The check moved before the assent, so the assents that every reported vote carries now prove it. Four assents include an honest relay that holds the revocation, and that one refuses. A value that is forced by one relay's vote without assents is checked like a new one.
+
+A relay that cannot check must not stop a group while another is down. So one whose directory merely lacks a record, or gives no answer for half a second, assents after three others. A relay no longer assents to a value that it has not seen, so those that wait for it send it the value.
+
+**Not chosen.**
+
+| Option | Why not |
+|---|---|
+| Signed verdicts kept with each vote | They are a second set of signatures with the same job as the assents, and a change of the stored format. |
+| Check a forced value again if only one promise reports it | A liar that withholds its promise could then stop a group for good after an honest race. |
+| Release the Welcome only after the certificate | A committer that crashes would leave a chosen epoch that nobody can join. |
+| The committer repeats each admin's lookup | It costs a second lookup for every add, and only narrows a race. Relays refuse the seat either way. The thief gets at most 10 s more of history than if the add had committed at once. |
+
+**Cost.** Validation and the assent's write no longer overlap, so a commit takes one validation longer. If two relays are too slow to validate, it waits half a second.
+
+**Tests.** In `crates/sim/tests/membership/seats.rs`: `two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat` and `a_liar_that_claims_a_vote_for_a_members_proposal_gives_an_outcast_no_seat`.
+Our first version of the second failed before and after the fix, because it took any new epoch for the seat. `choose_unseen` in `crates/relay/tests/epochs/recovering.rs` kept two relays from voting by hiding the value, and now hides the assents.
