@@ -268,6 +268,9 @@ impl Link {
         self.slowest_save.note(took, now);
         if self.in_use().is_some_and(|one| took > one.least_round_trip + PING_AFTER + SLACK / 2) {
             self.report(Trouble::Slow, now);
+        } else {
+            // A device that is served does not ping, so no pong would end the last trouble.
+            self.backoff = Backoff::default();
         }
     }
 

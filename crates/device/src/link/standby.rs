@@ -53,8 +53,8 @@ impl Link {
         if self.standby.as_ref().is_some_and(may_be_gain) {
             let mut connection = self.standby.take().expect("checked above");
             // It may have failed together with the relay in use.
-            let predates_trouble = self.in_use().is_some_and(|own| connection.pinged_at < own.heard_at);
-            if predates_trouble || now - connection.pinged_at > STEP_WITHIN {
+            let predates_trouble = self.in_use().is_some_and(|own| connection.answered_ping < own.heard_at);
+            if predates_trouble || now - connection.answered_ping > STEP_WITHIN {
                 connection.ask_anew(now);
             }
             self.candidates.push(connection);

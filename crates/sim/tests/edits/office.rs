@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_device::EditId;
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Place, World, ms, relay};
 use tessellate_wire::{GroupId, RelayId, Time};
 
 use crate::team;
@@ -31,6 +31,12 @@ impl Office {
 
     pub fn strike(&mut self, fault: Fault, seats: &[usize]) {
         seats.iter().for_each(|seat| fault(&mut self.world, relay(*seat)));
+    }
+
+    /// Leaves the editors with only these relays.
+    pub fn cut_off_with(&mut self, seats: &[usize]) {
+        let relays = seats.iter().map(|seat| relay(*seat).into());
+        self.world.partition(&self.devices().map(Place::from).into_iter().chain(relays).collect::<Vec<_>>());
     }
 
     /// Types for so many seconds. Returns the longest that any editor went with nothing saved.

@@ -11,7 +11,7 @@ use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
 
 use crate::office::{ALL, Fault, Office};
-use crate::{cut_from_peers, meter, relay_of};
+use crate::{cut_from_peers, meter, move_to, relay_of};
 
 #[test]
 fn after_all_relays_were_gone() {
@@ -129,8 +129,7 @@ fn after_ten_kills_in_quick_succession() {
 /// The editors can reach only this relay for 12 s. Returns how long an edit stayed unseen then, and after the heal.
 fn cut_off_with(seat: usize, seed: u64) -> [Duration; 2] {
     let mut office = Office::new(seed);
-    let side: Vec<_> = office.devices().map(Place::from).into_iter().chain([relay(seat).into()]).collect();
-    office.world.partition(&side);
+    office.cut_off_with(&[seat]);
     let unseen = office.longest_unseen(12);
     office.world.heal();
     [unseen, office.longest_unseen(5)]
@@ -142,6 +141,35 @@ fn when_a_cut_to_one_relay_heals() {
         let [_, unseen] = cut_off_with(seat, 0);
         assert!(unseen < Duration::from_secs(3), "{unseen:?} with relay {seat}");
     }
+}
+
+#[test]
+fn a_second_cut_is_met_as_quickly_as_the_first() {
+    let mut office = Office::new(0);
+    office.cut_off_with(&[3]);
+    office.longest_stall(6);
+    office.world.heal();
+    office.carries_on_for(10);
+    office.cut_off_with(&[]);
+    office.devices().into_iter().for_each(|device| _ = office.world.take_traffic(device));
+    office.longest_stall(3);
+    let dials = office.devices().map(|device| office.world.take_traffic(device).dials);
+    assert!(dials.iter().all(|dials| *dials >= 3), "the editors dialled {dials:?} relays");
+}
+
+#[test]
+fn nobody_moves_to_a_standby_that_was_cut_off_too() {
+    let mut office = Office::new(3);
+    // With a longer round trip, the standby is asked for a second opinion before the silence counts.
+    for (device, seat) in office.devices().into_iter().zip([1, 0, 4, 0, 2]) {
+        move_to(&mut office.world, device, relay(seat));
+    }
+    office.carries_on_for(30);
+    let relays = |office: &Office| office.devices().map(|device| relay_of(&office.world, device));
+    let before = relays(&office);
+    office.cut_off_with(&[]);
+    office.longest_stall(3);
+    assert_eq!(relays(&office), before);
 }
 
 /// A known issue: the furthest editor needs 1.5 s to reach the last relay on its list, and then six round trips.
