@@ -309,6 +309,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Stalls
 
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
+- [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - **Partly open:** [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
@@ -402,6 +403,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Leaving a board while it was saving lost the work](bugs/app-leaving-lost-work.md)
 - [Screens dropped typing, or said what was not so](bugs/app-screens.md)
 - [Undo of a deletion brought back what others had changed or deleted](bugs/app-undo-brought-back-others-deletions.md)
+- [With storage full, the app restarted the device every 2 s](bugs/clients-full-storage-restart-loop.md)
 - [Undo of an Alt-drag split another user's shape](bugs/app-alt-drag-moved-original.md)
 - [What the context menu did to many shapes was not saved](bugs/app-context-menu-not-saved.md)
 

@@ -60,25 +60,43 @@ test('a board that is left by Back or by its link stays open until its work is o
   await hasPictures(bo);
 });
 
-test('with storage full the user is told, is asked before leaving, and loses nothing once there is room', async () => {
+async function arriveWithQuota(quotaSize: number) {
   // Chromium remembers how much room a database has, so the quota is set before there is one.
   const visitor = await world.visitor(join(WEB, 'app'));
   const url = await visitor.line.reroute(visitor.url);
   const { origin } = new URL(url);
   const session = await visitor.context.newCDPSession(await visitor.context.newPage());
   await visitor.context.route('**/service-worker.js', (route) => route.abort());
-  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 << 20 });
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize });
   const cy = await Person.enter({ ...visitor, url }, 'Cy', link);
   await cy.sees('Saved');
+  return { cy, visitor, makeRoom: () => session.send('Storage.overrideQuotaForOrigin', { origin }) };
+}
+
+test('with storage full the user is told, is asked before leaving, and loses nothing once there is room', async () => {
+  const { cy, visitor, makeRoom } = await arriveWithQuota(1 << 20);
   await pasteNoise(cy, AT, 700);
   await cy.sees(/This browser cannot store any more/);
   await cy.type('Kept');
   await cy.page.getByRole('link', { name: 'Your boards' }).click();
   await question(cy).waitFor();
-  await session.send('Storage.overrideQuotaForOrigin', { origin });
+  await makeRoom();
   await isHome(cy);
   await bo.seesNotes('Kept');
   await hasPictures(bo);
+  await visitor.context.close();
+});
+
+test('pictures that do not fit in the storage keep no other work from going out', async () => {
+  const { cy, visitor } = await arriveWithQuota(1 << 20);
+  visitor.line.cut();
+  for (let count = 0; count < 3; count++) await pasteNoise(cy, [990, 130], 700);
+  await cy.sees(/This browser cannot store any more/);
+  await cy.type('Kept');
+  // Slow enough that no connection is made between two tries that are 2 s apart.
+  visitor.line.delayMs = 300;
+  visitor.line.mend();
+  await bo.seesNotes('Kept');
   await visitor.context.close();
 });
 

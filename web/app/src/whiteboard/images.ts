@@ -10,6 +10,7 @@ import type { Board, TessellateProvider } from 'tessellate-sync';
 import type * as Y from 'yjs';
 
 const RETRY_AFTER_MS = 2000;
+const LONGEST_RETRY_MS = 60_000;
 /** Excalidraw's own limit for a picture's longer side. */
 const MAX_PIXELS = 1440;
 const MAX_MEGABYTES = 20;
@@ -77,7 +78,9 @@ export function bindImages(
   /** Files that this page has read from the board or given to it. */
   const onBoard = new Set<string>();
   /** By file id for storing, and by attachment for loading. */
-  const [started, failed] = [new Set<string>(), new Set<string>()];
+  const started = new Set<string>();
+  const failures = new Map<string, number>();
+  const removed = new Set<string>();
   /** Attachments that have not come soon, so that the file's next one is tried too. */
   const slow = new Set<string>();
   /** Images' shapes that the document has, or had before they were erased. */
@@ -88,10 +91,14 @@ export function bindImages(
   const start = (key: string, work: () => Promise<void>) => {
     if (started.has(key)) return;
     started.add(key);
-    work().catch(() => {
-      failed.add(key);
+    work().catch((error: unknown) => {
+      const earlier = failures.get(key) ?? 0;
+      failures.set(key, earlier + 1);
+      if (/has been removed/.test(String(error))) removed.add(key);
       transfer();
-      setTimeout(() => started.delete(key) && transfer(), RETRY_AFTER_MS);
+      // A file that does not fit restarts the device, which can make room only if it has time to send its work.
+      const wait = Math.min(RETRY_AFTER_MS * 2 ** earlier, LONGEST_RETRY_MS);
+      setTimeout(() => started.delete(key) && transfer(), wait);
     });
   };
 
@@ -143,8 +150,8 @@ export function bindImages(
         isUnstored ||= provider.writable && isBeingStored(api, doc, visit, element);
         for (const image of stored.get(id) ?? []) {
           start(image.attachment, () => load(id, image));
-          isMissing ||= !failed.has(image.attachment);
-          if (!failed.has(image.attachment) && !slow.has(image.attachment)) break;
+          isMissing ||= !removed.has(image.attachment);
+          if (!failures.has(image.attachment) && !slow.has(image.attachment)) break;
         }
       } else if (provider.writable && (!onBoard.has(id) || isBeingStored(api, doc, visit, element))) {
         isUnstored = true;
