@@ -1,17 +1,31 @@
-# Open: crafted updates leave items in different orders
+# Some updates left items in different orders
 
-**Found by** the developers, while they [fuzzed sequences of updates](merge-nested-types-crash.md). It takes a writer with changed code.
+**Found by** the developers, while they [fuzzed sequences of updates](merge-nested-types-crash.md).
 
-**How it shows.** Six letters are enough. Members store the same bytes, and their documents show the letters in different orders.
+**How it showed.** Members stored the same bytes, and their documents showed the letters in different orders. We thought that it took changed code. But three plain Yjs documents that edit, undo and redo in nested types differed in 22 of 6,000 random histories.
 
-**Cause.** Yjs converges only if an item's two neighbours were next to each other for its author. A crafted item can name any two, and where it lands then depends on what has arrived before it.
+**Cause.** Yjs converges only if an item's two neighbours were next to each other for its author. We had believed that telling this takes the order of the whole sequence. It takes only the tree of left neighbours.
+A model of Yjs's algorithm, with any neighbours, gave different orders in 258 of 40,000 small cases, and in none once the second kind below was left out.
 
-**What we considered.** Nothing was built.
+| The right neighbour is | What goes wrong | Documents are told of |
+|---|---|---|
+| The left one, or earlier in the same run of typing | A library cuts the run at both, and takes the wrong piece for the left one. That depends on how the run was cut before. | None |
+| A descendant of a sibling that the item would pass | The item stops among those of the sibling's descendants that have arrived. | That sibling |
 
-| Option | Where it stops |
+**Fix.** The gate keeps each run's left neighbour and depth (`document/lineage.rs`), and gives documents the other right neighbour. Stores, snapshots and exports keep the original. A document's own copy of such an item is not refused as a rival.
+A native document is also filled afresh if a gap that was given up is filled, since an author's items then come out of order.
+
+**Failed attempt.** We first withheld such items, like others that no document writes. Before that landed, we ran the rule over 555,751 items from plain Yjs. It caught 431, since Yjs's undo can name one item as both neighbours.
+Withholding them would have hidden restored text, and refused the undo. All 15 histories that differed among 4,000 had such an item.
+
+| Other option | Why not |
 |---|---|
-| Withhold such an item | Telling one takes the order of the whole sequence, which the core does not keep. It would have to repeat Yjs's algorithm for every edit. |
 | Ignore every right neighbour | Honest text would come out in another order than its author sees. |
-| Fill documents afresh, as after [rivals](signing-twice.md) | That needs the same test to know when, and Yjs and `yrs` may still merge one update in different orders. |
+| Fill documents afresh, as after [rivals](signing-twice.md) | Every later edit in that text would need it again. |
+| Mend the stored copy | Pieces of a block would be mended or not by what else had arrived, and then be rivals. |
 
-**Test.** `crafted_neighbours_leave_letters_in_one_order` in `crates/fuzz/tests/update_sequences.rs`, which is expected to fail.
+**Limit.** The author's own document has merged the item as it wrote it. Its place there could differ only through an insertion at the same spot at the same time, until the board is next opened.
+
+**Tests.** `crafted_neighbours_leave_letters_in_one_order` in `crates/fuzz/tests/update_sequences.rs`, and two in `document/tests.rs`.
+
+**Cost.** About 100 bytes of memory for each run of typing or of array items in an open board, and a few lookups for each block. Keys of maps cost nothing.

@@ -182,25 +182,56 @@ fn rival_copies_make_the_same_board_in_any_order_and_grouping() {
     }
 }
 
-/// No document would name neighbours that have others between them, and Yjs's order then depends on the arrival.
+fn text_of(document: &YrsDocument) -> String {
+    document.doc().get_or_insert_text("text").get_string(&document.doc().transact())
+}
+
+/// No document would name neighbours that have others between them, and Yjs's order could depend on the arrival.
+/// `FUZZ_ORDERS_TO` names a file for each text and what is passed on, to give Yjs the same.
 #[test]
-#[should_panic(expected = "the texts differ")]
 fn crafted_neighbours_leave_letters_in_one_order() {
-    for seed in 0..200 {
+    let rounds: u64 = std::env::var("FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
+    let mut file = std::env::var_os("FUZZ_ORDERS_TO").map(|path| File::create(path).unwrap());
+    for seed in 0..5000 * rounds {
         let (rng, mut crafter) = (&mut Rng::seed_from_u64(seed), Crafter::default());
-        crafter.push(0, 0, &encode(&(1u8, "text")), (4, encode("ab"), 2));
-        for letter in ["c", "d", "e", "f"] {
-            let neighbours = [(); 2].map(|()| *crafter.ids.choose(rng).unwrap());
-            crafter.push(rng.random_range(0..3), 0xc0, &encode(&neighbours), (4, encode(letter), 1));
+        let mut letters = ('a'..='z').chain('A'..='Z');
+        for _ in 0..rng.random_range(3..16) {
+            let [left, right] =
+                [(); 2].map(|()| crafter.ids.choose(rng).copied().filter(|_| rng.random_ratio(4, 5)));
+            let (flags, anchor) = match (left, right) {
+                (Some(left), Some(right)) => (0xc0, encode(&(left, right))),
+                (Some(left), None) => (0x80, encode(&left)),
+                (None, Some(right)) => (0x40, encode(&right)),
+                (None, None) => (0, encode(&(1u8, "text"))),
+            };
+            let text: String = letters.by_ref().take(rng.random_range(1..4)).collect();
+            crafter.push(rng.random_range(0..3), flags, &anchor, (4, encode(&text), text.len() as u32));
+            if rng.random_ratio(1, 5) {
+                let (client, clock) = *crafter.ids.choose(rng).unwrap();
+                crafter.updates.push(encode(&(0u8, 1u8, client, 1u8, clock, 1u8)));
+            }
         }
-        let [one, other] = [(); 2].map(|()| {
-            let (mut state, mut document) = (BoardState::default(), YrsDocument::new(8));
+        let texts = [(); 3].map(|()| {
+            let (mut state, mut passed) = (BoardState::default(), Vec::new());
+            let opened_after = rng.random_range(0..2 * crafter.updates.len());
             crafter.updates.shuffle(rng);
-            crafter.updates.iter().for_each(|update| state.add(update.clone().into()).unwrap());
-            state.take_showable().iter().for_each(|update| document.apply(update).unwrap());
-            document.doc().get_or_insert_text("text").get_string(&document.doc().transact())
+            for (index, update) in crafter.updates.iter().enumerate() {
+                state.add(update.clone().into()).unwrap();
+                passed.extend(state.take_showable());
+                if index == opened_after {
+                    passed = vec![state.show_afresh()];
+                }
+            }
+            let mut document = YrsDocument::new(8);
+            passed.iter().for_each(|update| document.apply(update).unwrap());
+            if let Some(file) = &mut file {
+                let line =
+                    passed.iter().fold(text_of(&document), |line, update| line + " " + &hex::encode(update));
+                writeln!(file, "{line}").unwrap();
+            }
+            text_of(&document)
         });
-        assert_eq!(one, other, "the texts differ");
+        assert!(texts.iter().all(|text| *text == texts[0]), "seed {seed}: the texts differ: {texts:?}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a document is given of a board's updates: each block once, after all that it builds on, and no content that
-//! the [rules of nesting](super::nesting) forbid. Every library gets the same, whatever it would make of the rest.
+//! the [rules of nesting](super::nesting) forbid, and with [neighbours that fix its place](super::lineage).
+//! Every library gets the same, whatever it would make of the rest.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use super::BadUpdate;
 use super::block::{Block, Content, Detail};
 use super::ids::{Id, IdSet, Ids};
+use super::lineage::Lineage;
 use super::nesting::{Position, Positions, Ruling, rule_on};
 use super::reader::{Piece, Reader};
 use super::union::Union;
@@ -15,6 +17,7 @@ use super::union::Union;
 #[derive(Default)]
 pub(super) struct Gate {
     passed: Positions,
+    lineage: Lineage,
     /// By an id that they need: blocks, each as an update.
     waiting: BTreeMap<Id, Vec<Vec<u8>>>,
     /// Ids that are not waited for merely because their author's later ones follow them.
@@ -74,6 +77,18 @@ impl Gate {
         self.retry(freed)
     }
 
+    /// Whether some of these ids were given up, and have yet to come.
+    pub fn has_forgone(&self, ids: Ids) -> bool {
+        self.forgone.pieces(ids).any(|(ids, is_forgone)| is_forgone && !self.has_passed(ids.first()))
+    }
+
+    /// With the neighbours that documents have been told of, and that their own copies therefore name.
+    pub fn with_shown_neighbours(&self, update: &[u8]) -> Result<Vec<u8>, BadUpdate> {
+        let mut union = Union::of([update])?;
+        union.blocks.iter_mut().for_each(|block| *block = self.lineage.as_shown(*block));
+        Ok(union.encode())
+    }
+
     pub fn has_passed(&self, id: Id) -> bool {
         self.passed.get(id).is_some()
     }
@@ -86,7 +101,13 @@ impl Gate {
 
     fn admit<'a>(&mut self, update: &'a [u8], freed: &mut Vec<Vec<u8>>) -> Sorted<'a> {
         let is_forgone = |id: Id| self.forgone.overlaps(id.into());
-        let sorted = sort_out(update, &Positions::default(), &mut self.passed, is_forgone);
+        let mut sorted = sort_out(update, &Positions::default(), &mut self.passed, is_forgone);
+        for block in &mut sorted.ready {
+            if self.passed.get(block.ids.first()).is_some_and(Position::is_in_sequence) {
+                let shown = self.lineage.admit(*block);
+                sorted.is_altered |= shown.anchor != std::mem::replace(block, shown).anchor;
+            }
+        }
         sorted.ready.iter().for_each(|block| self.free(block.ids, freed));
         for (needed, block) in &sorted.waiting {
             let alone = Union { blocks: vec![*block], ..Union::default() };

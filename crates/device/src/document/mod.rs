@@ -9,6 +9,7 @@ mod digest;
 mod gate;
 mod ids;
 mod json;
+mod lineage;
 #[cfg(feature = "yrs")]
 mod mending;
 #[cfg(feature = "yrs")]

@@ -59,6 +59,10 @@ impl Position {
         self.slot().is_some_and(|slot| slot.holds == Holds::OneValue)
     }
 
+    pub fn is_in_sequence(self) -> bool {
+        self.slot().is_some_and(|slot| slot.holds != Holds::OneValue)
+    }
+
     fn slot(self) -> Option<Slot> {
         match self {
             Position::Nowhere => None,

@@ -59,6 +59,8 @@ impl BoardState {
             if self.held.overlaps(ids) {
                 self.rivals.note_repeat(self.updates.len());
             }
+            // Only a library that cannot split pairs has shown the author's later items, and it puts these ahead of them.
+            self.has_split_pair |= self.gate.has_forgone(ids);
             self.held.insert(ids);
             self.missing.remove(ids);
             let later = Ids { start: self.held.unbroken(ids.client), end: u32::MAX, ..ids };
@@ -122,7 +124,7 @@ impl BoardState {
         true
     }
 
-    /// Whether the updates that were added since the last call may have split a surrogate pair.
+    /// Whether the updates that were added since the last call may have split a surrogate pair, or filled a gap.
     pub fn take_split(&mut self) -> bool {
         std::mem::take(&mut self.has_split_pair)
     }
@@ -156,7 +158,10 @@ impl BoardState {
     /// Refuses an edit that uses an id of the board for something else. It could displace what is there.
     pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
         let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
-        match is_repeat && Union::gather([&self.encode()[..], update], 1)?.1.last_rival.is_some() {
+        let shown = |update: &[u8]| self.gate.with_shown_neighbours(update);
+        match is_repeat
+            && Union::gather([&shown(&self.encode())?[..], &shown(update)?], 1)?.1.last_rival.is_some()
+        {
             true => {
                 Err("the board has other content under its ids, since two documents have shared a client id"
                     .into())

@@ -300,3 +300,55 @@ fn an_edit_is_not_shown_before_its_authors_earlier_one_that_waits() {
     view.apply(&missing).unwrap();
     assert_eq!(shown(view.doc()), shown(second.doc()));
 }
+
+/// A rival would cost every member a fresh reading of the board, and its author a refusal.
+#[test]
+fn honest_updates_and_copies_are_never_taken_for_rivals_or_refused() {
+    for seed in 0..500 {
+        let mut rng = Rng::seed_from_u64(seed);
+        let (edits, copies, _) = history(&mut rng);
+        let mut in_order = BoardState::default();
+        for edit in &edits {
+            assert_eq!((in_order.check(edit), in_order.check_ids(edit)), (Ok(()), Ok(())), "seed {seed}");
+            in_order.add(edit.clone().into()).unwrap();
+        }
+        assert!(copies.iter().all(|copy| in_order.check_ids(copy).is_ok()), "seed {seed}");
+        let mut updates = [edits, copies, vec![in_order.encode()]].concat();
+        updates.shuffle(&mut rng);
+        let mut state = BoardState::default();
+        for update in updates {
+            state.add(update.into()).unwrap();
+            assert!(!state.take_rivals(), "seed {seed}");
+            if !state.may_have_rivals() && rng.random_ratio(1, 8) {
+                state.fold();
+            }
+        }
+    }
+}
+
+/// Yjs's undo can name one item as both neighbours.
+#[test]
+fn an_item_between_one_neighbour_and_itself_follows_it_and_a_documents_copy_of_it_is_no_rival() {
+    let (typed, restored) =
+        (first_block(4, "text", &with_length("ab")), [1, 1, 8, 0, 0xc4, 7, 1, 7, 1, 1, b'c', 0]);
+    let mut state = state_of(&[&typed]);
+    assert_eq!(state.check(&restored), Ok(()));
+    state.add(restored.to_vec().into()).unwrap();
+    let view = view_of(&state.show_afresh());
+    assert_eq!(shown(view.doc())[2], "abc".into());
+    let copy = view.doc().transact().encode_diff_v1(&StateVector::default());
+    assert_eq!((state.check_ids(&copy), state.news_in(&copy)), (Ok(()), Ok(None)));
+}
+
+#[test]
+fn a_document_is_filled_afresh_if_a_gap_that_was_given_up_is_filled() {
+    let first = first_block(4, "text", &with_length("a"));
+    let mut second = first_block(4, "text", &with_length("b"));
+    second[3] = 1;
+    let mut state = state_of(&[&second]);
+    assert!(state.forgo_gaps() && !state.take_split());
+    for is_new in [true, false] {
+        state.add(first.clone().into()).unwrap();
+        assert_eq!(state.take_split(), is_new);
+    }
+}
