@@ -38,6 +38,8 @@ pub(crate) struct Feed {
     pub conflicts: usize,
     /// The logs that they were in.
     pub contradicted: Set<LogId>,
+    /// Where the last page of this session ended, in each log that it had.
+    paged_to: Heads,
 }
 
 impl Feed {
@@ -53,6 +55,7 @@ impl Feed {
             splices: Vec::new(),
             conflicts: 0,
             contradicted: Set::default(),
+            paged_to: Heads::new(),
             fetch: Exchange::for_page(),
             page_size: PageSize::default(),
         }
@@ -60,7 +63,7 @@ impl Feed {
 
     /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
-        (self.target, self.conflicts, self.contradicted) = Default::default();
+        (self.target, self.conflicts, self.contradicted, self.paged_to) = Default::default();
         self.fetch = Exchange::for_page();
     }
 
@@ -146,8 +149,18 @@ impl Feed {
     /// Also returns whether every run fitted. If not, the relay has trimmed what the cursor needs.
     pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
         let mut arrivals = Vec::new();
+        let has_two_stories = |run: &Run| {
+            let end = head_of(&self.paged_to, run.log);
+            end.position == run.after.position && end != run.after
+        };
+        if runs.iter().any(has_two_stories) {
+            // Nothing explains that, and a page can take seconds.
+            self.conflicts = usize::MAX;
+        }
         let misfits = runs.iter().filter(|run| !self.read(run, &mut arrivals)).count();
         let paged = arrivals.len();
+        self.paged_to = self.cursor.heads();
+        self.paged_to.retain(|(log, head)| arrivals.iter().rev().any(|it| it.place == (*log, head.position)));
         self.early.retain(|run| self.cursor.read(&self.topic, run, &mut arrivals) == Err(Relation::Ahead));
         self.splices.retain(|place| self.cursor.has_read(*place) && !self.cursor.is_confirmed(*place));
         for Arrival { place, .. } in &arrivals[paged..] {
@@ -202,7 +215,7 @@ impl Feed {
             self.cursor.step_back(log, head);
         }
         (self.has_retreated, self.has_conflicted) = (true, true);
-        self.conflicts += 1;
+        self.conflicts = self.conflicts.saturating_add(1);
         self.contradicted.insert(log);
     }
 

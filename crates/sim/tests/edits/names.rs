@@ -303,3 +303,32 @@ fn a_relay_starts_no_log_at_a_peers_base_for_a_story_that_it_holds() {
     await_key(&mut world, ann, group, "pulled");
     assert!(logs_at(&mut world, relay(0), group).iter().all(|(log, _)| !log.is_graft()));
 }
+
+/// Each page fits, and only the next shows that it was spoilt. On a slow link each takes seconds.
+#[test]
+fn a_reader_leaves_a_relay_whose_page_does_not_follow_its_last_one() {
+    let mut world = World::new(1);
+    let (writers, group) = team::<4>(&mut world);
+    writers.into_iter().for_each(|writer| write(&mut world, writer, group, 100));
+    let cat = add_member(&mut world, writers[0], group, 4, Role::Viewer);
+    world.distrust(relay(4));
+    let pages = Rc::new(Cell::new(0));
+    let count = pages.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Board(_), runs, .. }) = &mut packet.message
+            && (packet.from.relay(), packet.to) == (Some(relay(4)), cat.into())
+        {
+            count.set(count.get() + 1);
+            for run in runs {
+                let first = run.records.iter().next().unwrap();
+                run.records = [first, first].into_iter().collect();
+            }
+            return Fate::Delay(ms(400));
+        }
+        Fate::Deliver
+    });
+    world.open(cat, group);
+    world.run_until("it is synced", |world| world.device(cat).board_status(group).is_synced);
+    assert_eq!(world.board(cat, group).len(), 400);
+    assert!(pages.get() <= 3, "it has read {} spoilt pages", pages.get());
+}
