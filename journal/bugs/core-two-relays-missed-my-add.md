@@ -9,6 +9,6 @@ A model tester of 6dba9c2 found it, while testing the core. Two relays were down
 **Options.** Every newcomer could fetch them. But the epoch that adds 2,000 devices has megabytes, and each would download it. With one relay missing, any two include one that knows the member.
 The Welcome alone will not do, because a relay enters epochs in order and needs their bodies.
 
-**Test.** `space::a_member_saves_edits_at_two_relays_that_missed_its_add`.
+**Test.** `stale_relays::a_member_saves_edits_at_two_relays_that_missed_its_add`.
 
-**Cost.** Up to 16 epochs for each device that joins during such an outage. Relays that have missed more than 16 still wait for a third or for an older member.
+**Cost.** Up to 16 epochs for each device that joins during such an outage. Since a [later fix](fixcore-carry-with-one-node-down.md) it fetches just those that the two have missed, however many.

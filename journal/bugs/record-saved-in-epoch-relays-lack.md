@@ -10,6 +10,6 @@ A model tester found it, while checking a record of clients' requests against th
 
 **Options.** Holding edits back until the relay confirms the epochs would give a liar one more way to hold them up.
 
-**Test.** `space::an_edit_that_two_stale_relays_have_saved_can_be_read_there_without_its_author`.
+**Test.** `stale_relays::an_edit_that_two_stale_relays_have_saved_can_be_read_there_without_its_author`.
 
-**Cost.** A device stores up to 240 more epochs of a group, until its first epoch after the outage. Epochs past the 256 KiB follow as the relay takes them. Relays that have missed more than it keeps cannot be helped, as the guarantees say.
+**Cost.** A device stores up to 240 more epochs of a group, until its first epoch after the outage. Epochs past the 256 KiB follow as the relay takes them. A [later fix](fixcore-carry-with-one-node-down.md) has done away with both numbers.

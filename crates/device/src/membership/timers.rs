@@ -23,6 +23,8 @@ pub const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 pub const REFILL_DELAY: Duration = Duration::from_secs(10);
 /// After a rumour of an epoch has come to nothing: those from its source stop the device from sealing again.
 pub const SCEPTICISM: Duration = Duration::from_secs(600);
+/// The relay still lacks epochs: edits stop waiting if those were carried to it, and otherwise another relay is tried.
+pub const GAP_CLOSED_WITHIN: Duration = Duration::from_secs(2);
 /// A directory that a committer has vetted with is asked for again, since a device may have been revoked meanwhile.
 pub const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A device that is locked out and has been given no new leaf resets the group.

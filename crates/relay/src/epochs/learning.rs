@@ -349,6 +349,7 @@ impl<H: Host> Group<'_, H> {
             let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value, hears };
             self.host.send_when_synced(peer, holds);
         }
+        self.review_scarce();
         self.review_pool();
         self.note_epoch(newest.ballot);
         self.touch();

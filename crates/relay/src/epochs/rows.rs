@@ -28,6 +28,8 @@ pub const HORIZONS: GroupTable<(), Horizon> = GroupTable::new(Table::Horizons);
 pub const INTENTS: GroupTable<IntentId, (u64, Bytes)> = GroupTable::new(Table::Intents);
 /// The last epoch in which each device lost the right to write.
 pub const LOSSES: GroupTable<DeviceId, u64> = GroupTable::new(Table::Losses);
+/// The first epoch that four relays are not known to hold, while there is one.
+pub const SCARCE: GroupTable<(), u64> = GroupTable::new(Table::Scarce);
 pub const SEATS: GroupTable<DeviceId, SeatRow> = GroupTable::new(Table::Seats);
 /// The first epoch that devices may not be told of yet, while there is one that takes rights away.
 pub const WITHHELD: GroupTable<(), u64> = GroupTable::new(Table::Withheld);

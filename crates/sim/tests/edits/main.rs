@@ -40,6 +40,7 @@ mod signing_twice;
 mod slow_repair;
 mod snapshots;
 mod space;
+mod stale_relays;
 mod stalls;
 mod stand_ins;
 mod starved_majorities;

@@ -131,3 +131,26 @@ fn a_viewer_supplies_what_only_it_holds_once_it_is_made_an_editor() {
     await_key(&mut world, ann, group, "key");
     assert!(fetch(&mut world, ann, group, blob) == Some(content(1)), "an attachment is lost");
 }
+
+fn edit_after_later_changes(changes: usize) -> (bool, bool) {
+    let (mut world, [ann, bob, _], group, ()) = restore_after(|world, [ann, bob, viewer], group| {
+        [bob, viewer].into_iter().for_each(|device| world.kill(device));
+        (0..changes).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    });
+    world.run_for(Duration::from_secs(10));
+    [ann, bob].into_iter().for_each(|device| world.start(device));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(60));
+    let is_in_step = world.device(ann).membership().is_in_step(group);
+    assert_eq!(
+        world.is_saved(edit),
+        world.board(bob, group).contains_key("key"),
+        "it is saved and unreadable"
+    );
+    (world.is_saved(edit), is_in_step)
+}
+
+#[test]
+fn an_edit_is_saved_only_if_its_author_can_hand_back_the_epochs_that_lead_to_its_key() {
+    assert_eq!([20, 70].map(edit_after_later_changes), [(true, true), (false, false)]);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tessellate_device::membership::{Change, Role};
+use tessellate_device::membership::Change;
 use tessellate_device::{EditId, EditState, Event};
 use tessellate_sim::{Dev, Fate, Setup, World, ms, relay};
 use tessellate_wire::device::Request;
@@ -290,52 +290,6 @@ fn a_restart_stores_no_copy_while_a_third_receipt_is_only_late() {
     world.open(ann, group);
     world.run_for(ms(5_000));
     assert_eq!(records_at(&mut world, 0, topic), chunks, "chunks are stored again");
-}
-
-#[test]
-fn a_member_saves_edits_at_two_relays_that_missed_its_add() {
-    let mut world = World::new(1);
-    let ([ann], group) = team(&mut world);
-    let [bob] = world.add_users();
-    (3..5).for_each(|seat| world.kill(relay(seat)));
-    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
-    world.run_until("it has joined", |world| world.is_member(bob, group));
-    world.open(bob, group);
-    world.run_for(ms(5_000));
-    world.kill(ann);
-    (0..3).for_each(|seat| world.kill(relay(seat)));
-    (3..5).for_each(|seat| world.start(relay(seat)));
-    assert!(save(&mut world, bob, group, "1"), "the newcomer's edit is not saved");
-}
-
-#[test]
-fn an_edit_that_two_stale_relays_have_saved_can_be_read_there_without_its_author() {
-    read_an_edit_at_two_stale_owners(1);
-}
-
-/// An open bug: the device takes the two relays for present, since their other nodes answer.
-#[test]
-#[should_panic(expected = "it cannot be read")]
-fn an_edit_can_be_read_at_two_relays_whose_owners_alone_were_down() {
-    read_an_edit_at_two_stale_owners(2);
-}
-
-fn read_an_edit_at_two_stale_owners(nodes: usize) {
-    let mut world = World::with(Setup { owners: [1, 1, 1, nodes, nodes], ..Setup::new(1) });
-    let ([ann, bob], group) = team(&mut world);
-    world.kill(bob);
-    (3..5).for_each(|seat| world.kill(world.federation().owner(relay(seat), group.shard())));
-    (0..30).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
-    (0..3).for_each(|seat| world.kill(relay(seat)));
-    (3..5).for_each(|seat| world.start(relay(seat)));
-    assert!(save(&mut world, ann, group, "1"));
-    world.kill(ann);
-    world.start(bob);
-    world.open(bob, group);
-    assert!(
-        world.run_within(MINUTE, |world| world.board(bob, group).contains_key("key")),
-        "it cannot be read"
-    );
 }
 
 /// Three relays are down or full for minutes, while writers make a call or two and restart. At rest, a relay may

@@ -161,6 +161,11 @@ pub enum EpochReply {
     Doubted(Hash),
     /// No epoch up to this one is withheld any more.
     Released(u64),
+    /// Two relays are out of touch, and may lack the epochs from `first` on. It comes before a Welcome, and before
+    /// the answer that there is no newer epoch.
+    Scarce {
+        first: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -10,13 +10,15 @@ use tessellate_wire::codec::size_of;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::limits::MAX_CARRIED_EPOCHS;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
-use super::replica::kept_epoch;
+use super::kept_epochs::{LATEST_EPOCHS, kept_epoch};
 use super::rumours::{Rumours, Source};
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
+use crate::membership::timers::GAP_CLOSED_WITHIN;
 use crate::membership::{Host, Status};
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
@@ -40,24 +42,38 @@ pub(super) struct CatchUp {
     pub fetched_at: Option<Time>,
     /// The newest epoch carried to the relay in this session.
     carried: Option<u64>,
+    /// Edits wait meanwhile, since nobody could read one that is saved without its epoch.
+    gap: Option<Gap>,
     /// The relays that have dropped the next epoch, with the checkpoint if they have sent it.
     pub checkpoints: Offers<Option<Box<Seating>>>,
     /// Those of them that say the device has no seat.
     pub removals: Offers<()>,
 }
 
+/// The relay lacks epochs that have not been carried to it.
+struct Gap {
+    /// The device has them, and sends them once the relay has taken those before.
+    can_fill: bool,
+    retry: Retry,
+}
+
 impl CatchUp {
+    pub fn is_relay_behind(&self) -> bool {
+        self.gap.is_some()
+    }
+
     pub fn is_behind(&self) -> bool {
         self.offer.is_some() || self.rumours.is_any_believed()
     }
 
     pub fn may_seal(&self) -> bool {
-        !self.is_behind() || self.offer.is_none() && self.denials.len() >= MAJORITY
+        self.gap.is_none() && (!self.is_behind() || self.offer.is_none() && self.denials.len() >= MAJORITY)
     }
 
     pub fn handle_connected(&mut self) {
         self.offer.take().into_iter().for_each(|epoch| _ = self.rumours.add(None, epoch));
         self.retry.hasten();
+        // A gap stays until this relay has named its epoch, since edits may leave before that.
         self.carried = None;
     }
 
@@ -90,10 +106,15 @@ impl Group {
 
     pub fn has_asked_for(&self, witness: &Witness) -> bool {
         self.catch_up.nonce == Some(witness.statement.nonce)
+            || self.old_epochs.as_ref().is_some_and(|question| question.is_answered_by(witness))
     }
 
-    pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {
-        if witness.statement.epoch <= Some(self.info().epoch) && witness.is_current(host.federation()) {
+    pub fn handle_witness(&mut self, host: &mut dyn Host, witness: &Witness) {
+        self.drop_old_epochs(host, witness);
+        if self.catch_up.nonce == Some(witness.statement.nonce)
+            && witness.statement.epoch <= Some(self.info().epoch)
+            && witness.is_current(host.federation())
+        {
             self.catch_up.denials.insert(witness.relay);
         }
     }
@@ -116,11 +137,40 @@ impl Group {
             epoch.number() == next || bytes <= CARRIED_BYTES
         };
         let kept = (next..=self.info().epoch).map_while(|number| kept_epoch(context.host, self.id(), number));
-        let kept: Vec<Epoch> = kept.take_while(has_room).collect();
+        let kept: Vec<Epoch> = kept.take(MAX_CARRIED_EPOCHS as usize).take_while(has_room).collect();
+        let has_gap = match kept.last() {
+            Some(last) => last.number() < self.info().epoch,
+            // Four relays held them once, so a majority has lost them unless this relay soon catches up.
+            None => {
+                next.saturating_add(LATEST_EPOCHS) <= self.info().epoch
+                    && context.host.reachable().len() >= MAJORITY
+            }
+        };
+        let (can_fill, first) = (!kept.is_empty(), Retry::after(context.host, GAP_CLOSED_WITHIN));
+        let retry = self.catch_up.gap.take().filter(|_| !can_fill).map_or(first, |gap| gap.retry);
+        self.catch_up.gap = has_gap.then_some(Gap { can_fill, retry });
         if let Some(last) = kept.last() {
             self.catch_up.carried = Some(last.number());
             ask(context.host, self.id(), EpochRequest::Carry(kept));
         }
+    }
+
+    pub(super) fn advance_gap(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, gap) = (self.id(), self.catch_up.gap.as_mut()?);
+        if gap.retry.fire(context.host, GAP_CLOSED_WITHIN, LONGEST_RETRY) {
+            // The answer to a new subscription names the relay's epoch, and sets the board's edits going.
+            self.is_watched = false;
+            if gap.can_fill {
+                self.catch_up.gap = None;
+            } else if gap.retry.calls_for_another_relay(2) {
+                tracing::warn!(
+                    ?group,
+                    "the relay lacks epochs that this device no longer has, so its edits wait"
+                );
+                context.host.report_stuck();
+            }
+        }
+        self.catch_up.gap.as_ref().map(|gap| gap.retry.at())
     }
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context) -> Option<Time> {
@@ -134,7 +184,12 @@ impl Group {
                 catch_up.rumours.note_fetch(FETCHES_PER_RUMOUR, context.host.clock().now);
                 if catch_up.rumours.is_empty() {
                     let rumours = std::mem::take(&mut catch_up.rumours);
-                    *catch_up = CatchUp { rumours, carried: catch_up.carried, ..CatchUp::default() };
+                    *catch_up = CatchUp {
+                        rumours,
+                        carried: catch_up.carried,
+                        gap: catch_up.gap.take(),
+                        ..CatchUp::default()
+                    };
                     return None;
                 }
             }

@@ -5,7 +5,8 @@ use tessellate_group::Transition;
 use tessellate_wire::epoch::{Certificate, Epoch};
 use tessellate_wire::{DeviceId, Hash};
 
-use super::replica::{Rejected, keep_epoch, kept_epoch};
+use super::kept_epochs::{keep_epoch, kept_epoch};
+use super::replica::Rejected;
 use super::{Context, Group};
 use crate::membership::{Event, Status};
 
@@ -72,7 +73,6 @@ impl Group {
         self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
         self.catch_up.handle_seated(self.summary.info.epoch);
-        self.plan_lead_in(context);
         // The subscription so far was refused, or was to a group that the relay did not know.
         self.is_watched = false;
         context.events.push_back(Event::Joined { group });

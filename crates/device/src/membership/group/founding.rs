@@ -6,7 +6,8 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
 use tessellate_wire::{Map, Time, UserId, encode};
 
-use super::replica::{Replica, keep_epoch};
+use super::kept_epochs::keep_epoch;
+use super::replica::Replica;
 use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
 use crate::membership::{ChangeId, Error, Lookup, Refused, Status};

@@ -11,7 +11,8 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Time, Topic};
 
 use super::chapters::Waiting;
 use super::guest::{Guest, Way};
-use super::replica::{Replica, keep_epoch};
+use super::kept_epochs::keep_epoch;
+use super::replica::Replica;
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
 use crate::membership::retry::Retry;

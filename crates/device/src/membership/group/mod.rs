@@ -9,6 +9,7 @@ mod founding;
 mod guest;
 mod guests;
 mod joining;
+mod kept_epochs;
 mod key_search;
 mod lead_in;
 mod leaving;
@@ -62,6 +63,7 @@ pub(super) struct Group {
     replica: Option<Box<Replica>>,
     catch_up: CatchUp,
     lead_in: Option<Box<LeadIn>>,
+    old_epochs: Option<Box<kept_epochs::Question>>,
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
     guests: Guests,
@@ -127,6 +129,7 @@ impl Group {
             replica: None,
             catch_up: CatchUp::default(),
             lead_in: None,
+            old_epochs: None,
             seeking: None,
             guests: Guests::default(),
             key_search: KeySearch::default(),
@@ -206,6 +209,7 @@ impl Group {
                     && !self.has_urgent_wishes()
                     && self.nudge.is_none()
                     && self.lead_in.is_none()
+                    && !self.catch_up.is_relay_behind()
                     && !self.is_committing()
                     && self.guests.all.is_empty()
             }
@@ -309,6 +313,7 @@ impl Group {
                     replica.committer.handle_promise(context.host.federation(), promise, mark);
                 }
             }
+            EpochReply::Scarce { first } => self.handle_scarce(first),
             EpochReply::Enforced { epoch, by } => {
                 context.events.push_back(Event::Enforced { group, epoch, by })
             }
@@ -371,6 +376,7 @@ impl Group {
                 self.advance_upkeep(context),
                 self.advance_checkpoint(context),
                 self.advance_catch_up(context),
+                self.advance_gap(context),
                 self.advance_lead_in(context),
                 self.advance_wishes(context),
                 self.advance_commit(context),
@@ -381,6 +387,9 @@ impl Group {
                 Vec::new()
             }
         };
+        if self.info().status == Status::Member {
+            self.ask_about_old_epochs(context.host);
+        }
         if !self.wishes.values().any(|wish| wish.goal.is_in_every_group()) {
             context.pacing.finish(self.id());
         }

@@ -3,11 +3,10 @@
 use tessellate_consensus::is_certified;
 use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
 use tessellate_wire::epoch::Epoch;
-use tessellate_wire::ids::RELAYS;
-use tessellate_wire::limits::{MAX_CARRIED_EPOCHS, SAVED_RELAYS};
 use tessellate_wire::{DeviceId, Federation, GroupId, Time};
 
 use super::committer::Committer;
+use super::kept_epochs::{LATEST_EPOCHS, forget_epochs_through, kept_epoch};
 use crate::agenda::up_to;
 use crate::membership::account::Account;
 use crate::membership::timers::LULL;
@@ -15,11 +14,9 @@ use crate::membership::{Error, Host};
 use crate::rows::Table;
 
 /// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
-const EPOCHS_PER_WRITE: u64 = 8;
-/// Certified epochs kept to replay after the stored state, to carry to a relay, and to compare with later ones.
-pub(super) const KEPT_EPOCHS: u64 = 2 * EPOCHS_PER_WRITE;
+const EPOCHS_PER_WRITE: u64 = LATEST_EPOCHS / 2;
 /// From this many seats on, writing the state takes longer than following an epoch. So it waits until no epoch has
-/// come for one to two lulls, or until an epoch that it needs would be dropped.
+/// come for one to two lulls, or until an epoch that it needs might be dropped.
 const SLOW_TO_WRITE_SEATS: usize = 256;
 
 pub(super) struct Replica {
@@ -123,11 +120,11 @@ impl Replica {
     /// Writes the state if that is due, and returns when it will be.
     pub fn store(&mut self, host: &mut dyn Host) -> Option<Time> {
         let (epoch, now) = (self.member.epoch(), host.clock().now);
-        let unwritten = self.stored_epoch.map_or(KEPT_EPOCHS, |stored| epoch - stored);
+        let unwritten = self.stored_epoch.map_or(LATEST_EPOCHS, |stored| epoch - stored);
         if unwritten < EPOCHS_PER_WRITE {
             return None;
         }
-        if unwritten < KEPT_EPOCHS && self.seats >= SLOW_TO_WRITE_SEATS {
+        if unwritten < LATEST_EPOCHS && self.seats >= SLOW_TO_WRITE_SEATS {
             self.planned_write.take_if(|(newest, _)| *newest != epoch);
             let (_, at) =
                 *self.planned_write.get_or_insert_with(|| (epoch, now + LULL + up_to(LULL, host.rng())));
@@ -139,29 +136,4 @@ impl Replica {
         self.stored_epoch = Some(epoch);
         None
     }
-}
-
-pub(super) fn keep_epoch(host: &mut dyn Host, group: GroupId, epoch: &Epoch) {
-    let kept = Epoch { certificate: epoch.certificate.clone(), value: epoch.value.without_welcome() };
-    host.rows_mut().put(Table::Epochs.of(&(group, epoch.number())), &kept);
-    let count = if are_two_relays_away(host) { MAX_CARRIED_EPOCHS } else { KEPT_EPOCHS };
-    epoch.number().checked_sub(count).into_iter().for_each(|last| forget_epochs_through(host, group, last));
-}
-
-/// Two can save edits together, but only devices can bring them the epochs that they miss meanwhile.
-pub(super) fn are_two_relays_away(host: &dyn Host) -> bool {
-    host.reachable().len() + SAVED_RELAYS <= RELAYS
-}
-
-fn forget_epochs_through(host: &mut dyn Host, group: GroupId, last: u64) {
-    for key in (0..=last).rev().map(|number| Table::Epochs.of(&(group, number))) {
-        if host.rows().get_bytes(&key).is_none() {
-            break;
-        }
-        host.rows_mut().delete(key);
-    }
-}
-
-pub(super) fn kept_epoch(host: &dyn Host, group: GroupId, number: u64) -> Option<Epoch> {
-    host.rows().get(&Table::Epochs.of(&(group, number)))
 }

@@ -1,6 +1,7 @@
 //! What devices may ask of a group.
 
 mod release;
+mod scarce;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -148,6 +149,7 @@ impl<H: Host> Group<'_, H> {
                     self.follow(session, from, end);
                 } else {
                     self.probe();
+                    self.tell_scarce(session);
                     let newest = self.audience.announced.saturating_sub(1);
                     self.reply(session, EpochReply::Epochs { epochs: Vec::new(), newest });
                 }
@@ -255,6 +257,7 @@ impl<H: Host> Group<'_, H> {
         let spent = Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
         self.audience.welcomes_resume_at = self.now + spent;
         for session in sessions {
+            self.tell_scarce(session);
             self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: announced - 1 });
         }
     }

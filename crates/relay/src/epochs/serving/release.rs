@@ -25,6 +25,9 @@ impl<H: Host> Group<'_, H> {
     pub fn note_holder(&mut self, relay: RelayId, epoch: u64) {
         let held = self.audience.holders[relay.index()];
         self.audience.holders[relay.index()] = held.max(Some(epoch));
+        if held < Some(epoch) {
+            self.review_scarce();
+        }
         for (session, asked) in self.audience.askers.clone() {
             if held < Some(asked) && asked <= epoch {
                 self.tell_enforced(session, asked);
@@ -44,6 +47,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn note_learned(&mut self, transition: &Transition) {
+        self.note_scarce(transition.epoch);
         let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
         let spent = self.spent_on_suspension();
         let (epoch, audience) = (transition.epoch, &mut self.busy.audience);
