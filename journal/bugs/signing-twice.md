@@ -33,10 +33,11 @@ A copy that says "collected" hides its place, so it is a rival only if the other
 **A fault in the fix.** Seeds 6432119 and 6432152 at 5edd6ba showed a newcomer that read its board afresh every 3 s for ever, after the writer had been removed. Its first record counted only once the witnesses had agreed, and was then taken for one that might be recalled until their next round.
 So the rivals were sifted after the sync, which had meanwhile ended the dispute. A record that is not kept is now final at once. `a_newcomer_reads_a_removed_writers_rivals_before_it_is_synced_and_then_rests` shows it.
 
-**What is left.** A removed writer's record also counts if its author is added again and goes on with the stream. A member that reads a second version first takes it for that reason, and one that has the first judges it by the fences alone.
-Counting every such rival would let the writer add more after a second removal. `a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_its_removal` shows it, and is expected to fail.
+**A writer that is added again.** A removed writer's record also counts if its author is added again and goes on with the stream. A member that read a second version first took it for that reason, and one that had the first judged it by the fences alone.
+The same rule lapsed at a second removal, so a newcomer then lacked the whole stream, its saved edits included. Counting every such record would let the writer add more after that removal.
+So both kinds are now judged as if they were sealed in the author's latest spell as a writer (`replica/former_writers.rs`). During it they count once a majority holds them, and afterwards by its fences, which then cover them.
 
-**Tests.** `crates/sim/tests/edits/signing_twice.rs`, and `rival_copies_make_the_same_board_in_any_order_and_grouping` in `crates/fuzz/tests/update_sequences.rs`. In an eighth of the seeds, writers sign twice at random.
+**Tests.** `crates/sim/tests/edits/signing_twice.rs`, and `rival_copies_make_the_same_board_in_any_order_and_grouping` in `crates/fuzz/tests/update_sequences.rs`. `honest_updates_and_copies_are_never_taken_for_rivals_or_refused` shows the other side. In an eighth of the seeds, writers sign twice at random.
 Two of the first 2,000 seeds failed in the simulator's own check, which took a forged record that a copy of the forger handed in for one that it had just sealed.
 
 **Cost.** A device makes one pass over its board when an update repeats ids that it holds, as after a snapshot or an edit that is published again. Repeated records take three passes for all of them together, at most once

@@ -89,6 +89,20 @@ impl Membership {
         }
     }
 
+    /// That of what the author has sealed in its latest spell as a writer.
+    pub(crate) fn latest_authority(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        author: DeviceId,
+    ) -> Authority {
+        let Some(roster) = self.roster(host, group) else { return Authority::Unknown };
+        match roster.write_right(author, roster.epoch()) {
+            WriteRight::Held => Authority::Holds,
+            _ => roster.last_loss(author).map_or(Authority::Never, Authority::LostIn),
+        }
+    }
+
     /// Whether the device holds the key of the newest epoch that it has heard of.
     pub fn is_current(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::is_current)

@@ -257,6 +257,11 @@ impl Roster {
         self.past_writers.iter().flat_map(|(device, spans)| spans.iter().map(|span| (*device, span.lost_in)))
     }
 
+    /// The last epoch in which the device lost the right to write.
+    pub fn last_loss(&self, device: DeviceId) -> Option<u64> {
+        Some(self.past_writers.get(&device)?.last()?.lost_in)
+    }
+
     /// The user of a device that is a member or ever could write.
     pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
         self.seat(device).map(|seat| seat.user).or_else(|| Some(self.past_writers.get(&device)?.last()?.user))

@@ -55,14 +55,20 @@ fn resets(world: &World, device: Dev) -> usize {
     count_events(world, device, |event| matches!(event, Event::Rebuilt { .. }))
 }
 
-/// Two viewers each read one of the edits first. No honest writer is online.
+/// Two members each read one of the edits first. If they are viewers, no honest writer is online.
 fn keys_after_different_orders(edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
+    let [of_viewers, of_editors] = [Role::Viewer, Role::Editor].map(|role| keys_of_two(role, edits.clone()));
+    assert_eq!(of_viewers, of_editors);
+    of_viewers
+}
+
+fn keys_of_two(role: Role, edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
     let mut world = World::new(1);
     let ([eve], group) = team(&mut world);
-    let viewers = [0, 1].map(|seat| add_member(&mut world, eve, group, seat, Role::Viewer));
-    for (seat, viewer) in viewers.into_iter().enumerate() {
-        world.open(viewer, group);
-        pin(&mut world, viewer, relay(seat));
+    let members = [0, 1].map(|seat| add_member(&mut world, eve, group, seat, role));
+    for (seat, member) in members.into_iter().enumerate() {
+        world.open(member, group);
+        pin(&mut world, member, relay(seat));
     }
     world.run_for(Duration::from_secs(3));
     world.cut(relay(0), relay(1));
@@ -71,11 +77,11 @@ fn keys_after_different_orders(edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
         cut_from_peers(&mut world, relay(seat));
         sign(&mut world, eve, group, stream, &update);
     }
-    assert_ne!(forged(&world, viewers[0], group), forged(&world, viewers[1], group));
+    assert_ne!(forged(&world, members[0], group), forged(&world, members[1], group));
     world.kill(eve);
     world.heal();
     world.run_for(Duration::from_secs(60));
-    common_keys(&world, group, &viewers)
+    common_keys(&world, group, &members)
 }
 
 #[test]
@@ -167,29 +173,61 @@ fn a_removed_writer_cannot_edit_under_a_number_that_it_has_used() {
     assert_eq!(common_keys(&world, group, &[ann, newcomer]), ["early"]);
 }
 
+/// Eve signs `early` as the start of a stream, if at all, and is removed and added again. She then signs another
+/// start in her old epoch, and perhaps goes on from there.
+fn keys_after_a_second_spell(
+    seed: u64,
+    has_early: bool,
+    goes_on: bool,
+    is_removed_again: bool,
+) -> Vec<String> {
+    let mut world = World::new(seed);
+    let ([ann, eve], group) = team(&mut world);
+    let (user, epoch) = (world.user(eve), |world: &World| world.group(eve, group).unwrap().epoch);
+    let old = epoch(&world);
+    if has_early {
+        sign(&mut world, eve, group, 7, &setting(7, "early", "1"));
+    }
+    world.commit(ann, group, Change::Remove { user });
+    world.commit(ann, group, Change::Add { users: vec![user], role: Role::Editor });
+    world.run_for(Duration::from_secs(30));
+    let (author, stream) = (world.device_id(eve), StreamId([7; 8]));
+    let edit = |epoch, sequence, key| {
+        let header = Header { kind: Kind::Edit, epoch, author, stream, sequence };
+        let client = 8 + str::len(key) as u64;
+        Unsealed { header, count: 1, plaintext: encode(&(0u8, setting(client, key, "1"))) }
+    };
+    let edits = [edit(old, 0, "rival"), edit(epoch(&world), 1, "next")];
+    let rng = &mut Rng::seed_from_u64(seed);
+    world.submit_forged(eve, Topic::Board(group), &edits[..1 + usize::from(goes_on)], rng);
+    world.run_for(Duration::from_secs(60));
+    if is_removed_again {
+        pin(&mut world, eve, relay(1));
+        world.run_for(Duration::from_secs(30));
+        cut_from_peers(&mut world, relay(1));
+        world.commit(ann, group, Change::Remove { user });
+        world.submit_forged(eve, Topic::Board(group), &[edit(old, 0, "far too late")], rng);
+        world.run_for(Duration::from_secs(10));
+        world.heal();
+        world.run_for(Duration::from_secs(60));
+    }
+    let newcomer = newcomer(&mut world, ann, group);
+    common_keys(&world, group, &[ann, newcomer])
+}
+
 /// A newcomer takes whichever version it finds first for the start of the stream that goes on.
 #[test]
-#[should_panic(expected = "the boards differ")]
 fn a_writer_that_is_added_again_cannot_split_boards_with_a_number_from_before_its_removal() {
     for seed in 0..8 {
-        let mut world = World::new(seed);
-        let ([ann, eve], group) = team(&mut world);
-        let (user, epoch) = (world.user(eve), |world: &World| world.group(eve, group).unwrap().epoch);
-        let old = epoch(&world);
-        sign(&mut world, eve, group, 7, &setting(7, "early", "1"));
-        world.commit(ann, group, Change::Remove { user });
-        world.commit(ann, group, Change::Add { users: vec![user], role: Role::Editor });
-        world.run_for(Duration::from_secs(30));
-        let edits = [(old, 0, "rival"), (epoch(&world), 1, "next")].map(|(epoch, sequence, key)| {
-            let (author, stream) = (world.device_id(eve), StreamId([7; 8]));
-            let header = Header { kind: Kind::Edit, epoch, author, stream, sequence };
-            Unsealed { header, count: 1, plaintext: encode(&(0u8, setting(8 + sequence, key, "1"))) }
-        });
-        world.submit_forged(eve, Topic::Board(group), &edits, &mut Rng::seed_from_u64(seed));
-        world.run_for(Duration::from_secs(60));
-        let newcomer = newcomer(&mut world, ann, group);
-        common_keys(&world, group, &[ann, newcomer]);
+        assert_eq!(keys_after_a_second_spell(seed, true, true, seed >= 4), ["early", "next", "rival"]);
     }
+    assert_eq!(keys_after_a_second_spell(8, true, false, true), ["early", "rival"]);
+}
+
+#[test]
+fn what_a_writer_has_built_on_in_its_second_spell_still_counts_after_that() {
+    assert_eq!(keys_after_a_second_spell(1, false, true, true), ["next", "rival"]);
+    assert!(keys_after_a_second_spell(2, false, false, true).is_empty());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
 
+mod former_writers;
 mod opening;
 mod repeats;
 mod waiting;

@@ -97,8 +97,7 @@ impl Replica {
             }
             let verdict = match core.authority(self.group, &record.header) {
                 Authority::Holds => Verdict::Counts,
-                Authority::LostIn(_) if self.is_continued(core, stream) => Verdict::Counts,
-                Authority::LostIn(epoch) => self.pending.evidence.judge(cursor, &digest, &places, epoch),
+                Authority::LostIn(epoch) => self.judge(core, cursor, &key, &places, epoch),
                 Authority::Unknown => Verdict::Waits,
                 Authority::Never => {
                     self.release(&key);
@@ -245,22 +244,6 @@ impl Replica {
         evidence
     }
 
-    /// Whether the stream's author may write again and has gone on with it, building on what is in doubt.
-    fn is_continued<S: Store>(&self, core: &mut Core<S>, stream: StreamKey) -> bool {
-        self.last_authority(core, stream) == Some(Authority::Holds)
-    }
-
-    /// Of the stream's last waiting record.
-    pub(super) fn last_authority<S: Store>(
-        &self,
-        core: &mut Core<S>,
-        stream: StreamKey,
-    ) -> Option<Authority> {
-        let last = self.pending.waiting.range((stream, 0, Hash::ZERO)..=end_of(stream)).next_back();
-        let last = last.and_then(|(_, waiting)| parse_authored(&waiting.record));
-        last.map(|record| core.authority(self.group, &record.header))
-    }
-
     fn retry_evidence<S: Store>(
         &mut self,
         core: &Core<S>,
@@ -303,7 +286,7 @@ impl Replica {
     }
 }
 
-fn end_of(stream: StreamKey) -> WaitingKey {
+pub(super) fn end_of(stream: StreamKey) -> WaitingKey {
     (stream, u64::MAX, Hash([u8::MAX; 32]))
 }
 

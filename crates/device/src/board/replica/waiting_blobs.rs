@@ -58,7 +58,7 @@ impl Replica {
     fn is_merged_nowhere<S: Store>(
         &self,
         core: &mut Core<S>,
-        key @ (stream, _, digest): &WaitingKey,
+        key @ (.., digest): &WaitingKey,
         cursor: &Cursor,
         witnesses: &Witnesses,
     ) -> bool {
@@ -69,6 +69,7 @@ impl Replica {
         let heard: RelaySet = witnesses.in_epoch(epoch).iter().chain(fenced).collect();
         let vouchers = self.evidence_with_hearsay().count_vouchers(cursor, digest, places, epoch);
         // One of those that deny having held it may lie.
-        vouchers + (RELAYS - heard.len()) + 1 < MAJORITY && self.last_authority(core, *stream) == authority
+        vouchers + (RELAYS - heard.len()) + 1 < MAJORITY
+            && self.later_spell(core, cursor, key, epoch).is_none()
     }
 }
