@@ -47,6 +47,8 @@ pub struct Made {
     pub id: EditId,
     pub mark: String,
     pub state: Option<EditState>,
+    /// It travels in a blob.
+    pub is_oversized: bool,
     /// The newest epoch that every honest relay held, and some device had entered, when the edit was made.
     pub enforced_epoch: u64,
     /// By a device that had not reached that epoch.
@@ -60,7 +62,7 @@ impl Edits {
     }
 
     pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, update: Bytes, enforced_epoch: u64) {
-        let mark = self.next_mark();
+        let (mark, is_oversized) = (self.next_mark(), update.len() > MAX_RECORD_BYTES / 4 * 3);
         self.updates.push(update);
         self.made.push(Made {
             device,
@@ -68,6 +70,7 @@ impl Edits {
             id,
             mark,
             state: None,
+            is_oversized,
             enforced_epoch,
             was_merged_unknowingly: false,
         });

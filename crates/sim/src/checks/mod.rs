@@ -45,7 +45,7 @@ pub struct Checks {
     pub removals: Removals,
     pub trims: Trims,
     pub dials: Dials,
-    synced: Synced,
+    pub synced: Synced,
     keys: Keys,
     logs: Logs,
 }
@@ -85,6 +85,14 @@ impl Checks {
                 })),
                 Place::Device(device),
             ) => self.synced.see_subscribed(device, *group, &self.edits.made, self.liars),
+            (
+                Message::ToRelay(ToRelay::Request(Request::AskWitnesses {
+                    topic: Topic::Board(group),
+                    nonce,
+                    ..
+                })),
+                Place::Device(device),
+            ) => self.synced.see_asked(device, *group, *nonce),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
@@ -150,6 +158,7 @@ impl Checks {
         if matches!(boot, Boot::Lost | Boot::Unproven) {
             self.synced.forgetful.insert(node.relay);
         }
+        self.synced.see_start(node.relay);
         self.see_synced(node, contents);
     }
 
@@ -158,6 +167,7 @@ impl Checks {
             match item {
                 Written::Row(value) => self.epochs.see_synced_row(node, value),
                 Written::Records(topic, records) => {
+                    self.synced.see_chunks(node.relay, &topic, &records);
                     for edit in self.edits.see_synced(node.relay, &topic, &records) {
                         self.synced.see_held(node.relay, edit, self.epochs.newest(edit.0).unwrap_or(0));
                     }

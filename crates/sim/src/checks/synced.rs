@@ -1,13 +1,17 @@
-//! A board that is called synced has the saved edits that a majority of relays held when the device asked.
+//! A board that is called synced has the edits that were saved when the device asked, unless too few sound relays
+//! have answered to tell.
 
 use std::collections::BTreeMap;
 
 use tessellate_device::membership::Authority;
 use tessellate_device::{EditId, EditState};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Topic};
+use tessellate_wire::limits::{EDIT_MARK, SAVED_RELAYS, WITH_ONE_SIGNER};
+use tessellate_wire::log::Records;
+use tessellate_wire::receipt::{Holds, Witness};
+use tessellate_wire::record::Header;
+use tessellate_wire::{BlobId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Topic};
 
 use super::edits::{Made, read_text};
 use crate::{Dev, SimDevice};
@@ -16,29 +20,99 @@ use crate::{Dev, SimDevice};
 pub struct Synced {
     /// The group's newest epoch when each relay first synced the edit.
     arrivals: Map<(GroupId, EditId), BTreeMap<RelayId, u64>>,
-    owed: BTreeMap<(Dev, GroupId), Vec<Made>>,
+    /// The relays that are known to have had each edit on disk ever since.
+    keepers: Map<(GroupId, EditId), RelaySet>,
+    /// The relays that have synced each chunk of each author's large edits.
+    chunks: Map<(GroupId, DeviceId), Map<(BlobId, u64), RelaySet>>,
+    syncs: BTreeMap<(Dev, GroupId), Sync>,
     /// The epoch in each relay's last witness that a device was sent since it subscribed.
     witnessed: BTreeMap<(Dev, GroupId), BTreeMap<RelayId, u64>>,
     /// Relays that may have lost data at some time.
     pub forgetful: RelaySet,
 }
 
+struct Sync {
+    saved: Vec<Saved>,
+    /// The authors of large edits with a chunk that no majority held.
+    scarce_blobs: Set<DeviceId>,
+    /// By the nonce of each question since it began, the relays whose answers have reached the device.
+    answers: Map<u64, RelaySet>,
+    /// The device has been told that no fourth relay can answer, about the board or about a blob.
+    were_few: bool,
+    were_few_for_blob: bool,
+}
+
+/// With the honest relays that had synced it when the device asked.
+struct Saved {
+    made: Made,
+    holders: RelaySet,
+}
+
 impl Synced {
     pub fn see_held(&mut self, relay: RelayId, edit: (GroupId, EditId), newest_epoch: u64) {
         self.arrivals.entry(edit).or_default().entry(relay).or_insert(newest_epoch);
+        self.keepers.entry(edit).or_default().insert(relay);
+    }
+
+    /// What is on the node's disk is reported next.
+    pub fn see_start(&mut self, relay: RelayId) {
+        self.keepers.values_mut().for_each(|keepers| keepers.remove(relay));
+    }
+
+    pub fn see_chunks(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
+        let Topic::Blob(group, blob) = *topic else { return };
+        for header in records.iter().filter_map(Header::of).filter(|it| it.stream.0.starts_with(EDIT_MARK)) {
+            let chunks = self.chunks.entry((group, header.author)).or_default();
+            chunks.entry((blob, header.sequence)).or_default().insert(relay);
+        }
     }
 
     pub fn see_subscribed(&mut self, device: Dev, group: GroupId, made: &[Made], liars: RelaySet) {
         self.witnessed.remove(&(device, group));
-        if !self.owed.contains_key(&(device, group)) {
-            let is_owed = |made: &&Made| {
-                made.group == group
-                    && made.state == Some(EditState::Saved)
-                    && self.holders(made, u64::MAX).filter(|relay| !liars.contains(*relay)).count()
-                        >= MAJORITY
+        if !self.syncs.contains_key(&(device, group)) {
+            let honest = |relay: &RelayId| !liars.contains(*relay);
+            let saved =
+                made.iter().filter(|made| made.group == group && made.state == Some(EditState::Saved));
+            let saved = saved.map(|made| Saved {
+                made: made.clone(),
+                holders: self.holders(made, u64::MAX).filter(honest).collect(),
+            });
+            let scarce = self.chunks.iter().filter(|((of, _), chunks)| {
+                *of == group && chunks.values().any(|relays| relays.iter().filter(honest).count() < MAJORITY)
+            });
+            let sync = Sync {
+                saved: saved.collect(),
+                scarce_blobs: scarce.map(|((_, author), _)| *author).collect(),
+                answers: Map::default(),
+                were_few: false,
+                were_few_for_blob: false,
             };
-            let owed = made.iter().filter(is_owed).cloned().collect();
-            self.owed.insert((device, group), owed);
+            self.syncs.insert((device, group), sync);
+        }
+    }
+
+    pub fn see_asked(&mut self, device: Dev, group: GroupId, nonce: u64) {
+        self.syncs
+            .get_mut(&(device, group))
+            .into_iter()
+            .for_each(|sync| _ = sync.answers.entry(nonce).or_default());
+    }
+
+    pub fn see_arrived(&mut self, device: Dev, message: &ToDevice) {
+        let (ToDevice::FewWitnesses { topic, .. }
+        | ToDevice::Witness(Witness { statement: Holds { topic, .. }, .. })) = message
+        else {
+            return;
+        };
+        let Some(sync) = topic.group().and_then(|group| self.syncs.get_mut(&(device, group))) else { return };
+        match (message, topic) {
+            (ToDevice::Witness(Witness { relay, statement, .. }), _) => sync
+                .answers
+                .get_mut(&statement.nonce)
+                .into_iter()
+                .for_each(|relays| _ = relays.insert(*relay)),
+            (_, Topic::Board(_)) => sync.were_few = true,
+            _ => sync.were_few_for_blob = true,
         }
     }
 
@@ -60,7 +134,7 @@ impl Synced {
         liars: RelaySet,
     ) {
         let Some(text) = core.document(group).map(read_text) else { return };
-        let owed = self.owed.remove(&(device, group)).unwrap_or_default();
+        let Some(sync) = self.syncs.remove(&(device, group)) else { return };
         let witnessed = self.witnessed.get(&(device, group));
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
@@ -74,15 +148,36 @@ impl Synced {
             })
         };
         let is_missing = |made: &&Made| made.group == group && !text.contains(&made.mark);
-        for made in owed.iter().filter(is_missing) {
+        for Saved { made, .. } in sync.saved.iter().filter(|saved| is_missing(&&saved.made)) {
             let is_no_later = |other: &&Made| {
                 EditId { sequence: made.id.sequence, ..other.id } == made.id
                     && other.id.sequence <= made.id.sequence
                     && other.state == Some(EditState::Saved)
             };
-            let is_excused = all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
+            let mut earlier = sync.saved.iter().filter(|it| is_missing(&&it.made) && is_no_later(&&it.made));
+            let is_excused = !self.is_owed(&sync, made)
+                || earlier.any(|earlier| self.lacks_chunks(&sync, &earlier.made))
+                || all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
             assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
         }
+    }
+
+    /// Whether a majority held the edit, or a sound relay that held it has answered, or had to.
+    fn is_owed(&self, sync: &Sync, made: &Made) -> bool {
+        let Some(Saved { holders, .. }) = sync.saved.iter().find(|saved| saved.made.id == made.id) else {
+            return false;
+        };
+        let keepers = self.keepers.get(&(made.group, made.id)).copied().unwrap_or_default();
+        let sound: RelaySet = holders.iter().filter(|relay| keepers.contains(*relay)).collect();
+        let needed = if sync.were_few { MAJORITY } else { WITH_ONE_SIGNER };
+        let has_answered =
+            |relays: &RelaySet| relays.len() >= needed && sound.iter().any(|it| relays.contains(it));
+        holders.len() >= MAJORITY || sound.len() + needed > RELAYS || sync.answers.values().any(has_answered)
+    }
+
+    /// Whether it is a large edit that three relays have the record of, and that they need not have whole.
+    fn lacks_chunks(&self, sync: &Sync, made: &Made) -> bool {
+        made.is_oversized && sync.were_few_for_blob && sync.scarce_blobs.contains(&made.id.author)
     }
 
     fn holders(&self, made: &Made, before_epoch: u64) -> impl Iterator<Item = RelayId> {

@@ -6,6 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_device::ConnectionId;
 use tessellate_relay::SessionId;
+use tessellate_wire::codec::messages;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::parts::Assembler;
 use tessellate_wire::{NodeId, Time};
 
 use super::{Dev, Place, Step, World, ms};
@@ -21,6 +24,8 @@ pub struct Socket {
     pipes: [Pipe; 2],
     interceptors: [Interceptor; 2],
     longhand: Longhand,
+    /// Of the parts that have reached the device.
+    arrived: Assembler,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +87,7 @@ impl World {
             session: None,
             pipes,
             interceptors,
+            arrived: Assembler::default(),
             longhand: Longhand::default(),
         });
         self.handsets[device.0].line.traffic.dials += 1;
@@ -177,6 +183,7 @@ impl World {
         match (segment, connection) {
             (Segment::Frame(frame, unreported), Some(connection)) => {
                 self.report_written(index, unreported);
+                self.check_arrival(index, &frame);
                 self.feed_device(device, |core| core.handle_frame(connection, &frame));
             }
             (Segment::Frame(..), None) => self.push(index, Direction::Up, Segment::Close, Duration::ZERO),
@@ -185,6 +192,18 @@ impl World {
                 self.feed_device(device, |core| core.handle_closed(connection));
             }
             (_, None) => {}
+        }
+    }
+
+    fn check_arrival(&mut self, index: usize, encoded: &[u8]) {
+        for message in messages::<ToDevice>(encoded).map_while(Result::ok) {
+            match message {
+                ToDevice::Part(part) => {
+                    let whole = self.sockets[index].arrived.take(part).ok().flatten();
+                    whole.into_iter().for_each(|whole| self.check_arrival(index, &whole));
+                }
+                message => self.checks.synced.see_arrived(self.sockets[index].device, &message),
+            }
         }
     }
 
