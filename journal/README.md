@@ -224,10 +224,13 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
-- **Open:** [Crafted updates leave items in different orders](bugs/crafted-orders.md)
+- [Some updates left items in different orders](bugs/crafted-orders.md)
+- [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
+- [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
+- [A reader stayed at a relay that spoiled every page](bugs/liar-spoils-every-page.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
-- **Partly open:** [A writer that signed twice split boards](bugs/signing-twice.md)
 - [A removed writer's saved edit stopped counting after two disks were lost in turn](bugs/core-removed-writers-edit-lost-for-good.md)
+- [A writer that signed twice split boards](bugs/signing-twice.md)
 - [A snapshot could carry forged waiting records](bugs/snapshot-waiting-records-unchecked.md)
 - [A snapshot hid an attachment's removal that had yet to be sent](bugs/data-removal-hidden-by-snapshot.md)
 - [A viewer could set another member's awareness state](bugs/merge-presence-under-anothers-id.md)
@@ -319,7 +322,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A gateway hid from its readers that their owner was cut off](bugs/operating-gateway-hides-cut-off-owner.md)
 - [A lying relay could hide what happened on closed boards](bugs/liar-hides-closed-boards.md)
 - [An edit was saved at two relays that lacked its epoch](bugs/record-saved-in-epoch-relays-lack.md)
-- **Open:** [A device keeps too few epochs for two relays of several nodes](bugs/fixcore-carry-with-one-node-down.md)
+- [A device kept too few epochs for two relays that had missed them](bugs/fixcore-carry-with-one-node-down.md)
 - [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)

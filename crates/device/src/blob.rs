@@ -7,10 +7,11 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{GroupId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
+use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
 use crate::blob_name::{Name, proved_data};
@@ -31,6 +32,8 @@ const WANTED_CHUNKS: usize = 16;
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
+/// The same if witnesses agree. One that is further away has had time to differ.
+const PATIENCE_WITH_WITNESSES: u32 = 3;
 
 /// Each chunk's index, the number of chunks, and its data. An empty blob has one.
 pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)> {
@@ -63,6 +66,29 @@ pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Na
     Some((count, name?))
 }
 
+/// Whether a witness names as many records as the stored blob has chunks.
+pub(crate) fn is_held<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
+    let held = witness.statement.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
+    name_of(rows, witness.statement.topic).is_none_or(|(chunks, _)| held >= chunks)
+}
+
+/// Keeps a large edit that has been merged, until a majority of relays hold it.
+pub(crate) fn keep_while_scarce<S: Store>(context: &mut Context<S>, topic: Topic) {
+    context.rows.put(Table::Scarce.of_topic(topic), &());
+    context.errands.push_back(Errand::Trace(topic));
+}
+
+/// A confirmed snapshot stands in for these. Relays may free them, and then bear no witness.
+pub(crate) fn drop_if_scarce<S: Store>(context: &mut Context<S>, group: GroupId, blobs: &[BlobId]) {
+    let kept = context.rows.keys(&Table::Scarce.key());
+    for topic in kept.iter().filter_map(|key| Topic::from_key(&key[1..])) {
+        if matches!(topic, Topic::Blob(of, blob) if of == group && blobs.contains(&blob)) {
+            delete(&mut context.rows, topic);
+            context.agenda.touch(topic);
+        }
+    }
+}
+
 /// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
 pub(crate) fn is_own_attachment<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     is_stored(rows, topic) && rows.get_bytes(&Table::Cursor.of_topic(topic)).is_none()
@@ -86,9 +112,24 @@ pub(crate) struct Absence {
     until: Time,
     /// Or as soon as a relay beyond these is in reach, which may be the only one that has it.
     reachable: RelaySet,
-    /// A majority of relays have signed that they hold no more of it. Otherwise it may only have been refused
-    /// or withheld.
-    pub is_witnessed: bool,
+    /// The relays that have signed that they hold no more of it, if they are as many as a sync needs.
+    witnesses: RelaySet,
+}
+
+impl Absence {
+    /// Otherwise the blob may only have been refused or withheld.
+    pub fn is_witnessed(&self) -> bool {
+        !self.witnesses.is_empty()
+    }
+}
+
+/// A sync needs fresh word that a blob is absent, from all the relays that it has `heard`. `None` as it begins.
+pub(crate) fn doubt_absences<S: Store>(context: &mut Context<S>, group: GroupId, heard: Option<RelaySet>) {
+    context.absent_blobs.retain(|blob, absence| {
+        blob.group() != Some(group)
+            || !absence.is_witnessed()
+            || heard.is_some_and(|relays| relays.iter().all(|relay| absence.witnesses.contains(relay)))
+    });
 }
 
 /// Reads the blob from the store, or has it fetched. Its board is attended to when that ends.
@@ -109,7 +150,7 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
     let (now, reachable) = (context.now(), context.link.reachable());
     context.absent_blobs.retain(|_, absence| {
         let has_new_source = reachable.iter().any(|relay| !absence.reachable.contains(relay));
-        absence.until > now && (absence.is_witnessed || !has_new_source)
+        absence.until > now && !has_new_source
     });
     if let Some(absence) = context.absent_blobs.get(&topic) {
         return Availability::NotFound(*absence);
@@ -128,6 +169,7 @@ pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete_all(&Table::Chunk.of_topic(topic));
     rows.delete(Table::Cursor.of_topic(topic));
     rows.delete(Table::Cached.of_topic(topic));
+    rows.delete(Table::Scarce.of_topic(topic));
 }
 
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
@@ -148,6 +190,10 @@ pub(crate) struct Download {
     nonce: Option<u64>,
     /// The relays that hold nothing which the device has not read.
     lacking: RelaySet,
+    /// Those whose last answer named something else.
+    differing: RelaySet,
+    /// The board's owner has said that no fourth can answer.
+    are_few: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -191,6 +237,8 @@ impl Download {
             is_denied: false,
             nonce: None,
             lacking: RelaySet::default(),
+            differing: RelaySet::default(),
+            are_few: false,
         }
     }
 
@@ -227,13 +275,20 @@ impl Download {
     }
 
     pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) {
-        let is_read = |&(log, head): &_| self.feed.cursor.covers(log, head, &[]);
-        if Some(witness.statement.nonce) == self.nonce
-            && witness.statement.heads.iter().all(is_read)
-            && witness.is_current(context.federation())
-        {
-            self.lacking.insert(witness.relay);
+        // By its hash, since the own relay may have led the cursor past it under the same name.
+        let is_read = |(_, head): &_| self.feed.cursor.logs_with(*head).next().is_some();
+        if Some(witness.statement.nonce) == self.nonce && witness.is_current(context.federation()) {
+            let (is, is_not) = match witness.statement.heads.iter().all(is_read) {
+                true => (&mut self.lacking, &mut self.differing),
+                false => (&mut self.differing, &mut self.lacking),
+            };
+            is.insert(witness.relay);
+            is_not.remove(witness.relay);
         }
+    }
+
+    pub fn handle_few_witnesses(&mut self, nonce: u64) {
+        self.are_few |= Some(nonce) == self.nonce;
     }
 
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
@@ -243,7 +298,7 @@ impl Download {
             // The board looks for the snapshot that has freed it. The download goes on, in case that is a lie.
             let absence = Absence {
                 until: context.now() + ABSENT_FOR,
-                is_witnessed: false,
+                witnesses: RelaySet::default(),
                 reachable: context.link.reachable(),
             };
             context.absent_blobs.insert(self.feed.topic, absence);
@@ -262,11 +317,14 @@ impl Download {
         } else if self.count == Some(self.held.len() as u64) {
             context.rows.put(Table::Chunk.of_topic(topic), &(self.held.len(), self.name));
             Progress::Stored
-        } else if self.is_overdue() && !self.is_awaited() {
-            delete(&mut context.rows, topic);
-            let (until, is_witnessed) = (context.clock.now + ABSENT_FOR, self.lacking.len() >= MAJORITY);
-            let reachable = context.link.reachable();
-            context.absent_blobs.insert(topic, Absence { until, reachable, is_witnessed });
+        } else if (self.is_overdue() || self.is_denied_by_all()) && !self.is_awaited() {
+            let witnesses = if self.is_witnessed() { self.lacking } else { RelaySet::default() };
+            // Otherwise the cursor may be astray. The next try need not fetch the same part again.
+            if !self.is_denied_by_all() || self.held.is_empty() {
+                delete(&mut context.rows, topic);
+            }
+            let (until, reachable) = (context.clock.now + ABSENT_FOR, context.link.reachable());
+            context.absent_blobs.insert(topic, Absence { until, reachable, witnesses });
             Progress::NotFound
         } else {
             self.feed.fetch(context, None);
@@ -293,8 +351,8 @@ impl Download {
         }
         self.is_denied = false;
         if self.failures == 0 {
-            (self.nonce, self.lacking) = Default::default();
-        } else if !self.is_attachment && self.lacking.len() < MAJORITY {
+            (self.nonce, self.lacking, self.differing, self.are_few) = Default::default();
+        } else if !self.is_attachment && !self.is_denied_by_all() {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
@@ -307,8 +365,17 @@ impl Download {
     /// An answer that names more also makes the own relay fetch it.
     fn ask_witnesses<S: Store>(&mut self, context: &mut Context<S>) {
         let nonce = *self.nonce.get_or_insert_with(|| context.rng.random());
-        let relays = RelayId::ALL.into_iter().filter(|relay| !self.lacking.contains(*relay)).collect();
+        let relays = RelayId::ALL.into_iter().collect();
         context.send(Request::AskWitnesses { topic: self.feed.topic, nonce, relays, is_routine: false });
+    }
+
+    /// A chunk is saved at two relays, so this takes as many witnesses as a sync.
+    fn is_witnessed(&self) -> bool {
+        self.lacking.len() >= if self.are_few { MAJORITY } else { WITH_ONE_SIGNER }
+    }
+
+    fn is_denied_by_all(&self) -> bool {
+        self.is_witnessed() && self.differing.is_empty() && self.failures >= PATIENCE_WITH_WITNESSES
     }
 
     /// Whether two relays have had their chance to supply more of it.

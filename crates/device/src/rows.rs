@@ -22,7 +22,7 @@ pub(crate) enum Table {
     /// By change id: what has come of the change so far.
     Changes = b'C',
     Directory = b'D',
-    /// By group and number: its latest certified epochs.
+    /// By group and number: its latest certified epochs, and those that four relays are not known to hold.
     Epochs = b'E',
     /// By group: the little that stays in memory.
     Groups = b'G',
@@ -50,6 +50,8 @@ pub(crate) enum Table {
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.
     Wishes = b'W',
+    /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
+    Scarce = b']',
     /// By group: the notice of the own snapshot that is being uploaded.
     Draft = b'_',
     /// Present while a group's board has edits that relays have lost, and that the device has yet to publish again.
@@ -110,7 +112,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 18] = [
+    const REPLACEABLE: [Table; 19] = [
+        Table::Scarce,
         Table::LostEdits,
         Table::Dispute,
         Table::Draft,

@@ -43,7 +43,7 @@ use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Rows;
 use crate::timers::{ABSENT_FOR, FIRST_RETRY};
-use crate::{BoardState, Document, Edits, Event, Store};
+use crate::{BoardState, Document, Edits, Event, Store, blob};
 
 pub(crate) struct Board<D> {
     group: GroupId,
@@ -60,6 +60,8 @@ pub(crate) struct Board<D> {
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
     was_page_in_vain: bool,
+    /// A sync has begun since the last turn.
+    is_sync_new: bool,
 }
 
 impl<D: Document> Board<D> {
@@ -143,7 +145,7 @@ impl<D: Document> Board<D> {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.witnesses.resync();
-        (self.is_caught_up, self.is_synced) = (false, false);
+        (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
 
     /// `is_shown` says that the app has put the update in the document.
@@ -320,6 +322,9 @@ impl<D: Document> Board<D> {
         if !self.may_skim() {
             self.tally.finish_skimming(&mut self.feed);
         }
+        if std::mem::take(&mut self.is_sync_new) {
+            blob::doubt_absences(&mut core.context, self.group, None);
+        }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
@@ -338,6 +343,9 @@ impl<D: Document> Board<D> {
         }
         if is_witnessed {
             self.is_caught_up = true;
+            if !was_synced {
+                blob::doubt_absences(&mut core.context, self.group, Some(self.witnesses.heard));
+            }
             self.full
                 .iter_mut()
                 .for_each(|full| full.content.handle_confirmed(core, outbox, &self.feed.cursor));
@@ -397,6 +405,7 @@ impl<D: Document> Board<D> {
             is_synced: false,
             renew_at: None,
             was_page_in_vain: false,
+            is_sync_new: true,
         };
         board.resync();
         board

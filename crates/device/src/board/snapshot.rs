@@ -131,6 +131,7 @@ impl Snapshot {
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.add_and_store(core, self.state, false);
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
+        blob::drop_if_scarce(&mut core.context, content.group, &self.pending.spent);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         content.skipped.skip_to(&reach);

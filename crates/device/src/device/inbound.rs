@@ -11,6 +11,7 @@ use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
+use super::scarce_blobs::ScarceBlobs;
 use crate::board::{Board, is_only_being_checked};
 use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
@@ -131,6 +132,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.held.clear();
         self.closed_boards.restart();
         (self.shorthand, self.checks) = Default::default();
+        self.scarce_blobs = ScarceBlobs::load(context);
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -174,6 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
                 self.handle_attachment_witness(&witness);
+                self.scarce_blobs.handle_witness(&mut self.core.context, &witness);
                 let (core, topic) = (&mut self.core, witness.statement.topic);
                 let is_open = topic.group().is_some_and(|group| self.boards.contains_key(&group));
                 self.outbox.handle_witness(core, &witness, false);
@@ -193,6 +196,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::FewWitnesses { topic, nonce } => {
                 let board = topic.group().and_then(|group| self.boards.get_mut(&group));
                 board.into_iter().for_each(|board| board.handle_few_witnesses(nonce));
+                self.downloads.get_mut(&topic).into_iter().for_each(|blob| blob.handle_few_witnesses(nonce));
                 core.context.agenda.touch(topic);
             }
             ToDevice::Presence { group, records } => {

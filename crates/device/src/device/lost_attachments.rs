@@ -68,8 +68,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if check.nonce != witness.statement.nonce || !witness.is_current(context.federation()) {
             return;
         }
-        let held = witness.statement.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
-        if blob::name_of(&context.rows, topic).is_none_or(|(chunks, _)| held >= chunks) {
+        if blob::is_held(&context.rows, witness) {
             check.is_held = true;
         } else if check.lacking.insert(witness.relay) && check.questions == 1 {
             check.ask_at = context.now();

@@ -9,6 +9,7 @@ pub(crate) mod import;
 mod inbound;
 mod lost_attachments;
 mod refused;
+mod scarce_blobs;
 mod tokens;
 mod turn;
 mod upkeep;
@@ -61,6 +62,7 @@ pub struct Device<S, D> {
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
     checks: lost_attachments::Checks,
+    scarce_blobs: scarce_blobs::ScarceBlobs,
     withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
     reported: Connectivity,
@@ -224,6 +226,7 @@ impl<S: Store, D: Document> Device<S, D> {
             mailboxes: Map::default(),
             downloads: Map::default(),
             checks: Default::default(),
+            scarce_blobs: Default::default(),
             withheld: BTreeMap::new(),
             renewal: Default::default(),
             reported: Connectivity::Offline,

@@ -203,6 +203,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
+            Errand::Trace(topic) => self.scarce_blobs.add(context, topic),
             Errand::Doubt(group) => self.doubt_attachments(group),
             Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(group) => {
@@ -241,6 +242,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.subscriptions.advance(&mut self.core.context, topic);
         self.outbox.advance(&mut self.core, topic, permit);
+        self.advance_scarce_blob(topic);
         if let Topic::Board(group) = topic
             && let Some(board) = self.boards.get_mut(&group)
         {
@@ -278,8 +280,9 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn permit(&mut self, group: GroupId) -> Permit {
         let topic = Topic::Board(group);
+        let is_ready = self.subscriptions.knows_epoch(topic) && !self.awaits_scarce_blob(group);
         let missing = match self.boards.get(&group) {
-            _ if !self.subscriptions.knows_epoch(topic) => None,
+            _ if !is_ready => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
             Some(board) => board.missing_at_relay(),
             None if self.outbox.has_entries(topic) => {

@@ -34,6 +34,7 @@ use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
 use crate::blob_name::Name;
 use crate::context::{Context, Core, Errand, Standing};
+use crate::link::Link;
 use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
@@ -338,7 +339,7 @@ impl Outbox {
             core.context.carrier.withdraw(topic);
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
-        let (window, barrier) = (self.window(topic), self.barrier(topic));
+        let (window, barrier) = (self.window(topic), self.barrier(&core.context.link, topic));
         let can_save = core.context.link.reachable().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
@@ -419,13 +420,13 @@ impl Outbox {
     }
 
     /// An edit that points to a blob must not be saved before the blob is.
-    fn barrier(&self, topic: Topic) -> u64 {
+    fn barrier(&self, link: &Link, topic: Topic) -> u64 {
         let (Topic::Board(group), Some(queue), false) =
             (topic, self.queues.get(&topic), self.uploads.is_empty())
         else {
             return u64::MAX;
         };
-        let is_unsaved = |blob| self.uploads.get(&Topic::Blob(group, blob)) == Some(&false);
+        let is_unsaved = |blob| self.awaits_upload(link, Topic::Blob(group, blob));
         let mut entries = queue.entries.iter();
         let blocked = entries
             .find(|entry| matches!(entry.cargo, Cargo::Edits { blob: Some(blob), .. } if is_unsaved(blob)));

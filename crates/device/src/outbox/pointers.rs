@@ -1,11 +1,47 @@
-//! Own edits that only name a blob.
+//! Edits that only name a blob.
 
+use bytes::Bytes;
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BlobId, GroupId, Topic};
 
-use super::{Cargo, Outbox};
-use crate::EditId;
+use super::entry::Entry;
+use super::{Cargo, ChunkHome, Outbox, chunk_cargo};
+use crate::blob_name::Name;
+use crate::context::Core;
+use crate::link::Link;
+use crate::{EditId, Store};
 
 impl Outbox {
+    /// Uploads the blob of another writer's edit, which the relays in reach lack.
+    pub fn push_large_edit_again<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        topic: Topic,
+        name: Name,
+        content: &Bytes,
+    ) {
+        let (blob, cargo) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
+        // Changed code may have cut it into other chunks.
+        if matches!(topic, Topic::Blob(_, id) if id == blob) {
+            cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
+        }
+    }
+
+    /// Whether the blob is being uploaded, and a record that needs it must wait. That includes one that is saved only
+    /// at other relays than the own, which may be gone while the rest could save the record.
+    pub fn awaits_upload(&self, link: &Link, topic: Topic) -> bool {
+        let storing = link.storing_relays();
+        let own = link.relay().filter(|own| storing.contains(*own));
+        let is_in_reach = |entry: &Entry| {
+            entry.is_settled()
+                || entry.holders.iter().any(|relay| own.map_or(storing.contains(relay), |own| own == relay))
+        };
+        self.uploads.get(&topic).is_some_and(|is_saved| {
+            let mut chunks = self.queues.get(&topic).into_iter().flat_map(|queue| &queue.entries);
+            !is_saved || (storing.len() >= SAVED_RELAYS && !chunks.all(is_in_reach))
+        })
+    }
+
     /// Each unsettled edit that travels in a blob or removes an attachment, with that blob.
     pub fn spending_edits(&self, group: GroupId) -> impl Iterator<Item = (EditId, BlobId)> {
         let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);

@@ -49,6 +49,8 @@ pub(super) struct Queue {
     /// The relays that have refused for good, which one alone must not, and when the first did.
     pub refused_at: RelaySet,
     pub refused_since: Time,
+    /// The relays that say they have freed the blob. No other refusal seconds that.
+    pub freed_at: RelaySet,
     pub put_off: PutOff,
     pub room: Room,
     /// Whether edits had to wait, and so may be merged.
@@ -97,6 +99,7 @@ impl Queue {
             is_careful: false,
             refused_at: RelaySet::default(),
             refused_since: Time::default(),
+            freed_at: RelaySet::default(),
             put_off: PutOff::default(),
             room: Room::default(),
             has_backlog: false,

@@ -27,8 +27,8 @@ impl Outbox {
         // A device that crashed may not know that its blob was saved, and since replaced by a snapshot or removed.
         // One relay could say so to lose it, so a second is asked.
         if let (Refusal::Gone, Topic::Blob(..), Some(relay)) = (&refusal, topic, core.context.link.relay()) {
-            queue.refused_at.insert(relay);
-            if queue.refused_at.len() >= WITH_ONE_HONEST {
+            queue.freed_at.insert(relay);
+            if queue.freed_at.len() >= WITH_ONE_HONEST {
                 core.context.carrier.withdraw(topic);
                 return queue.remove(&mut core.context, &mut self.awaited, |_| true);
             }

@@ -29,6 +29,8 @@ pub(crate) struct Witnesses {
     pub has_all_in_reach: bool,
     /// The newest that each relay was in when all that it held was read.
     epochs: [Option<u64>; RELAYS],
+    /// Those that answered in the last round that succeeded.
+    pub heard: RelaySet,
     /// No witness of a sync holds some record that a majority once did.
     pub have_lost_records: bool,
     /// The last relay that alone claimed to hold more than the device could get.
@@ -307,6 +309,7 @@ impl Witnesses {
                 let is_suspect = round.answers.iter().any(is_stale)
                     || earlier.iter().any(|place| self.unconfirmed.contains(place));
                 self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
+                self.heard = round.answers.iter().map(|witness| witness.relay).collect();
                 self.wants_everyone &= round.asked.len() < RELAYS;
                 (self.round, self.failures, self.is_synced) = (None, 0, true);
                 self.press_suspect_relay(context);

@@ -583,6 +583,33 @@ fn one_relays_word_that_a_blob_is_freed_does_not_end_its_upload() {
 }
 
 #[test]
+fn nor_does_it_when_other_relays_refuse_the_blob_for_another_reason() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.distrust(relay(1));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(&Request::Submit { topic: topic @ Topic::Blob(..), .. }) => {
+            let is_liar = packet.to.relay() == Some(relay(1));
+            let refusal =
+                if is_liar { Refusal::Gone } else { Refusal::TooLarge { what: "it".into(), limit: 1 } };
+            let message =
+                Message::ToDevice(ToDevice::Refused { topic, operation: Operation::Submit, refusal });
+            Fate::Replace(vec![Packet { from: packet.to, to: packet.from, message }])
+        }
+        _ => Fate::Deliver,
+    });
+    (2..5).for_each(|seat| world.cut(ann, relay(seat)));
+    let edit = world.set(ann, group, "key", &"x".repeat(200_000));
+    assert!(
+        !world.run_within(Duration::from_secs(30), |world| world.is_saved(edit)),
+        "it is saved without its blob"
+    );
+    world.stop_tampering();
+    world.settle();
+    assert!(world.board(bob, group).contains_key("key"));
+}
+
+#[test]
 fn the_attachments_that_were_read_longest_ago_make_room_unless_relays_may_lack_them() {
     const SIZE: usize = 100_000;
     let mut world = World::new(1);

@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Event, Store, is_chunk_key};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
-use crate::{add_member, count_events, move_to, pin, team};
+use crate::{add_member, await_key, count_events, meter, move_to, pin, request_from, team};
 
 fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
     world.device(device).board_status(group).is_synced
@@ -224,4 +225,97 @@ fn a_board_syncs_while_two_relays_each_have_its_owner_down_or_full() {
         world.run_for(Duration::from_secs(5));
         assert_eq!(has_when_synced(&mut world, bob, group, 2), Some(true), "it waits for a fourth");
     }
+}
+
+/// Relays 0 and 1 sign for Bob's large edit, Cat reads it, and they go down. The other three are about to start.
+fn save_a_large_edit_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let (devices @ [ann, bob, cat], group) = team(&mut world);
+    world.close(ann, group);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let edit = world.set(bob, group, "key", &"x".repeat(200_000));
+    world
+        .run_until("Cat has it", |world| world.is_saved(edit) && world.board(cat, group).contains_key("key"));
+    world.kill(bob);
+    world.run_for(Duration::from_secs(3));
+    (0..2).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(Duration::from_secs(3));
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    (world, devices, group)
+}
+
+/// Cat hands them its record.
+fn leave_three_with_only_the_record(seed: u64) -> (World, [Dev; 3], GroupId) {
+    let (mut world, devices @ [_, _, cat], group) = save_a_large_edit_at_two(seed);
+    world.run_for(Duration::from_secs(10));
+    world.destroy(cat);
+    let third = world.federation().owner(relay(2), group.shard());
+    assert!(!world.store(third).logs(&Topic::Board(group)).is_empty());
+    (world, devices, group)
+}
+
+#[test]
+fn a_large_edit_whose_chunks_are_at_two_missing_relays_holds_up_no_sync() {
+    let (mut world, [ann, ..], group) = leave_three_with_only_the_record(1);
+    world.open(ann, group);
+    assert_eq!(has_when_synced(&mut world, ann, group, 5), Some(false));
+    world.start(relay(0));
+    assert!(world.run_within(Duration::from_secs(20), |world| world.board(ann, group).contains_key("key")));
+}
+
+#[test]
+fn a_sync_asks_again_for_a_removed_writers_blob_that_three_relays_have_denied() {
+    let (mut world, [ann, bob, _], group) = leave_three_with_only_the_record(2);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.open(ann, group);
+    assert_eq!(has_when_synced(&mut world, ann, group, 120), Some(false));
+    world.close(ann, group);
+    (0..2).for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(5));
+    world.open(ann, group);
+    assert_eq!(has_when_synced(&mut world, ann, group, 20), Some(true));
+}
+
+#[test]
+fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
+    for (seed, is_by_its_author, restarts) in [(1, false, false), (2, false, true), (3, true, true)] {
+        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(seed);
+        let (writer, other) = if is_by_its_author { (bob, cat) } else { (cat, bob) };
+        world.destroy(other);
+        if restarts {
+            world.restart(writer);
+        }
+        // Chunks take longer than a small edit.
+        world.narrow(writer, 1_000, 1_000);
+        let edit = world.set(writer, group, "key", "1");
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.destroy(writer);
+        world.open(ann, group);
+        assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true), "seed {seed}");
+        assert!(world.board(ann, group)["key"] == "1");
+    }
+}
+
+#[test]
+fn nobody_uploads_a_blob_again_that_two_relays_hold_or_keeps_one_that_three_do() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    let chunks = meter(&mut world, move |packet| {
+        matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Blob(..), .. })).into()
+    });
+    let stored_chunks = |world: &World| {
+        world.device(ann).store().keys(&[]).unwrap().iter().filter(|key| is_chunk_key(key)).count()
+    };
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.set(bob, group, "key", &"x".repeat(200_000));
+    await_key(&mut world, ann, group, "key");
+    for _ in 0..3 {
+        let edit = world.set(ann, group, "key", "1");
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.restart(ann);
+    }
+    assert!(stored_chunks(&world) > 0);
+    world.settle();
+    world.run_for(Duration::from_secs(20));
+    assert_eq!((chunks.get(), stored_chunks(&world)), (0, 0));
 }

@@ -49,8 +49,7 @@ pub(super) struct Replica {
     /// What has changed since the last checkpoint.
     pub changed_streams: Set<StreamKey>,
     pub has_pending_changed: bool,
-    /// Whether a record that counts is waiting for a key or a blob. Removing the author of a blob that
-    /// does not exist ends that.
+    /// Whether a record that counts is waiting for a key, or for a blob that relays have not denied having.
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
@@ -179,6 +178,7 @@ impl Replica {
         let is_confirmation = header.sequence == Stance::Confirms as u64;
         if is_confirmation && core.authority(self.group, &header) != Authority::Never {
             self.confirmed_snapshots.push(notice.blob);
+            blob::drop_if_scarce(&mut core.context, self.group, &notice.releases);
         }
         if is_confirmation && notice.releases.len() < self.pending.spent.len() {
             let named: Set<BlobId> = notice.releases.into_iter().collect();
@@ -304,7 +304,10 @@ impl Replica {
         let edits = edits.starting_at(self.next(&stream_of(&edits)));
         self.advance_stream(stream_of(&edits), edits.sequences().end);
         if let Some(blob) = spends {
-            blob::delete(&mut core.context.rows, Topic::Blob(self.group, blob));
+            match (Topic::Blob(self.group, blob), update.is_empty()) {
+                (topic, true) => blob::delete(&mut core.context.rows, topic),
+                (topic, false) => blob::keep_while_scarce(&mut core.context, topic),
+            }
             self.spend(blob);
         }
         Accepted { edits, epoch, update, arrival }

@@ -8,7 +8,7 @@ use super::Replica;
 use crate::blob::{self, Availability};
 use crate::context::Core;
 use crate::document::outline;
-use crate::membership::{Authority, ContentKey};
+use crate::membership::ContentKey;
 use crate::sealing::{Payload, unseal};
 use crate::{Edits, Store};
 
@@ -68,8 +68,7 @@ impl Replica {
                         return None;
                     }
                     Availability::NotFound(absence) => {
-                        self.is_blocked |= !absence.is_witnessed
-                            || core.authority(self.group, &record.header) == Authority::Holds;
+                        self.is_blocked |= !absence.is_witnessed();
                         self.lacks_blob = true;
                         return None;
                     }
