@@ -107,7 +107,9 @@ impl Table {
             Acceptors | Assents => InAMove::Rebuilt,
             // It learns the epochs, which lead to these.
             Certificates | Bodies | Welcomes | Chapters | Horizons | Standing | Rosters | Observers
-            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Unwelcomed => InAMove::Rebuilt,
+            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Unwelcomed => {
+                InAMove::Rebuilt
+            }
             // It pulls the records and their notices, which lead to these.
             Cuts | Trims | Usage | Samples | Carrying => InAMove::Rebuilt,
             Forks | Intents | Snapshots | Released | Uploads => InAMove::Noted,
