@@ -160,6 +160,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
 - [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
+- [With a full disk, an export overwrote a good one and exited with 0](bugs/manual-full-disk-export-overwrites.md)
+- [`recover` in a used home called the right key wrong](bugs/manual-recover-calls-right-key-wrong.md)
 - [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
@@ -349,7 +351,10 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - **Partly open:** [Trimming stopped for good](bugs/trimming-stops.md)
-- **Partly open:** [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
+- [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
+- **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
+- [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)
+- [Catching up used the disk's reserve, and a rate of 0 stalled every device](bugs/reserve-overrun.md)
 - **Partly open:** [A directory closed for good, and only grows](bugs/directories-only-grow.md)
 - [A group whose edits were refused could not make room](bugs/data-quota-lockout.md)
 - [After a new epoch, every command stored a saved attachment again](bugs/fixremoval-commands-store-saved-blob-again.md)

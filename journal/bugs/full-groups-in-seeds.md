@@ -17,7 +17,6 @@ The first two left 1 of 32 seeds failing, the next three 3 of 48, and the last n
 
 **Two leads did not show.** A 300 KB upload ends at 16,000 bytes a second, and two relays save small edits of many times the rate limit's burst. Both have tests in `at_the_limits.rs`.
 
-**What remains.** A relay promises a writer at most two quotas. One with more unsaved edits than that can never sign a snapshot, so its group stays full. The test is `a_writer_with_over_two_quotas_of_unsaved_edits_makes_room`.
-Any fixed ceiling has this, and without one a writer with changed code could fill the disks. The fix is a snapshot of the saved state alone, from a second copy of the board, with a notice that overtakes refused edits. It was not built.
+A writer with over two quotas of unsaved edits has [its own file](backlog-past-the-quota.md).
 
 **Cost.** A small row for each entry that gets a further signer and still lacks a third for one copy.

@@ -10,8 +10,11 @@
 
 A second tester found that the backup called those edits refused if its user had since become a viewer. That path now skips the requests that were made, too.
 
+A third found that requests which release 0.4.0 had kept were still repeated, since they had no id. Each now gets a hash of its device and edit, which every copy of the home computes alike.
+The test is `a_backup_from_before_the_upgrade_does_not_make_a_postponed_edit_again`.
+
 **Not chosen.** Drawing a Yjs client id for the request needs no map. But two copies that made it at once would write different updates under the same ids.
 
-**Cost.** Each postponed edit leaves about 30 bytes in the board. A request that an earlier release kept has no id, and a backup can still repeat it.
+**Cost.** Each postponed edit leaves about 30 bytes in the board.
 
 **Test.** `a_backup_does_not_make_postponed_edits_again`, in `crates/tessellate/tests/end_to_end/repeated_commands.rs`.

@@ -22,7 +22,7 @@ use crate::report::Effort;
 use crate::share::ShareGauge;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
 use crate::trunk::{Arrival, Trunks};
-use crate::watcher::CLOCK_AHEAD_S;
+use crate::watcher::{CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files};
 
 /// Every other token is a session's number.
@@ -186,6 +186,7 @@ impl Driver {
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
         self.core.set_disk_behind(is_backlogged);
+        UNFLUSHED_BYTES.store(self.core.store_mut().unflushed_bytes() as u64, Ordering::Relaxed);
         if let Some(share) = self.share.poll(now) {
             self.core.set_processor_share(share);
             IS_STARVED.store(self.core.is_starved(), Ordering::Relaxed);

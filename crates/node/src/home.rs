@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Edition;
 use tessellate_wire::federation::NodeInfo;
@@ -31,6 +31,12 @@ pub struct Home {
 impl Home {
     pub fn open(config_path: &Path) -> anyhow::Result<Home> {
         let config = NodeFile::load(config_path)?;
+        if let Some(rate) = config.limits.zero_rate() {
+            bail!(
+                "`limits.{rate}` in {} is 0, which lets nothing through; for no limit, give a large number",
+                config_path.display()
+            );
+        }
         let dir = files::folder_of(config_path).to_owned();
         let (given_path, learned_path) = (dir.join(&config.federation), dir.join(files::LEARNED_FEDERATION));
         let mut charter = FederationFile::load_signed(&given_path)?.charter;

@@ -8,6 +8,8 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 pub const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 /// The node's files and disk are looked at.
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// The same while the disk's free space is little above its reserve.
+pub const WATCH_CLOSELY_EVERY: Duration = Duration::from_millis(10);
 /// The main thread's share of a processor is read.
 pub const SHARE_EVERY: Duration = Duration::from_millis(200);
 /// The load is read, and memory and batches are fitted to it.

@@ -17,10 +17,16 @@ use crate::Home;
 use crate::config::DiskFaults;
 use crate::devices::listener::Tls;
 use crate::mailbox::{DiskSpace, Input, Mailbox};
-use crate::timers::WATCH_EVERY;
+use crate::timers::{WATCH_CLOSELY_EVERY, WATCH_EVERY};
+
+/// More than a node that is catching up can use between two ordinary looks, with what it has yet to flush.
+const NEAR_BYTES: u64 = 1 << 30;
 
 /// Zero outside drills. Like the clock that it shifts, it is the whole process's.
 pub static CLOCK_AHEAD_S: AtomicI64 = AtomicI64::new(0);
+
+/// What the store has taken, and will write a second time when it flushes. That space is as good as used.
+pub static UNFLUSHED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 pub struct Watcher {
     federation: Watched,
@@ -80,7 +86,8 @@ impl Watcher {
         self.look(&mailbox);
         let watch = move || {
             loop {
-                std::thread::sleep(WATCH_EVERY);
+                let is_near = self.space.is_some_and(|space| is_near_reserve(space, self.reserve_bytes));
+                std::thread::sleep(if is_near { WATCH_CLOSELY_EVERY } else { WATCH_EVERY });
                 self.look(&mailbox);
             }
         };
@@ -119,12 +126,21 @@ impl Watcher {
     fn measure_space(&self) -> Option<DiskSpace> {
         let stats = rustix::fs::statvfs(&self.data).ok()?;
         let free_bytes = stats.f_bavail.saturating_mul(stats.f_frsize) >> 20 << 20;
-        // The margin keeps a disk at the threshold from flapping.
-        let margin =
-            if self.space.is_some_and(|space| space.is_nearly_full) { self.reserve_bytes / 8 } else { 0 };
-        let is_nearly_full = self.is_told_full || free_bytes < self.reserve_bytes.saturating_add(margin);
+        let was_full = self.space.is_some_and(|space| space.is_nearly_full);
+        let unflushed = UNFLUSHED_BYTES.load(Ordering::Relaxed);
+        let is_nearly_full =
+            self.is_told_full || is_below_reserve(free_bytes, unflushed, self.reserve_bytes, was_full);
         Some(DiskSpace { free_bytes, is_nearly_full })
     }
+}
+
+fn is_below_reserve(free: u64, unflushed: u64, reserve: u64, was_below: bool) -> bool {
+    // The margin keeps a disk at the threshold from flapping.
+    free.saturating_sub(unflushed) < reserve.saturating_add(if was_below { reserve / 8 } else { 0 })
+}
+
+fn is_near_reserve(space: DiskSpace, reserve: u64) -> bool {
+    !space.is_nearly_full && space.free_bytes.saturating_sub(reserve) < NEAR_BYTES
 }
 
 impl Watched {
@@ -146,4 +162,15 @@ fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig
         .with_single_cert(certificates, secret)
         .with_context(|| format!("{} and {} are not a usable pair", chain.display(), key.display()))?;
     Ok(Arc::new(config))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_below_reserve;
+
+    #[test]
+    fn what_the_store_has_yet_to_flush_counts_as_used() {
+        assert!(!is_below_reserve(300, 0, 256, false) && is_below_reserve(300, 128, 256, false));
+        assert!(is_below_reserve(280, 0, 256, true) && !is_below_reserve(300, 0, 256, true));
+    }
 }

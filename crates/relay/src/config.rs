@@ -68,6 +68,18 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The name of a rate that is 0, which would let nothing through.
+    pub fn zero_rate(&self) -> Option<&'static str> {
+        let rates = [
+            ("device_requests_per_s", self.device_requests_per_s.into()),
+            ("device_bytes_per_s", self.device_bytes_per_s.into()),
+            ("group_records_per_s", self.group_records_per_s.into()),
+            ("backfill_bytes_per_s", self.backfill_bytes_per_s),
+            ("repair_bytes_per_s", self.repair_bytes_per_s),
+        ];
+        rates.into_iter().find_map(|(name, rate)| (rate == 0).then_some(name))
+    }
+
     pub fn batch_spacing(&self) -> Duration {
         Duration::from_micros(self.batch_spacing_us)
     }

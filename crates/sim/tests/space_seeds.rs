@@ -90,6 +90,31 @@ impl Run {
         world.run_for(ms(rng.random_range(100..20_000)));
     }
 
+    /// Up to three quotas of edits that replace each other, made while the writer may be cut off. Returns the last.
+    fn pile_up(&mut self, round: usize) -> (String, String) {
+        let Run { world, rng, group, .. } = self;
+        let (writer, group) = (*self.writers.choose(rng).unwrap(), *group);
+        world.prefer_relay(writer, relay(rng.random_range(0..5)));
+        world.start(writer);
+        world.open(writer, group);
+        if rng.random() {
+            world.isolate(writer);
+        }
+        let (key, mut value) = (format!("{writer:?} {}", rng.random_range(0..2)), String::new());
+        for edit in 0..rng.random_range(1..80) {
+            value = format!("{round} {edit} {}", "x".repeat(rng.random_range(1..70_000)));
+            world.set(writer, group, &key, &value);
+            world.run_for(ms(rng.random_range(0..30)));
+        }
+        world.heal();
+        let longest = *[300, 3_000, 60_000].choose(rng).unwrap();
+        world.run_for(ms(rng.random_range(50..longest)));
+        if rng.random() {
+            world.kill(writer);
+        }
+        (key, value)
+    }
+
     fn come_to_rest(&mut self, seed: u64) {
         let Run { world, writers, group, .. } = self;
         world.end_faults();
@@ -158,9 +183,35 @@ fn run(seed: u64) {
     run.check(seed);
 }
 
+fn run_with_backlogs(seed: u64) {
+    let (mut run, mut last) = (Run::begin(seed), BTreeMap::new());
+    for round in 0..12 {
+        if round % 4 == 2 {
+            run.change_spell();
+        }
+        last.extend([run.pile_up(round)]);
+    }
+    run.come_to_rest(seed);
+    run.check(seed);
+    let board = run.world.board(run.writers[0], run.group);
+    assert!(
+        last.iter().all(|(key, value)| board.get(key) == Some(value)),
+        "seed {seed}: a last value is lost"
+    );
+}
+
 #[test]
 fn all_work_is_saved_and_relays_store_a_small_multiple_of_what_is_live() {
-    let range = std::env::var("SPACE_SEEDS").unwrap_or("0..8".into());
+    play("0..8", run);
+}
+
+#[test]
+fn backlogs_of_several_quotas_are_saved() {
+    play("0..4", run_with_backlogs);
+}
+
+fn play(usual: &str, run: fn(u64)) {
+    let range = std::env::var("SPACE_SEEDS").unwrap_or(usual.into());
     let (start, end) = range.split_once("..").unwrap();
     let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
     let failed: Vec<u64> = seeds.filter(|seed| std::panic::catch_unwind(|| run(*seed)).is_err()).collect();

@@ -124,6 +124,8 @@ pub enum Request {
         spent: Vec<BlobId>,
         /// Whether a snapshot's notice waits too.
         has_notice: bool,
+        /// The size of the edits that must be taken before one can be.
+        edit_bytes: u64,
     },
 }
 

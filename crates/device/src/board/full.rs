@@ -1,6 +1,7 @@
 //! All that an open board does beyond reading its logs: the document and snapshots.
 
 use bytes::Bytes;
+use tessellate_wire::codec::size_of;
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{Time, Topic};
 
@@ -9,6 +10,7 @@ use super::content::Content;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
 use super::timers::{DEPENDENCY_WITHIN, GAP_WITHIN, SOON};
 use crate::agenda::doubled;
+use crate::blob::MAX_BLOB_BYTES;
 use crate::context::{Core, Standing};
 use crate::link::Trouble;
 use crate::outbox::Outbox;
@@ -24,6 +26,8 @@ const KEPT_BYTES: usize = 1 << 20;
 /// Records from epochs that never come. Beyond this, the board is read afresh from another relay.
 const MAX_EARLY_BYTES: usize = 32 << 20;
 const STALE_AFTER_RECORDS: u64 = 5_000;
+/// Nothing that waits at a quota is replaced for a smaller saving.
+const LEAST_CONDENSED_BYTES: usize = 16 << 10;
 
 pub(super) struct Full<D> {
     pub content: Content<D>,
@@ -143,8 +147,12 @@ impl<D: Document> Full<D> {
         }
         if core.standing(group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
-            outbox.offer_boards_room(&mut core.context, group, &self.content.replica.pending.spent);
             self.advance_draft(core, outbox, feed, witnesses);
+            if self.content.is_caught_up && outbox.held_back(group).is_none() && outbox.take_review(group) {
+                self.condense_backlog(core, outbox);
+                self.abandon_bloated_draft(core, outbox);
+            }
+            outbox.offer_boards_room(&mut core.context, group, &self.content.replica.pending.spent);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
             if matches!(self.draft, Draft::Uploading(_)) {
@@ -260,6 +268,38 @@ impl<D: Document> Full<D> {
                 self.draft = Draft::None;
             }
             _ => {}
+        }
+    }
+
+    /// Relays promise only so much room past a quota, which the backlog fits if the board does.
+    fn condense_backlog<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        let (backlog, content) = (outbox.backlog(self.content.group), &mut self.content);
+        let bytes: usize = backlog.iter().map(|update| update.len()).sum();
+        let most = bytes.saturating_sub(LEAST_CONDENSED_BYTES.max(bytes / 8)).min(MAX_BLOB_BYTES);
+        if most > 0
+            && let Some(update) = content.state.condense(&backlog).filter(|update| update.len() <= most)
+            && let update = Bytes::from(update)
+            && let Some((edits, blob)) = outbox.replace_backlog(core, content.group, update.clone())
+        {
+            blob.into_iter().for_each(|blob| content.replica.spend_on_echo(edits.first, blob));
+            content.note_own(core, &edits, update, false);
+        }
+    }
+
+    /// A snapshot of much that has since been deleted may never fit.
+    fn abandon_bloated_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        let (Draft::Uploading(notice), content) = (&self.draft, &mut self.content) else { return };
+        let (group, blob) = (content.group, notice.blob);
+        let fresh = content.state.encode().len()
+            + size_of(&content.replica.pending)
+            + size_of(&content.replica.streams);
+        if outbox.bytes_to_upload(group, blob) > fresh + LEAST_CONDENSED_BYTES {
+            outbox.abandon_upload(&mut core.context, group, blob);
+            let edits = outbox.push_release(core, group, blob);
+            content.replica.spend_on_echo(edits.first, blob);
+            content.note_own(core, &edits, Bytes::new(), true);
+            core.context.rows.delete(Table::Draft.of_group(group));
+            self.draft = Draft::Wanted;
         }
     }
 

@@ -273,6 +273,12 @@ impl BoardState {
         (forgotten != earlier).then(|| Union { forgotten, ..Union::default() }.encode())
     }
 
+    /// One update in place of some of the board's, without what they delete themselves. `None` if history keeps that.
+    pub(crate) fn condense(&self, updates: &[&[u8]]) -> Option<Vec<u8>> {
+        let union = Union::of(updates.iter().copied()).ok();
+        union.filter(|_| !self.keeps_history && self.wish.is_none()).map(|union| union.pruned().encode())
+    }
+
     /// Replaces the updates by one, without deleted content, and returns that.
     pub(crate) fn fold(&mut self) -> Bytes {
         let folded = Bytes::from(self.encode());

@@ -5,7 +5,7 @@
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_RELEASES, SNAPSHOT_STREAM};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
+use tessellate_wire::{BlobId, GroupId, RelayId, Set, Topic};
 
 use super::queue::Queue;
 use super::{Cargo, Outbox};
@@ -20,6 +20,8 @@ pub(super) struct Room {
     offered: Option<(RelayId, usize)>,
     /// Whether an open board has yet to add what it knows.
     awaits_board: bool,
+    /// The queue's next row when the board last looked for what need not be sent.
+    reviewed_at: u64,
 }
 
 impl Outbox {
@@ -29,19 +31,48 @@ impl Outbox {
             return false;
         };
         let has_snapshot = self.has_snapshot(group);
-        let waiting = self.unsaved(group).filter_map(removal_in).count() + usize::from(has_snapshot);
+        let waiting =
+            self.unsaved(Topic::Board(group)).filter_map(removal_in).count() + usize::from(has_snapshot);
         let board = Topic::Board(group);
-        if !has_snapshot && self.unsaved(group).next().is_none() {
+        if !has_snapshot && self.unsaved(Topic::Board(group)).next().is_none() {
             return false;
         }
         let queue = self.queues.entry(board).or_insert_with(|| Queue::new(board));
         let earlier = queue.room.offered.replace((relay, waiting));
         queue.room.awaits_board = true;
+        queue.later_blobs.get_or_insert_default();
         context.agenda.touch(board);
         if waiting > 0 {
             self.offer_room(context, group, &[]);
         }
         waiting > 0 && earlier != Some((relay, waiting))
+    }
+
+    /// Whether a blob carries an edit whose turn has not come. It would use the room that is promised to earlier ones.
+    pub(super) fn waits_its_turn(&self, group: GroupId, blob: BlobId) -> bool {
+        let later = self.queues.get(&Topic::Board(group)).and_then(|queue| queue.later_blobs.as_ref());
+        later.is_some_and(|later| later.contains(&blob))
+    }
+
+    /// Starts the uploads whose turn has come.
+    pub(super) fn advance_at_quota<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
+        let board = Topic::Board(group);
+        let Some(earlier) = self.queues.get_mut(&board).and_then(|queue| queue.later_blobs.take()) else {
+            return;
+        };
+        let later: Set<BlobId> = self.unsaved(board).skip(1).filter_map(carrier_of).collect();
+        earlier.difference(&later).for_each(|blob| context.agenda.touch(Topic::Blob(group, *blob)));
+        if self.unsaved(board).next().is_some() {
+            self.queues.entry(board).and_modify(|queue| queue.later_blobs = Some(later));
+        }
+    }
+
+    /// Whether relays have refused the backlog, and it has grown since this last said so.
+    pub fn take_review(&mut self, group: GroupId) -> bool {
+        let queue = self.queues.get_mut(&Topic::Board(group)).filter(|queue| queue.room.awaits_board);
+        queue.is_some_and(|queue| {
+            std::mem::replace(&mut queue.room.reviewed_at, queue.next_row) != queue.next_row
+        })
     }
 
     /// An open board may be what another's snapshot waits for. `spent` has the blobs that it no longer needs.
@@ -59,11 +90,11 @@ impl Outbox {
 
     pub fn has_edits_behind_quota(&self, group: GroupId) -> bool {
         self.queues.get(&Topic::Board(group)).is_some_and(|queue| queue.room.offered.is_some())
-            && self.unsaved(group).next().is_some()
+            && self.unsaved(Topic::Board(group)).next().is_some()
     }
 
     pub fn has_unsaved_notice(&self, group: GroupId) -> bool {
-        self.unsaved(group).any(is_notice)
+        self.unsaved(Topic::Board(group)).any(is_notice)
     }
 
     pub fn has_notice(&self, group: GroupId) -> bool {
@@ -87,15 +118,24 @@ impl Outbox {
     fn offer_room<S: Store>(&self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
         context.send(Request::MakeRoom {
             group,
-            removed: self.unsaved(group).filter_map(removal_in).take(MAX_RELEASES).collect(),
+            removed: self.unsaved(Topic::Board(group)).filter_map(removal_in).take(MAX_RELEASES).collect(),
             spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
             has_notice: self.has_snapshot(group),
+            edit_bytes: self.bytes_before_notice(group) as u64,
         });
     }
 
-    fn unsaved(&self, group: GroupId) -> impl Iterator<Item = &Cargo> {
-        let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
+    pub(super) fn unsaved(&self, topic: Topic) -> impl Iterator<Item = &Cargo> {
+        let entries = self.queues.get(&topic).into_iter().flat_map(|queue| &queue.entries);
         entries.filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo)
+    }
+}
+
+/// The blob of an oversized edit.
+pub(super) fn carrier_of(cargo: &Cargo) -> Option<BlobId> {
+    match cargo {
+        Cargo::Edits { update, blob, .. } if !update.is_empty() => *blob,
+        _ => None,
     }
 }
 

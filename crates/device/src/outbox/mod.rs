@@ -1,5 +1,6 @@
 //! Everything that the device has written and three relays have yet to sign for.
 
+mod condensing;
 mod entry;
 mod gate;
 mod gesture;
@@ -129,6 +130,7 @@ impl Outbox {
         let edits =
             Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
         *sequence += 1;
+        queue.later_blobs.iter_mut().for_each(|later| later.extend(blob));
         if core.context.config.merge_backlog {
             queue.hold_gesture(core.context.now(), core.context.config.gesture_span);
         }
@@ -319,6 +321,7 @@ impl Outbox {
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
         if let Topic::Board(group) = topic {
             self.resume_uploads(core, group);
+            self.advance_at_quota(&mut core.context, group);
         }
         if !self.has_entries(topic) && permit.missing.is_empty() {
             return self.tidy(core, topic);
@@ -410,8 +413,9 @@ impl Outbox {
     }
 
     fn window(&self, topic: Topic) -> usize {
-        if !matches!(topic, Topic::Blob(..)) {
-            return WINDOW_BYTES;
+        let Topic::Blob(group, blob) = topic else { return WINDOW_BYTES };
+        if self.waits_its_turn(group, blob) {
+            return 0;
         }
         let others = self.uploads.keys().filter(|other| **other != topic);
         self.upload_window

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
+use tessellate_wire::{BlobId, Hash, Map, RelaySet, Set, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
 use super::making_room::Room;
@@ -53,6 +53,8 @@ pub(super) struct Queue {
     pub freed_at: RelaySet,
     pub put_off: PutOff,
     pub room: Room,
+    /// The blobs of edits whose turn has not come, from a refusal for the quota until all edits are saved.
+    pub later_blobs: Option<Set<BlobId>>,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
@@ -102,6 +104,7 @@ impl Queue {
             freed_at: RelaySet::default(),
             put_off: PutOff::default(),
             room: Room::default(),
+            later_blobs: None,
             has_backlog: false,
             recall: Recall::default(),
             opinion: Opinion::default(),

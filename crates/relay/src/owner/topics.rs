@@ -12,8 +12,9 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
+use super::space::quota::Promise;
 use super::space::snapshot_questions::SnapshotWatch;
-use super::space::usage::Usage;
+use super::space::usage::{UncountedBlobs, Usage};
 use crate::epochs::{Access, Standing};
 use crate::scheduler::LOOKUP_BYTES;
 
@@ -35,9 +36,10 @@ pub struct TopicState {
     pub parked: Parked,
     /// What the rows of usage do not count yet.
     pub uncounted: Usage,
+    pub uncounted_blobs: UncountedBlobs,
     pub is_over_quota: Option<bool>,
-    /// What the snapshot that each writer is held up from would free, until anything is freed.
-    pub room_promised: BTreeMap<DeviceId, u64>,
+    /// To each writer that is held up from a snapshot, until anything is freed.
+    pub room_promised: BTreeMap<DeviceId, Promise>,
     /// A blob that was freed, and must not come back from a peer.
     pub is_released: bool,
     pub snapshots: SnapshotWatch,

@@ -217,7 +217,13 @@ impl Attacker {
             6 => {
                 let removed: Vec<_> =
                     (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
-                Request::MakeRoom { group, spent: removed.clone(), removed, has_notice: true }
+                Request::MakeRoom {
+                    group,
+                    spent: removed.clone(),
+                    removed,
+                    has_notice: true,
+                    edit_bytes: nonce % 2 * self.number(),
+                }
             }
             _ => Request::Submit { topic, records: self.records(topic).into_iter().collect(), resend: true },
         }

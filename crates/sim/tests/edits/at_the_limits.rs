@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tessellate_device::Event;
-use tessellate_sim::{Fate, Message, Setup, World, ms, relay};
-use tessellate_wire::Topic;
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{EditId, EditState, Event};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::{GroupId, Topic};
 
 use crate::snapshots::{ask_for_snapshot, trimmed_at};
 use crate::space::{attach, fill, remove, save, with_quota};
@@ -97,7 +98,6 @@ fn restarts_publish_nothing_again_while_edits_wait_behind_the_quota() {
 }
 
 #[test]
-#[should_panic(expected = "the group stays full")]
 fn a_writer_with_over_two_quotas_of_unsaved_edits_makes_room() {
     let mut world = with_quota(500_000);
     let ([ann], group) = team(&mut world);
@@ -105,4 +105,111 @@ fn a_writer_with_over_two_quotas_of_unsaved_edits_makes_room() {
     let edits: Vec<_> = (0..100).map(|_| world.set(ann, group, "key", &"x".repeat(30_000))).collect();
     world.heal();
     assert!(world.run_within(10 * MINUTE, |world| world.is_saved(edits[99])), "the group stays full");
+}
+
+/// Runs until the edit is saved, and the group has room for an attachment.
+fn await_room(world: &mut World, writer: Dev, group: GroupId, edit: EditId) {
+    assert!(world.run_within(10 * MINUTE, |world| world.is_saved(edit)), "the group stays full");
+    world.run_for(5 * MINUTE);
+    attach(world, writer, group, 1_000);
+    world.settle();
+}
+
+#[test]
+fn two_writers_whose_backlogs_span_restarts_and_blobs_make_room() {
+    let mut world = with_quota(500_000);
+    let ([ann, bob], group) = team(&mut world);
+    let mut last = None;
+    for writer in [ann, bob] {
+        world.isolate(writer);
+        for round in 0..40 {
+            let value = round.to_string().repeat([15_000, 35_000][round % 2]);
+            last = Some(world.set(writer, group, &format!("{writer:?}"), &value));
+            world.set(writer, group, &format!("{writer:?} {round}"), "kept");
+            if round % 16 == 7 {
+                world.run_for(ms(100));
+                world.restart(writer);
+                world.open(writer, group);
+            }
+        }
+    }
+    world.heal();
+    await_room(&mut world, ann, group, last.unwrap());
+    assert_eq!(world.board(ann, group).len(), 82);
+    assert!(world.board(bob, group)[&format!("{ann:?}")] == "39".repeat(35_000));
+}
+
+#[test]
+fn a_writer_makes_room_by_deleting_unsaved_content_that_could_never_fit() {
+    for (keys, bytes) in [(100, 30_000), (1, 3_000_000)] {
+        let mut world = with_quota(500_000);
+        let ([ann, bob], group) = team(&mut world);
+        let set_all = |world: &mut World, value: &str| {
+            (0..keys).map(|key| world.set(ann, group, &key.to_string(), value)).last().unwrap()
+        };
+        let refused = set_all(&mut world, &"x".repeat(bytes));
+        world.run_for(10 * MINUTE);
+        assert!(!world.is_saved(refused));
+        let last = set_all(&mut world, "small");
+        await_room(&mut world, bob, group, last);
+        assert!(world.is_saved(refused) && world.board(bob, group).values().all(|value| value == "small"));
+    }
+}
+
+#[test]
+fn a_backlog_that_was_condensed_and_then_refused_is_in_the_export() {
+    let mut world = with_quota(500_000);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(ann);
+    fill(&mut world, bob, group);
+    let edits: Vec<_> =
+        (0..9).map(|round| world.set(bob, group, "key", &round.to_string().repeat(30_000))).collect();
+    world.run_for(5 * MINUTE);
+    world.restart(bob);
+    world.open(bob, group);
+    world.start(ann);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.run_for(MINUTE);
+    assert!(edits.iter().all(|edit| world.edit_state(*edit) == Some(EditState::Refused)));
+    let export = world.device(bob).export(group).unwrap().unwrap();
+    assert!(export.windows(30_000).any(|window| window.iter().all(|byte| *byte == b'8')));
+    let kept: usize =
+        world.device(bob).refused_edits(group).unwrap().iter().map(|(_, update)| update.len()).sum();
+    assert!(kept < 100_000, "{kept} bytes were never condensed");
+}
+
+#[test]
+fn a_burst_of_small_attachments_passes_the_quota_by_little() {
+    let mut world = with_quota(500_000);
+    let ([ann], group) = team(&mut world);
+    (0..60).for_each(|_| _ = world.act(ann, |core| core.add_attachment(group, &[7; 50_000])).unwrap());
+    world.run_for(MINUTE);
+    let saved = count_events(&world, ann, |event| matches!(event, Event::AttachmentSaved { .. }));
+    assert!((9..=20).contains(&saved), "{saved} were taken");
+}
+
+#[test]
+fn a_group_makes_room_after_its_quota_is_lowered_to_a_tenth_of_what_it_holds() {
+    let mut world = with_quota(10_000_000);
+    let ([ann], group) = team(&mut world);
+    let blobs: Vec<_> = (0..10).map(|_| attach(&mut world, ann, group, 500_000)).collect();
+    world.limits.group_stored_bytes = 500_000;
+    (0..5).for_each(|seat| world.restart(relay(seat)));
+    blobs.iter().for_each(|blob| _ = world.act(ann, |core| core.remove_attachment(group, *blob)).unwrap());
+    let edit = world.set(ann, group, "key", "1");
+    await_room(&mut world, ann, group, edit);
+}
+
+#[test]
+#[should_panic(expected = "nothing is freed")]
+fn a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot() {
+    let mut world = with_quota(500_000);
+    let ([ann, bob], group) = team(&mut world);
+    let blob = attach(&mut world, bob, group, 480_000);
+    (0..100).for_each(|key| _ = world.set(ann, group, &key.to_string(), &"x".repeat(30_000)));
+    world.run_for(MINUTE);
+    remove(&mut world, bob, group, blob);
+    world.run_for(10 * MINUTE);
+    let owner = world.federation().owner(relay(0), group.shard());
+    assert!(world.store(owner).logs(&Topic::Blob(group, blob)).is_empty(), "nothing is freed");
 }

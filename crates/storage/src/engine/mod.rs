@@ -39,6 +39,11 @@ impl<B: Backend> Engine<B> {
         Engine { backend, active, sealed, ticket: Ticket::default() }
     }
 
+    /// Roughly what the table has yet to take of what has been written.
+    pub fn unflushed_bytes(&self) -> usize {
+        self.active.bytes() + self.sealed.as_ref().map_or(0, |sealed| sealed.bytes())
+    }
+
     fn view<R>(&self, read: impl FnOnce(View<B::Table>) -> Outcome<R>) -> R {
         let view = View { table: self.backend.table(), sealed: self.sealed.as_deref(), active: &self.active };
         read(view).unwrap_or_else(|failure| self.backend.stop(failure))

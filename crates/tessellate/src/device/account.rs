@@ -15,8 +15,8 @@ use time::format_description::well_known::Rfc3339;
 
 use super::output::{self, Format};
 use super::session::{
-    NotConfirmed, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
-    replace_token, write_private,
+    NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
+    replace_token, vacate, write_private,
 };
 
 const MAX_SECRET_BYTES: u64 = 64 << 10;
@@ -120,17 +120,15 @@ impl Init {
 impl Recover {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
         let key: RecoveryKey = read_secret(self.key, "recovery key")?;
-        let recovered = if holds_device(home, &arguments).await? {
-            replace_token(home, self.service.load()?)?;
-            let resume = async |session: &Session| {
-                ensure!(session.client.user() == key.user(), "{} already holds a device", home.display());
-                session.client.resume_recovery(&key)?;
-                announce(session).await
-            };
-            Session::resume(home, arguments, resume).await
-        } else {
+        let recovered = async {
+            if holds_device(home, &arguments).await?
+                && self.service.resume_recovery(home, &arguments, &key).await?
+            {
+                return Ok(());
+            }
             self.service.enrol(home, arguments, || Ok(Enrolment::Recover(key))).await
         };
+        let recovered = recovered.await;
         if recovered.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
             eprintln!("note: the recovery key is not stored; to go on with it, run this command again");
         }
@@ -216,6 +214,45 @@ impl Service {
             announce(session).await
         };
         Session::enrol(home, arguments, self.load()?, enrolment, start).await
+    }
+
+    /// Returns `false` if the home is free again, since its device was turned down and held nothing.
+    /// That says nothing of this key, as the device may have been started with another.
+    async fn resume_recovery(
+        &self,
+        home: &Path,
+        arguments: &SessionArguments,
+        key: &RecoveryKey,
+    ) -> anyhow::Result<bool> {
+        replace_token(home, self.load()?)?;
+        let mut is_of_use = true;
+        let resume = async |session: &Session| {
+            let client = &session.client;
+            ensure!(client.user() == key.user(), "{} already holds a device", home.display());
+            let synced = async {
+                client.resume_recovery(key)?;
+                session.sync_everything().await
+            };
+            let synced = synced.await;
+            let standing = client.standing()?;
+            ensure!(standing != DeviceStanding::Revoked, REVOKED);
+            if !standing.is_turned_down() {
+                return print_unless_failed(synced, || output::line(client.user()));
+            }
+            is_of_use = false;
+            let is_empty = client.groups()?.is_empty() && session.postponed.groups()?.is_empty();
+            ensure!(
+                is_empty,
+                "the device in {} was set up with a key or code that is of no use; recover in a new home",
+                home.display()
+            );
+            Ok(())
+        };
+        Session::resume(home, arguments.clone(), resume).await?;
+        if !is_of_use {
+            vacate(home, arguments).await?;
+        }
+        Ok(is_of_use)
     }
 
     fn load(&self) -> anyhow::Result<FederationFile> {

@@ -2,13 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{BlobId, Error, GroupId, Salvage, SqliteStorage, document_of};
 
 use super::session::{Postponed, Session, SessionArguments, open_storage_for};
 use super::{board, output};
+
+const DAMAGED: &str = "some of this board was damaged, and may be missing";
 
 /// What a command was asked to hand out.
 pub enum Wanted {
@@ -53,16 +55,22 @@ impl Wanted {
                 salvage.attachment(group, blob)?.context("it has no sound copy of that attachment")?;
             return output::bytes(&content, file.as_deref());
         }
-        let postponed = Postponed::in_home(home).edits(group)?;
+        let postponed = Postponed::in_home(home, None).edits(group)?;
         ensure!(salvage.groups()?.contains(&group) || !postponed.is_empty(), "it has nothing of that board");
         let salvaged = salvage.board(group)?;
         if let Wanted::Update(_, file) = self {
+            let is_taken = file.as_deref().is_some_and(Path::is_file);
+            ensure!(
+                !is_taken,
+                "the file that is there was left alone; name a new one for this device's copy"
+            );
             output::bytes(&salvaged.update, file.as_deref())?;
-        } else {
-            let document = document_of(salvaged.update)?;
-            output::line(Value::Object(board::entries_after(&document.transact(), &postponed)?))?;
+            ensure!(salvaged.is_whole, DAMAGED);
+            bail!("the board could not be synced, so other members' edits may be missing");
         }
-        ensure!(salvaged.is_whole, "some of this board was damaged, and may be missing");
+        let document = document_of(salvaged.update)?;
+        output::line(Value::Object(board::entries_after(&document.transact(), &postponed)?))?;
+        ensure!(salvaged.is_whole, DAMAGED);
         Ok(())
     }
 }

@@ -121,7 +121,11 @@ fn unsent_work_outlasts_damage_to_any_other_row() {
     }
     assert!(salvaged >= 5, "{salvaged} salvaged");
 
-    copy.run(&["board", "export", &group, "--yjs", "--output", &file]);
+    let export = ["board", "export", &group, "--yjs", "--output", &file];
+    copy.refused(&export, "left alone");
+    assert!(std::fs::read_to_string(&file).unwrap() == content);
+    std::fs::remove_file(&file).unwrap();
+    copy.refused(&export, "may be missing");
     relays.restart(0..5);
     bob.ok(&["board", "import", &group, &file]);
     assert_eq!(bob.board(&group), json!({ "saved": "1", "unsent": "2" }));

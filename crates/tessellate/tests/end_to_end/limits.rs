@@ -7,7 +7,9 @@ use tessellate_wire::record::Kind;
 use tessellate_wire::{Refusal, Topic, UserId, encode};
 use tokio::sync::broadcast::Receiver;
 
-use crate::harness::{RawDevice, Relays, contents, eventually, new_user, noise, set, soon, team};
+use crate::harness::{
+    Outcome, RawDevice, Relays, contents, eventually, new_user, noise, set, soon, team, tessellate,
+};
 
 async fn next_refusal(events: &mut Receiver<Event>) -> Refusal {
     soon(async {
@@ -164,4 +166,14 @@ async fn a_node_with_no_room_for_a_connection_sends_the_device_to_another_relay(
         matches!(connectivity, Connectivity::Online { node, .. } if node != relays.node(0).id),
         "{connectivity:?}"
     );
+}
+
+#[test]
+fn a_node_does_not_start_with_a_rate_that_lets_nothing_through() {
+    let mut relays = Relays::start();
+    relays.kill([0]);
+    let (mut config, path) = (relays.node(0).config.clone(), relays.node(0).config_path());
+    config.limits.device_bytes_per_s = 0;
+    config.save(&path).unwrap();
+    Outcome::of(tessellate().args(["node", "--config"]).arg(path)).expect_failure("device_bytes_per_s");
 }

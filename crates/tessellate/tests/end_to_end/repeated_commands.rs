@@ -70,3 +70,45 @@ fn a_device_that_has_not_read_the_board_neither_overwrites_an_export_nor_denies_
     assert_eq!(std::fs::read(&file).unwrap(), b"a good export");
     bob.refused(&["attachment", "remove", &group, &attachment, "--timeout", "2"], "cannot tell");
 }
+
+#[test]
+fn a_backup_from_before_the_upgrade_does_not_make_a_postponed_edit_again() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let request = json!([{ "group": group, "edit": { "set": { "key": "goal", "value": "old" } } }]);
+    std::fs::write(bob.path.join("postponed.json"), request.to_string()).unwrap();
+    let backup = Home::empty(relays.path("backup"));
+    copy_folder(&bob.path, &backup.path);
+    assert_eq!(bob.board(&group), json!({ "goal": "old" }));
+    alice.set(&group, "goal", "new");
+    assert_eq!(backup.board(&group), json!({ "goal": "new" }));
+}
+
+#[test]
+fn recover_in_a_used_home_judges_the_key_that_it_is_given() {
+    let mut relays = Relays::start();
+    let (alice, federation, file) = (relays.user("alice"), relays.federation(), relays.path("new-key"));
+    let group = alice.group_with(&[]);
+    alice.ok(&[
+        "recovery-key",
+        "replace",
+        "--recovery-key-file",
+        file.to_str().unwrap(),
+        &alice.recovery_key,
+    ]);
+    let (new, laptop) = (std::fs::read_to_string(&file).unwrap(), Home::empty(relays.path("laptop")));
+    let [with_old, with_new] =
+        [&alice.recovery_key[..], new.trim()].map(|key| ["recover", "--federation", &federation, key]);
+    relays.kill(0..5);
+    laptop.unconfirmed(&with_old);
+    relays.restart(0..5);
+    assert_eq!(laptop.ok(&with_new), alice.user);
+    assert_eq!(laptop.board(&group), json!({}));
+
+    let devices = laptop.json(&["device", "list"]);
+    let this = devices.as_array().unwrap().iter().find(|row| row["state"] == "this").unwrap();
+    alice.ok(&["device", "revoke", this["device"].as_str().unwrap()]);
+    relays.wait_until_repaired();
+    laptop.refused(&with_new, "has been revoked");
+}

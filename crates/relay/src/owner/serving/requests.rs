@@ -99,9 +99,9 @@ impl<S: Store> Owner<S> {
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
-            Request::MakeRoom { group, removed, spent, has_notice } => {
+            Request::MakeRoom { group, removed, spent, has_notice, edit_bytes } => {
                 self.check_access(caller, group, Access::Write)?;
-                self.make_room(caller.device, group, &removed, &spent, has_notice)?;
+                self.make_room(caller.device, group, &removed, &spent, has_notice, edit_bytes)?;
             }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),

@@ -6,7 +6,7 @@ mod cuts;
 mod endorsements;
 pub mod erasing;
 mod orphans;
-mod quota;
+pub mod quota;
 pub mod reserve;
 pub mod reserve_share;
 mod samples;

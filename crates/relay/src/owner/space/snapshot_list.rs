@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_storage::LogSpan;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::ids::RELAYS;
@@ -122,6 +123,13 @@ impl Snapshot {
         let is_kept = self.records.len() < room && self.records.iter().all(|known| known != bytes);
         self.records.extend(is_kept.then(|| Bytes::copy_from_slice(bytes)));
         is_kept
+    }
+
+    /// A writer checks a snapshot by reading on from it, so the records that follow it must still be there.
+    pub fn may_be_confirmed(&self, logs: &[LogSpan]) -> bool {
+        let is_readable =
+            |span: &LogSpan| span.log.is_branch() || span.base.position <= self.head_of(span.log).position;
+        !self.is_confirmed && !self.signers.is_empty() && logs.iter().all(is_readable)
     }
 
     /// Of two with the same contents, every relay keeps the same one.

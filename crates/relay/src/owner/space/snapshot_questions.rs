@@ -207,7 +207,8 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
         let records = (typical / weight).max(least.min(FEWEST_RECORDS));
         records.saturating_add(records.saturating_mul(rank) / 8)
     };
-    let heads = shared.topic(&Topic::Board(group)).heads();
+    let board = shared.topic(&Topic::Board(group));
+    let (heads, logs) = (board.heads(), board.logs.clone());
     let since = |covers: &Heads| -> u64 {
         let later =
             heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position));
@@ -239,7 +240,7 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
     };
     let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
     let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
-    let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
+    let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || one.may_be_confirmed(&logs));
     let best =
         credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
     let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);

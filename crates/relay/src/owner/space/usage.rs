@@ -6,6 +6,7 @@ use tessellate_wire::{BlobId, GroupId, Topic, decode};
 
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
+use crate::owner::topics::TopicState;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
@@ -28,6 +29,13 @@ pub struct Usage {
     pub charged: u64,
 }
 
+/// A board's blobs that have grown since they were last counted together, and by how much.
+#[derive(Default)]
+pub struct UncountedBlobs {
+    blobs: Vec<BlobId>,
+    bytes: u64,
+}
+
 impl Usage {
     fn plus(self, more: Usage) -> Usage {
         Usage { stored: self.stored + more.stored, charged: self.charged + more.charged }
@@ -42,10 +50,30 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, more: Usage) {
         let state = self.topic(topic);
         state.uncounted = state.uncounted.plus(more);
-        if state.uncounted.larger() >= COUNTING_STEP_BYTES {
-            let more = std::mem::take(&mut state.uncounted);
-            self.settle_usage(*topic, more);
+        let Topic::Blob(group, blob) = *topic else {
+            if state.uncounted.larger() >= counting_step(state) {
+                self.count_now(*topic);
+            }
+            return;
+        };
+        // One step for them all, or a burst of small ones could take the group past all room for a snapshot.
+        let board = self.topic(&Topic::Board(group));
+        let (step, uncounted) = (counting_step(board), &mut board.uncounted_blobs);
+        uncounted.bytes += more.larger();
+        if uncounted.blobs.last() != Some(&blob) {
+            uncounted.blobs.push(blob);
         }
+        if uncounted.bytes >= step {
+            std::mem::take(uncounted)
+                .blobs
+                .into_iter()
+                .for_each(|blob| self.count_now(Topic::Blob(group, blob)));
+        }
+    }
+
+    fn count_now(&mut self, topic: Topic) {
+        let more = self.topics.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
+        self.settle_usage(topic, more.unwrap_or_default());
     }
 
     pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, more: Usage) {
@@ -111,13 +139,33 @@ impl<S: Store> Shared<S> {
         Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
 
+    /// What a group that is over its quota took when it was first found to be. That is far more than the quota
+    /// if an operator has lowered that.
+    pub(super) fn usage_when_full(&mut self, group: GroupId) -> u64 {
+        let (key, quota) = (when_full_key(group), self.cx.limits.group_stored_bytes);
+        match Table::Usage.get::<(u64, u64)>(&self.store, &key) {
+            Some((then, usage)) if then == quota => usage,
+            _ => {
+                let usage = self.group_usage(group);
+                Table::Usage.put(&mut self.store, &key, &(quota, usage));
+                usage
+            }
+        }
+    }
+
     fn change_usage(&mut self, topic: Topic, change: impl FnOnce(Usage) -> Usage) {
         let Some(group) = topic.group() else { return };
         let before = self.topic_usage(topic);
         let after = change(before);
-        let total = (self.group_usage(group) + after.charged).saturating_sub(before.charged);
+        let (earlier, quota) = (self.group_usage(group), self.cx.limits.group_stored_bytes);
+        let total = (earlier + after.charged).saturating_sub(before.charged);
         put_unless_zero(&mut self.store, &topic.key(), after);
         put_unless_zero(&mut self.store, &group.0, total);
+        if earlier <= quota && total > quota {
+            Table::Usage.put(&mut self.store, &when_full_key(group), &(quota, total));
+        } else if total <= quota && (earlier > quota || (earlier > 0 && total == 0)) {
+            Table::Usage.delete(&mut self.store, &when_full_key(group));
+        }
         if let Some(board) = self.topics.get_mut(&Topic::Board(group)) {
             board.is_over_quota = None;
             if after.charged < before.charged {
@@ -146,6 +194,11 @@ impl<S: Store> Shared<S> {
     }
 }
 
+/// Past the quota, each promise of room would otherwise be overdrawn by a whole step.
+fn counting_step(board: &TopicState) -> u64 {
+    if board.is_over_quota == Some(true) { NEGLIGIBLE_BYTES } else { COUNTING_STEP_BYTES }
+}
+
 /// No topic's key has this length.
 fn oversized_edits_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"edits"].concat()
@@ -154,6 +207,11 @@ fn oversized_edits_key(group: GroupId) -> Vec<u8> {
 /// Nor this one.
 fn more_to_free_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"more"].concat()
+}
+
+/// Nor this one.
+fn when_full_key(group: GroupId) -> Vec<u8> {
+    [&group.0[..], b"full"].concat()
 }
 
 fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{Notices, POLL_INTERVAL, Postponed, Session, count_waiting};
 
 const FEDERATION_FILE: &str = "federation.toml";
-const REVOKED: &str =
+pub const REVOKED: &str =
     "this device has been revoked; `recover` or `device join` can set up another in a new home";
 const STANDING_WAIT: Duration = Duration::from_secs(2);
 /// A large snapshot takes several commands, since its upload and download resume.
@@ -68,10 +68,7 @@ impl Session {
         let client = Client::create(storage, options, enrolment()?)?;
         let result = Session::start(client, home, deadline, notices)?.run(work).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
-            // The home is free again for a code or key that works.
-            let mut storage = open_storage(home, deadline).await?;
-            storage.write(storage.keys(&[])?.into_iter().map(|key| (key, None)).collect())?;
-            std::fs::remove_file(home.join(FEDERATION_FILE))?;
+            vacate(home, &arguments).await?;
         }
         result
     }
@@ -84,8 +81,8 @@ impl Session {
     ) -> Result<Session, Error> {
         let waiting_at_start = count_waiting(&client)?;
         Ok(Session {
+            postponed: Postponed::in_home(home, Some(client.device())),
             client,
-            postponed: Postponed::in_home(home),
             deadline,
             waiting_at_start,
             notices,
@@ -106,6 +103,8 @@ impl Session {
         }
         match self.client.standing() {
             Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),
+            Ok(DeviceStanding::Revoked)
+                if result.as_ref().is_err_and(|error| error.to_string() == REVOKED) => {}
             Ok(DeviceStanding::Revoked) => eprintln!("note: {REVOKED}"),
             Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
             _ => {}
@@ -121,6 +120,13 @@ impl Session {
         self.notices.borrow().report_earlier_refusals(result.as_ref().err());
         result
     }
+}
+
+/// Erases a device that relays have turned down, so that the home is free for a code or key that works.
+pub async fn vacate(home: &Path, arguments: &SessionArguments) -> anyhow::Result<()> {
+    let mut storage = open_storage_for(home, arguments).await?;
+    storage.write(storage.keys(&[])?.into_iter().map(|key| (key, None)).collect())?;
+    Ok(std::fs::remove_file(home.join(FEDERATION_FILE))?)
 }
 
 pub async fn holds_device(home: &Path, arguments: &SessionArguments) -> anyhow::Result<bool> {

@@ -16,7 +16,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::home::{
-    SessionArguments, holds_device, open_storage_for, parse_seconds, replace_token, write_private,
+    REVOKED, SessionArguments, holds_device, open_storage_for, parse_seconds, replace_token, vacate,
+    write_private,
 };
 use self::notices::Notices;
 pub use self::postponed::Postponed;

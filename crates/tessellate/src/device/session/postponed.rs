@@ -11,7 +11,8 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, Contest, Error, GroupId, KeyOutcome};
+use tessellate_sdk::{Board, Contest, DeviceId, Error, GroupId, KeyOutcome};
+use tessellate_wire::Hash;
 use tokio::time::Instant;
 
 use super::{Session, outcome_of};
@@ -24,13 +25,15 @@ const MADE: &str = "tessellate/postponed";
 /// Use it only while the home's storage is open, which makes commands take turns.
 pub struct Postponed {
     path: PathBuf,
+    /// `None` if its store does not open.
+    device: Option<DeviceId>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     group: GroupId,
     edit: Edit,
-    /// Those of the requests that it has replaced, and last its own. Earlier releases gave none.
+    /// Those of the requests that it has replaced, and last its own.
     #[serde(default)]
     ids: Vec<String>,
     /// If the edit has been made once.
@@ -56,8 +59,8 @@ impl Entry {
 }
 
 impl Postponed {
-    pub fn in_home(home: &Path) -> Postponed {
-        Postponed { path: home.join(FILE) }
+    pub fn in_home(home: &Path, device: Option<DeviceId>) -> Postponed {
+        Postponed { path: home.join(FILE), device }
     }
 
     pub fn groups(&self) -> anyhow::Result<Vec<GroupId>> {
@@ -103,7 +106,14 @@ impl Postponed {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        entries.with_context(|| format!("cannot read {}", self.path.display()))
+        let mut entries: Vec<Entry> =
+            entries.with_context(|| format!("cannot read {}", self.path.display()))?;
+        // Earlier releases gave no ids, and every copy of the home must come to the same one.
+        for entry in entries.iter_mut().filter(|entry| entry.ids.is_empty()) {
+            let hash = Hash::of("tessellate postponed edit", &(self.device, &entry.edit));
+            entry.ids.push(hash.to_string());
+        }
+        Ok(entries)
     }
 
     fn store(&self, entries: Vec<Entry>) -> anyhow::Result<()> {

@@ -1,0 +1,78 @@
+//! Replacing a backlog that a group's quota keeps out by one edit, which lacks what the backlog itself has deleted.
+//!
+//! The new edit goes first, in a stream of its own. The old ones follow under their ids with nothing in them, so each
+//! is called saved only after all its effect is. A copy of one that has got out earlier says nothing else.
+
+use bytes::Bytes;
+use tessellate_wire::{BlobId, GroupId, Topic};
+
+use super::making_room::{carrier_of, is_notice};
+use super::{Cargo, Outbox};
+use crate::context::{Context, Core};
+use crate::{Edits, Store};
+
+/// About what a record takes besides its update.
+const RECORD_BYTES: usize = 160;
+
+impl Outbox {
+    /// The updates of the edits that have no receipts, and of those behind them.
+    pub fn backlog(&self, group: GroupId) -> Vec<&[u8]> {
+        self.own_edits(group).filter(|(.., is_saved)| !is_saved).map(|(_, update, _)| &update[..]).collect()
+    }
+
+    /// `update` must have the effect of the whole [backlog](Outbox::backlog), of which nothing may be held back.
+    /// Returns its edit, and the blob that carries it if it needs one.
+    pub fn replace_backlog<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        update: Bytes,
+    ) -> Option<(Edits, Option<BlobId>)> {
+        let topic = Topic::Board(group);
+        let queue = self.queues.get_mut(&topic)?;
+        let first = queue.entries.get(queue.saved)?.rows.start;
+        let backlog: Vec<Cargo> =
+            queue.entries.range(queue.saved..).map(|entry| entry.cargo.clone()).collect();
+        core.context.carrier.withdraw(topic);
+        queue.remove(&mut core.context, &mut self.awaited, |entry| entry.rows.start >= first);
+        queue.rewind();
+        let stream = queue.stream.take();
+        let replacement = self.push_edit(core, group, update);
+        self.queues.entry(topic).and_modify(|queue| queue.stream = stream);
+        for mut cargo in backlog {
+            // One that had a blob now releases it.
+            carrier_of(&cargo)
+                .into_iter()
+                .for_each(|blob| self.abandon_upload(&mut core.context, group, blob));
+            if let Cargo::Edits { update, .. } = &mut cargo {
+                *update = Bytes::new();
+            }
+            self.push(&mut core.context, topic, cargo);
+        }
+        Some(replacement)
+    }
+
+    pub fn abandon_upload<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, blob: BlobId) {
+        let topic = Topic::Blob(group, blob);
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        context.carrier.withdraw(topic);
+        queue.remove(context, &mut self.awaited, |_| true);
+        context.agenda.touch(topic);
+    }
+
+    /// Of a snapshot or an oversized edit.
+    pub fn bytes_to_upload(&self, group: GroupId, blob: BlobId) -> usize {
+        let bytes = |cargo: &Cargo| if let Cargo::Chunk { data, .. } = cargo { data.len() } else { 0 };
+        self.unsaved(Topic::Blob(group, blob)).map(bytes).sum()
+    }
+
+    /// What relays must still take before the device's next notice.
+    pub(super) fn bytes_before_notice(&self, group: GroupId) -> usize {
+        let bytes = |cargo: &Cargo| match (cargo, carrier_of(cargo)) {
+            (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(group, blob),
+            (Cargo::Edits { update, .. }, None) => RECORD_BYTES + update.len(),
+            _ => 0,
+        };
+        self.unsaved(Topic::Board(group)).take_while(|cargo| !is_notice(cargo)).map(bytes).sum()
+    }
+}
