@@ -59,6 +59,19 @@ fn a_story_with_a_hash_before_its_first_record_is_ignored() {
 }
 
 #[test]
+fn a_cut_that_names_one_log_over_and_over_costs_little() {
+    let mut arena = arena(Limits::default());
+    let (group, topic) = (arena.group, Topic::Intents(arena.group));
+    let records = [[1; 60_000]; 2].iter().collect();
+    arena.offer(vec![page(topic, vec![], vec![Run { log: log(7), after: Head::START, records }])]);
+    arena.rest();
+    let bases = vec![(log(7), Head { position: 1, hash: Hash([7; 32]) }); 1_400];
+    let snapshots = Records::one(&encode(&Record::Cut(arena.rig.signer(LIAR).sign(Cut { group, bases }))));
+    arena.offer(vec![TopicPage { snapshots, ..page(topic, vec![], vec![]) }]);
+    arena.check_service();
+}
+
+#[test]
 fn claims_of_countless_logs_cost_little() {
     let mut arena = arena(Limits::default());
     for _ in 0..2 {

@@ -91,6 +91,21 @@ fn a_removal_in_the_middle_of_five_moves_keeps_the_writers_earlier_edits() {
     world.settle();
 }
 
+/// Readers would take one for word of a removal that has yet to happen.
+#[test]
+fn an_heir_raises_no_fence_for_a_removal_that_its_keeper_knew_of() {
+    let mut world = World::new(7);
+    let ([ann, eve], group) = team(&mut world);
+    world.set(eve, group, "early", "eve");
+    world.run_for(Duration::from_secs(1));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.settle();
+    let before = world.store(node(1, 0)).logs(&Topic::Board(group));
+    world.move_shards(relay(0), &[1]);
+    world.settle();
+    assert_eq!(world.store(node(1, 0)).logs(&Topic::Board(group)), before);
+}
+
 /// Release 0.4 trimmed without endorsements.
 #[test]
 fn five_heirs_take_over_a_trimmed_board_whose_signers_have_left() {

@@ -132,8 +132,9 @@ impl<S: Store> Owner<S> {
             Note::Board(Holding { topic, epoch, heads }) => {
                 let epoch = epoch.map_or(1, |epoch| epoch + 1);
                 if let Topic::Board(group) = topic
-                    && self.shared.last_revocation(&topic) >= epoch
-                    && !self.shared.topic(&topic).is_gone()
+                    && let Some(standing) = self.shared.peek(&topic, |state, _| state.standing)
+                    && standing.last_revocation >= epoch
+                    && !standing.is_deleted
                 {
                     self.append_fence(Fence { group, epoch, heads });
                 }
