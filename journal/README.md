@@ -208,6 +208,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 - [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
 - [Four commands said or did more than the device knew](bugs/manual-commands-on-an-unread-board.md)
+- [A backup made an expired link code work again](bugs/manual-backup-revives-link-code.md)
+- [After all five relays were restored, nobody published the lost directories again](bugs/manual-restore-loses-directories.md)
 - [A restored home made its postponed edits again](bugs/manual-backup-replays-postponed-edits.md)
 - [`group remove` exited with 0 while the user stayed](bugs/manual-remove-exits-0-user-stays.md)
 - [A right secret was called invalid after an editor had saved it](bugs/reports-secret-with-bom.md)
@@ -316,7 +318,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
-- **Partly open:** [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
+- [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
 - [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)

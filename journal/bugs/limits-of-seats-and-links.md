@@ -11,8 +11,11 @@ Another published package does not help, since the member can copy them all. A f
 
 ## A thief spends its user's allowance
 
-A device that a link code made cannot be told from one of the thief's own. One that the recovery key started can. Giving it an account of its own changes the roster's hash, and so needs a new version of the rules.
-Letting it overdraw does not, but any user can start devices with its own key, and would then be past the promised limit on churn. The new device can revoke the thief without a seat, which ends the wait.
+This is fixed for a device that the recovery key has started, which may overdraw by 60 s more than anything that a thief can ask. Relays also keep four places for such requests when the user's share of the pool is full.
+It needs no new version of the rules, since no earlier epoch can hold an intent that was over its allowance, and those that were within it cost what they did. An account of its own would have needed one.
+Sharing the overdraft for new keys would not do, because the thief can spend that with `ShareKeys`, as the test now does. The cost is that a user with changed code gets six more changes in a burst.
+
+A device that a link code made cannot be told from one of the thief's own. It still waits, but the device that linked it can revoke the thief at once.
 
 `a_thief_who_spends_the_allowance_keeps_no_recovered_device_waiting`
 

@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Epochs = b'E',
     /// By group: the little that stays in memory.
     Groups = b'G',
+    /// By digest: own records in the user's directory that witnesses have not confirmed.
+    OwnMail = b'H',
     /// By group: invitations that newer ones have displaced.
     Parked = b'I',
     Keyring = b'K',

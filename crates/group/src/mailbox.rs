@@ -161,6 +161,20 @@ impl Directory {
         self.locks.records().chain(self.trust.all().map(|held| &held.record)).chain(lists).cloned().collect()
     }
 
+    /// What counts here and not in `other`, and the device `own` can publish again.
+    pub fn mail_lacking_in(&self, other: &Directory, own: DeviceId) -> Vec<Mail> {
+        let revocations = self.trust.standing().filter(|held| {
+            let theirs = other.revocation(&held.revocation.hash());
+            theirs.is_none_or(|(_, is_confirmed)| held.is_confirmed && !is_confirmed)
+        });
+        let lists = self.trusted_lists().filter(|(holder, list)| {
+            (*holder == own || list.packages[0].kind == PackageKind::Recovery)
+                && other.lists.get(holder).is_none_or(|theirs| theirs.generation < list.generation)
+        });
+        let records = revocations.map(|held| &held.record).chain(lists.map(|(_, list)| &list.record));
+        records.filter_map(|record| Mail::in_record(record)).collect()
+    }
+
     /// A package of each device and link code that has ever been the user's, revoked or not.
     pub fn holders(&self) -> impl Iterator<Item = &KeyPackage> {
         let packages = self.lists.values().map(|list| &list.packages[0]);
@@ -413,8 +427,9 @@ impl Directory {
         let Some(first) = list.packages.first() else { return false };
         let Some(owner) = first.device().filter(|_| first.credential.user == self.user) else { return false };
         if !list.is_of_device() {
-            // The package vouches for itself, and never changes. Its generation could be anyone's.
-            list.generation = 0;
+            // The package vouches for itself, and its generation could be anyone's. A backup may publish a code
+            // again, which must not make it last longer.
+            list.generation = u64::MAX - first.expires_unix_s;
         }
         let is_genuine = || match first.kind {
             // Whoever holds a code could sign itself a later expiry.

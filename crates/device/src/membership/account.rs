@@ -9,6 +9,7 @@ use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
 
 use super::changes::Changes;
 use super::confirming::Confirming;
+use super::handing_back::HandingBack;
 use super::labels::Labels;
 use super::timers::REFILL_DELAY;
 use super::{ChangeId, Enrolment, Error, Host};
@@ -20,6 +21,7 @@ pub(super) struct Account {
     pub directory: Directory,
     pub labels: Labels,
     pub confirming: Confirming,
+    pub handing_back: HandingBack,
     pub codes: Codes,
     /// While the device is getting back into its user's groups, with the time at which it began.
     /// It is never stored, since no browser, and no disk, can be made to forget it.
@@ -56,6 +58,7 @@ impl Account {
             directory: Directory::new(identity.user()),
             labels: Labels::enrol(host, identity.device()),
             confirming: Confirming::default(),
+            handing_back: HandingBack::default(),
             codes: Codes::default(),
             recovery_key: None,
             lent_key: None,
@@ -96,6 +99,7 @@ impl Account {
             directory,
             labels,
             confirming,
+            handing_back: HandingBack::open(host),
             codes,
             recovery_key,
             lent_key: None,
@@ -192,6 +196,7 @@ impl Account {
     ) {
         let record = sign_mail(host, self.identity(), self.keys_topic(), mail);
         self.learn(host, &record);
+        self.handing_back.handle_published(host, Record::digest(&self.keys_topic(), &record));
         changes.post(host, self.keys_topic(), record, change);
     }
 

@@ -160,6 +160,10 @@ impl Changes {
         self.ledger.get(change).is_some_and(|info| info.asked == Asked::CreateGroup)
     }
 
+    pub fn is_posting(&self, digest: &Hash) -> bool {
+        self.posts.contains_key(digest)
+    }
+
     pub fn is_posting_to(&self, topic: Topic) -> bool {
         self.posts.values().any(|(posted, _)| *posted == topic)
     }

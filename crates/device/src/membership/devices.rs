@@ -81,6 +81,7 @@ impl Membership {
         self.advance_enrolment(host);
         self.advance_revoking(host);
         self.advance_replacing(host);
+        self.advance_handing_back(host);
         if let Some(unix_s) = host.date().filter(|_| host.relay().is_some()) {
             self.publish_dated(host, unix_s);
         }
@@ -134,6 +135,10 @@ impl Membership {
         }
         while !context.account.codes.unpublished.is_empty() {
             let code = context.account.change_codes(context.host, |codes| codes.unpublished.remove(0));
+            // A copy of this store has published it, and its hour runs from then.
+            if context.account.directory.code_package(code.device()).is_some() {
+                continue;
+            }
             let (_, keyring) = code.code_seat(unix_s.saturating_add(CODE_LIFE_S));
             context.account.publish(context.host, context.changes, &keyring.mail(), None);
             context.events.push_back(Event::Devices);

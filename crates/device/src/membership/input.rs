@@ -5,6 +5,7 @@ use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
 use tessellate_wire::receipt::Witness;
+use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Refusal, RelayId, Topic};
 
 use super::group::Group;
@@ -58,6 +59,7 @@ impl Membership {
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
         let user = self.identity().user();
         if topic == self.shared.account.keys_topic() {
+            self.shared.account.handing_back.handle_read(Record::digest(&topic, record));
             self.watch_directory(|shared| shared.account.learn(host, record));
         } else if let Some(group) = Mail::in_record(record).and_then(|mail| mail.invites(&[])) {
             self.handle_invitation(host, group);
@@ -128,6 +130,7 @@ impl Membership {
             && matches!(refusal, Refusal::TooLarge { .. })
         {
             self.unsent.values_mut().for_each(|unsent| unsent.is_lookup_refused = true);
+            self.shared.account.handing_back.give_up();
         }
         // Whatever else was refused is asked again when its answer is late.
         if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) =

@@ -12,6 +12,7 @@ mod devices;
 mod enrolment;
 mod group;
 mod groups;
+mod handing_back;
 mod host;
 mod input;
 mod labels;

@@ -1,6 +1,6 @@
 //! Following one of the user's own topics: its keys or its invitations.
 
-use tessellate_wire::log::Run;
+use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::{Refusal, Topic};
 
 use crate::Store;
@@ -72,6 +72,9 @@ impl Mailbox {
             return;
         }
         if self.witnesses.advance(core, &mut self.feed, true) {
+            if matches!(topic, Topic::Keys(_)) {
+                self.report_witnessed(core);
+            }
             core.context.rows.put(Table::Cursor.of_topic(topic), &self.feed.cursor.confirmed());
         }
         if self.feed.is_behind() {
@@ -80,6 +83,16 @@ impl Mailbox {
         if self.witnesses.is_synced {
             core.membership.handle_mail_read(topic);
         }
+    }
+
+    fn report_witnessed<S: Store>(&mut self, core: &mut Core<S>) {
+        let cursor = &self.feed.cursor;
+        let before: Heads =
+            core.context.rows.get(&Table::Cursor.of_topic(self.feed.topic)).unwrap_or_default();
+        let is_loss =
+            std::mem::take(&mut self.witnesses.have_lost_records) || cursor.distance_to(&before) > 0;
+        let is_confirmed = cursor.unconfirmed().next().is_none();
+        core.membership.handle_directory_witnessed(&mut core.context, is_confirmed, is_loss);
     }
 
     fn deliver<S: Store>(&self, core: &mut Core<S>, arrivals: &[Arrival]) {

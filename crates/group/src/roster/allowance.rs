@@ -15,6 +15,8 @@ const MOST_DEBT_S: u64 = 600;
 /// What a user may owe on top for getting keys back, so that the rotations of one copy of a store cannot keep another
 /// copy waiting. It covers a reset, and sharing the keys that this skipped.
 const MENDING_DEBT_S: u64 = 60;
+/// And on top of that for seating a device that its recovery key has started, which no thief of a device can spend.
+const RECOVERY_DEBT_S: u64 = 60;
 /// Of each intent of a viewer or an editor.
 const INTENT_COST_S: u64 = 10;
 /// Of all that an admin or a link's holders ask in one epoch, so that onboarding is not slowed.
@@ -67,9 +69,19 @@ impl Roster {
     /// How many seconds from the date `unix_s` the intent must wait for its payer's allowance.
     pub fn wait_s(&self, payer: Payer, intent: &Intent, unix_s: u64) -> u64 {
         let mends_keys = intent.action().is_rejoin() || matches!(intent.action(), Action::ShareKeys(_));
-        let wait_s =
-            self.overdraft_s(payer, unix_s).saturating_sub(if mends_keys { MENDING_DEBT_S } else { 0 });
+        let extra_s = match mends_keys {
+            _ if self.seats_recovered_device(payer, intent) => MENDING_DEBT_S + RECOVERY_DEBT_S,
+            true => MENDING_DEBT_S,
+            false => 0,
+        };
+        let wait_s = self.overdraft_s(payer, unix_s).saturating_sub(extra_s);
         if wait_s > 0 && self.frees_a_seat(intent) { 0 } else { wait_s }
+    }
+
+    /// Whether a member's device that a recovery key has started asks for its seat.
+    pub fn seats_recovered_device(&self, payer: Payer, intent: &Intent) -> bool {
+        matches!(intent.action(), Action::AddDevice(package) | Action::Readmit { package, .. }
+            if package.is_of_recovery_key() && self.seat(intent.author()).is_none() && !payer.is_outsider())
     }
 
     /// If not, no intent must wait.
@@ -118,7 +130,10 @@ impl Draft<'_> {
                 true => self.roster.overdraft_s(payer, self.unix_s),
             };
             require(wait_s == 0, "a user changes the group too often")?;
-            self.spend(payer, payer.cost_s());
+            match self.roster.seats_recovered_device(payer, intent) {
+                true => self.add_debt(payer, payer.cost_s()),
+                false => self.spend(payer, payer.cost_s()),
+            }
         }
         if is_turned_away && self.before.seat(intent.author()).is_none() && payer.asks_in_bulk {
             self.charge_refused_join(payer.user);
@@ -151,9 +166,13 @@ impl Draft<'_> {
     }
 
     fn spend(&mut self, payer: Payer, cost_s: u64) {
-        let debt_s = self.roster.debt_s(payer, self.unix_s);
         // Removals add nothing to a full debt.
-        let debt_s = if debt_s < MOST_DEBT_S + MENDING_DEBT_S { debt_s + cost_s } else { debt_s };
+        let is_full = self.roster.debt_s(payer, self.unix_s) >= MOST_DEBT_S + MENDING_DEBT_S;
+        self.add_debt(payer, if is_full { 0 } else { cost_s });
+    }
+
+    fn add_debt(&mut self, payer: Payer, cost_s: u64) {
+        let debt_s = self.roster.debt_s(payer, self.unix_s) + cost_s;
         if let Some(extension) = &mut self.roster.standing.extension {
             extension.spent_until.insert(payer.user, self.unix_s.saturating_add(debt_s));
         }

@@ -11,7 +11,7 @@ use tessellate_wire::{DeviceId, UserId, encode};
 use super::{Draft, Roster, SeatKind};
 use crate::error::require;
 use crate::mls::{InitKey, Leaves, NewLeaf};
-use crate::{Error, FreshRejoin, KeyPackage, KeyUpdate, Reason, Role, Standby};
+use crate::{Action, Error, FreshRejoin, Intent, KeyPackage, KeyUpdate, Reason, Role, Standby};
 
 /// Standbys are checked only when they are used, and every roster holds them until then.
 const MAX_STANDBY_BYTES: usize = 4096;
@@ -47,6 +47,13 @@ impl Spare {
 }
 
 impl Roster {
+    /// Whether it asks to replace a standby that a copy of its author has replaced since. It could only be refused,
+    /// at the cost of an epoch and of its user's allowance, so all who hold it drop it.
+    pub fn is_outdated_rejoin(&self, intent: &Intent) -> bool {
+        matches!((intent.action(), self.seat(intent.author())), (Action::RejoinAfresh(rejoin), Some(seat))
+            if intent.epoch() <= self.epoch() && seat.spare.init_key() != rejoin.replaces())
+    }
+
     /// As the next epoch will find it, given this one's leaves.
     pub(crate) fn spare(&self, leaves: &Leaves, device: DeviceId) -> Spare {
         match self.seat(device).map(|seat| &seat.spare) {

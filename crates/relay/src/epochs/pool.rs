@@ -22,6 +22,8 @@ const BULK_SHARE: Size = Size { intents: usize::MAX, bytes: MAX_POOL_BYTES / 2 }
 const MEMBER_SHARE: Size = Size { intents: 64, bytes: 128 << 10 };
 /// What a device may still ask to have removed when its user's share is full.
 const REMOVALS_PAST_SHARE: usize = 4;
+/// And how many devices that the user's recovery key has started may still ask for their seats.
+const RECOVERIES_PAST_SHARE: usize = 4;
 /// A committer's date may be this far behind the relay's.
 const DATE_MARGIN_S: u64 = 2;
 /// Intents that name an epoch unknown here may never become valid, so they get only a little room.
@@ -152,8 +154,12 @@ impl Pool {
         let used = self.shares.get(&payer).copied().unwrap_or_default();
         let share = if payer.asks_in_bulk { BULK_SHARE } else { MEMBER_SHARE };
         let of_author = self.entries.values().filter(|entry| entry.intent.author() == intent.author());
+        let is_recovery = |intent: &Intent| roster.seats_recovered_device(payer, intent);
+        let recoveries =
+            self.entries.values().filter(|entry| entry.payer == Some(payer) && is_recovery(&entry.intent));
         self.bytes < MAX_POOL_BYTES && used.intents < share.intents && used.bytes < share.bytes
             || roster.frees_a_seat(intent) && of_author.count() < REMOVALS_PAST_SHARE
+            || is_recovery(intent) && recoveries.count() < RECOVERIES_PAST_SHARE
     }
 }
 
@@ -267,7 +273,7 @@ impl<H: Host> Group<'_, H> {
     fn assess(&mut self, entry: &mut Entry) -> bool {
         let Some(roster) = self.roster() else { return true };
         match roster.progress(&entry.intent) {
-            Progress::Waiting if !roster.is_deleted() => {}
+            Progress::Waiting if !roster.is_deleted() && !roster.is_outdated_rejoin(&entry.intent) => {}
             progress => return progress == Progress::Early && !roster.is_deleted(),
         }
         let (payer, unix_s) = (roster.payer(&entry.intent), self.host.clock().unix_s);

@@ -71,22 +71,21 @@ fn onboarding_one_by_one_never_waits_for_an_allowance() {
     }
 }
 
-/// A known issue: all of a user's devices draw on one allowance.
 #[test]
-#[should_panic(expected = "the new device waits behind the thief")]
 fn a_thief_who_spends_the_allowance_keeps_no_recovered_device_waiting() {
     let mut world = World::new(1);
     let (stolen, key) = world.add_user();
     let [ann] = world.add_users();
     let group = world.group_of(ann, &[stolen]);
     let identity = identity(&world, stolen);
-    for _ in 0..150 {
-        submit(&mut world, stolen, &identity, group, Action::Delete);
+    for count in 0..150 {
+        let action = if count < 100 { Action::Delete } else { Action::ShareKeys(Vec::new()) };
+        submit(&mut world, stolen, &identity, group, action);
         world.run_for(ms(100));
     }
     let found = world.add_device(Enrolment::Recover(key));
     assert!(
-        world.run_within(seconds(30), |world| world.is_member(found, group)),
+        world.run_within(seconds(5), |world| world.is_member(found, group)),
         "the new device waits behind the thief"
     );
 }

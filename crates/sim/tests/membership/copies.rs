@@ -401,9 +401,7 @@ fn a_copy_that_offers_a_reset_is_asked_before_a_twin_that_can_only_decline() {
     assert!(world.run_within(seconds(15), |world| world.is_saved(edit)));
 }
 
-/// A known issue: each rotation leaves four copies behind, and their rejoins spend the user's allowance of changes.
 #[test]
-#[should_panic(expected = "the rotations still wait")]
 fn five_running_copies_that_all_rotate_come_to_rest_within_a_minute() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();

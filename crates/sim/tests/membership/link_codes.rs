@@ -166,3 +166,25 @@ fn linking_survives_restarts_and_two_relays_down() {
         world.settle();
     }
 }
+
+#[test]
+fn a_backup_does_not_revive_a_code_that_was_made_offline() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.isolate(ann);
+    world.restart(ann);
+    let codes = [(); 8].map(|()| {
+        world.act(ann, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap()
+    });
+    world.run_for(seconds(1));
+    let backup = world.copy_device(ann);
+    world.kill(backup);
+    world.heal();
+    world.await_accounts(&[ann]);
+    world.destroy(ann);
+    let_time_pass(&mut world, 2 * DAY_S);
+    world.start(backup);
+    let late = codes.map(|code| world.add_device(Enrolment::Link(code)));
+    world.run_for(seconds(30));
+    assert_eq!(late.map(|device| standing(&world, device)), [DeviceStanding::CodeExpired; 8]);
+}

@@ -27,6 +27,7 @@ mod outcomes;
 mod pardons;
 mod recovery_keys;
 mod replacing;
+mod restored_relays;
 mod revoking;
 mod revoking_limits;
 mod seats;

@@ -171,16 +171,10 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out. Committed here, its request would change no leaf.
-            // One that is outdated is only refused, and must not wait for good in a group of copies.
-            let is_outdated = || {
-                matches!(intent.action(), Action::RejoinAfresh(_))
-                    && intent.epoch() <= member.epoch()
-                    && member.is_outdated(intent.action())
-            };
             if intent.author() == seat
                 && intent.action().is_rejoin()
                 && !own.contains(&&intent)
-                && !is_outdated()
+                && !member.roster().is_outdated_rejoin(&intent)
             {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
@@ -213,7 +207,12 @@ impl Committer {
             return;
         }
         let may_refuse = !matches!(style, Style::Reset(_));
-        let intents = self.vetting.select(host, member, &turn.intents, may_refuse);
+        let mut intents = self.vetting.select(host, member, &turn.intents, may_refuse);
+        // The first of a device's copies to rejoin outdates the others' requests.
+        let mut rejoining = Set::default();
+        intents.retain(|intent| {
+            !matches!(intent.action(), Action::RejoinAfresh(_)) || rejoining.insert(intent.author())
+        });
         // The checkpoint can wait for another epoch. The intents that are turned away may be all there is.
         let refuses = intents.first().is_some_and(|first| matches!(first.action(), Action::TurnAway(_)));
         let style = if may_refuse && refuses { Style::Plain } else { style };
@@ -292,7 +291,9 @@ impl Replica {
         turn.intents.retain(|intent| {
             // The relay prompts again with one that has to wait.
             let is_held = may_be_held && roster.wait_s(roster.payer(intent), intent, unix_s) > 0;
-            let is_open = !is_held && matches!(roster.progress(intent), Progress::Waiting | Progress::Early);
+            let is_open = !is_held
+                && !roster.is_outdated_rejoin(intent)
+                && matches!(roster.progress(intent), Progress::Waiting | Progress::Early);
             if !is_open {
                 turn.known.remove(&intent.id());
             }

@@ -27,6 +27,7 @@ pub(super) struct Lockout {
 
 impl Group {
     pub(super) fn advance_lockout(&mut self, context: &mut Context) -> Option<Time> {
+        self.end_outdated_rejoins(context);
         if self.summary.key.is_some() {
             self.lockout = None;
             return None;
@@ -39,11 +40,18 @@ impl Group {
         if now < reset_at { Some(reset_at) } else { self.advance_reset(context) }
     }
 
-    fn ask_to_rejoin(&mut self, context: &mut Context) -> Option<()> {
+    /// No epoch may ever decide those.
+    pub(super) fn end_outdated_rejoins(&mut self, context: &mut Context) -> Option<()> {
+        self.rejoin_wish()?;
         self.load(context.host, context.account)?;
         let member = &self.replica.as_ref()?.member;
         let is_outdated = |wish: &Wish| matches!(&wish.goal, Goal::Act(action) if action.is_rejoin() && member.is_outdated(action));
         self.wish_ids(is_outdated).into_iter().for_each(|id| self.end_wish(context, id, Part::Done));
+        Some(())
+    }
+
+    fn ask_to_rejoin(&mut self, context: &mut Context) -> Option<()> {
+        self.load(context.host, context.account)?;
         if self.rejoin_wish().is_none() {
             let replica = self.replica.as_mut()?;
             let action = replica.member.rejoin(&context.account.keyring, context.host.rng()).ok()?;

@@ -1,7 +1,7 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
 use tessellate_group::{Action, Intent, Reason, Role};
-use tessellate_wire::{Set, UserId};
+use tessellate_wire::{Set, Time, UserId};
 
 use super::nudge::Nudge;
 use super::wishes::Wish;
@@ -165,9 +165,21 @@ impl Group {
         action.map(Some).map_err(|error| Refused(error.to_string()))
     }
 
+    /// The rotations that were asked for right after this one, if it has lost a race or a seat has lately needed new
+    /// keys. Running copies of a device would otherwise leave each other behind until their allowance is spent.
+    fn rotations_following(&self, id: u64, now: Time) -> Vec<u64> {
+        let asked = self.wishes.range(id..).filter(|(_, wish)| wish.goal.keeps_order());
+        let mut rotations = asked.take_while(|(_, wish)| matches!(wish.goal, Goal::Rotate));
+        let may_have_copies = |wish: &Wish| wish.remakes > 0 || now < self.upkeep.checkpoints_resume_at;
+        let is_shared = rotations.next().is_some_and(|(first, wish)| *first == id && may_have_copies(wish));
+        rotations.map(|(later, _)| *later).filter(|_| is_shared).collect()
+    }
+
     fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
         let (group, epoch) = (self.id(), self.info().epoch);
+        let also_serves = self.rotations_following(id, context.host.clock().now);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
+        wish.also_serves = also_serves;
         let clock = context.host.clock();
         let looked_up = wish.goal.looks_up().and_then(|user| self.directories.remove(&user));
         let looked_up_unix_s =

@@ -56,7 +56,7 @@ pub(in crate::membership) struct Wish {
     /// `None` for upkeep, which the app never hears of.
     pub(super) change: Option<ChangeId>,
     pub(super) record: Option<Bytes>,
-    remakes: u8,
+    pub(super) remakes: u8,
     /// Drawn when the app asks, so that copies of the store know each other's intents for this wish.
     #[serde(deserialize_with = "crate::rows::or_default")]
     request: Option<StreamId>,
@@ -70,6 +70,9 @@ pub(in crate::membership) struct Wish {
     pub(super) is_posted: bool,
     #[serde(skip)]
     pub(super) is_saved: bool,
+    /// Of a rotation: the later ones that had been asked for when it was signed. Its keys are new enough for them.
+    #[serde(skip)]
+    pub(super) also_serves: Vec<u64>,
 }
 
 impl Goal {
@@ -100,6 +103,7 @@ impl Group {
             digest: None,
             is_posted: false,
             is_saved: false,
+            also_serves: Vec::new(),
         };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.summary.info.is_leaving |= wish.is_leave();
@@ -197,6 +201,11 @@ impl Group {
             let roster = replica.member.roster();
             let own_progress = || wish.intent.as_ref().map(|intent| roster.progress(intent));
             let is_superseded = |intent: &Intent| wish.goal.is_superseded(own_user, roster, intent.epoch());
+            // A copy's intent for the same wish may have been signed too early for them.
+            let served = match own_progress() {
+                Some(Progress::Decided(Outcome::Committed { .. })) => wish.also_serves.clone(),
+                _ => Vec::new(),
+            };
             let part = match (outcomes.remove(&id).map(Progress::Decided).or_else(own_progress), &wish.goal) {
                 (None | Some(Progress::Waiting | Progress::Early), _) => continue,
                 (Some(Progress::Expired), goal) if wish.intent.as_ref().is_some_and(is_superseded) => {
@@ -255,6 +264,7 @@ impl Group {
                 }
             };
             self.end_wish(context, id, part);
+            served.into_iter().for_each(|id| self.end_wish(context, id, Part::Committed { epoch }));
         }
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_progress(context.host);
