@@ -420,5 +420,6 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 ### Tests and their checks
 
 - [A seeded test of hostile messages, and what it found](bugs/hostile-messages.md)
+- [The simulator owed a sync less than the guarantees do](bugs/check-of-synced-too-weak.md)
 - [The lab reported saved edits as missing that the device held](bugs/lab-counts-only-events.md)
 - [Trying the whiteboard's fixes at random, and in Firefox](bugs/app-trying-the-fixes.md)

@@ -26,6 +26,8 @@ Withholding them would have hidden restored text, and refused the undo. All 15 h
 
 **Limit.** The author's own document has merged the item as it wrote it. Its place there could differ only through an insertion at the same spot at the same time, until the board is next opened.
 
+**Checked.** With the core between them, the same 6,000 histories all ended alike, and no edit was refused. Yjs and `yrs` gave the same text for 90,000 crafted sequences.
+
 **Tests.** `crafted_neighbours_leave_letters_in_one_order` in `crates/fuzz/tests/update_sequences.rs`, and two in `document/tests.rs`.
 
 **Cost.** About 100 bytes of memory for each run of typing or of array items in an open board, and a few lookups for each block. Keys of maps cost nothing.

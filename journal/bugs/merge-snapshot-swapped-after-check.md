@@ -24,6 +24,15 @@ An old attachment or large edit stays open to its own author, and so does a new 
 `an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped` shows that, and is expected to fail. Nothing commits a true old id to its content, so no reader can tell which copy came first.
 To refuse only the new ones, members would have to agree on the epoch of the upgrade, and a device that was offline may still be uploading in the old way after it.
 
+We looked again for a way to close that, and built none of these:
+
+| Option | Where it stops |
+|---|---|
+| Refuse old ids in groups that this release has founded | Release 0.4 founds groups under the same rules, so no header or roster tells them apart. |
+| A reader reads every log, and refuses a blob with two contents | Readers on two sides of a partition each find one. A member that has merged a large edit would keep what newcomers refuse. |
+| Relays take no more chunks under old ids | An upload that 0.4 began would be lost, though a board already names it. One lying relay could still serve the other content. |
+| Longer ids, against 2^64 hashes | Apps store them, so that is a new format. And an author that wants two contents can use an old id for nothing. |
+
 **Tests.** `crates/sim/tests/edits/swapped_blobs.rs` swaps each kind, and plays both rules for old snapshots. In a quarter of the seeds, writers swap their blobs at random.
 The forger first sent through the device's own queue. Seed 32 then blamed the device for a chunk that had waited there past a removal, so it now writes to the socket.
 

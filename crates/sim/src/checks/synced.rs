@@ -170,8 +170,11 @@ impl Synced {
         let keepers = self.keepers.get(&(made.group, made.id)).copied().unwrap_or_default();
         let sound: RelaySet = holders.iter().filter(|relay| keepers.contains(*relay)).collect();
         let needed = if sync.were_few { MAJORITY } else { WITH_ONE_SIGNER };
-        let has_answered =
-            |relays: &RelaySet| relays.len() >= needed && sound.iter().any(|it| relays.contains(it));
+        // One that has passed the edit on to nobody, and that the sync can do without, looks like a liar.
+        let has_answered = |relays: &RelaySet| {
+            (relays.len() == needed || relays.len() > needed && keepers.len() > 1)
+                && sound.iter().any(|relay| relays.contains(relay))
+        };
         holders.len() >= MAJORITY || sound.len() + needed > RELAYS || sync.answers.values().any(has_answered)
     }
 

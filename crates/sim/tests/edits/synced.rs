@@ -7,8 +7,9 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, Store, is_chunk_key};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
-use tessellate_wire::device::Request;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::{add_member, await_key, count_events, meter, move_to, pin, request_from, team};
@@ -60,6 +61,57 @@ fn a_sync_waits_for_a_slow_fourth_relay_that_alone_has_a_saved_edit() {
     world.run_for(late_until - world.now());
     is_late.set(false);
     assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
+}
+
+/// A liar that names a record and never sends it looks the same, and must not stop every sync.
+#[test]
+fn a_sync_waits_only_so_long_for_what_a_fifth_relay_alone_names() {
+    let (mut world, [ann, ..], group) = save_at_two(1);
+    let is_late = Rc::new(Cell::new(true));
+    let is_still_late = is_late.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. }))
+            if packet.from.relay() == Some(relay(1)) && is_still_late.get() =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.wipe(relay(0));
+    world.start(relay(0));
+    world.run_for(Duration::from_secs(30));
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(8));
+    assert_eq!(has_when_synced(&mut world, ann, group, 2), None);
+    assert_eq!(has_when_synced(&mut world, ann, group, 5), Some(false));
+    is_late.set(false);
+    await_key(&mut world, ann, group, "key");
+}
+
+/// The device gives up word of an epoch after a dozen fetches. Its witnesses are then still ahead of it.
+#[test]
+fn a_board_is_not_synced_however_long_its_relay_hides_the_epoch_of_a_saved_edit() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    pin(&mut world, bob, relay(1));
+    world.distrust(relay(1));
+    let known = world.group(bob, group).unwrap().epoch;
+    world.tamper(move |packet| {
+        match &mut packet.message {
+            _ if packet.to != bob.into() => {}
+            Message::ToDevice(ToDevice::Epoch { .. }) => return Fate::Drop,
+            Message::ToDevice(ToDevice::Heads { epoch: Some(epoch), .. }) => *epoch = known,
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.commit(ann, group, Change::Rotate);
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    assert_eq!(has_when_synced(&mut world, bob, group, 900), None);
+    world.stop_tampering();
+    world.heal();
+    assert_eq!(has_when_synced(&mut world, bob, group, 30), Some(true));
 }
 
 #[test]
