@@ -162,6 +162,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
 - [With a full disk, an export overwrote a good one and exited with 0](bugs/manual-full-disk-export-overwrites.md)
 - [`recover` in a used home called the right key wrong](bugs/manual-recover-calls-right-key-wrong.md)
+- [A device that was turned down waited for ever to save its own board](bugs/turned-down-device-keeps-saving.md)
 - [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
@@ -352,7 +353,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
-- **Partly open:** [Trimming stopped for good](bugs/trimming-stops.md)
+- [Trimming stopped for good](bugs/trimming-stops.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
 - **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)

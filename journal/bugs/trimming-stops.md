@@ -13,9 +13,13 @@ Now it is carried once no confirmed snapshot can have merged it. That would have
 - Counting fences did not do, since those that do not cover the record are pruned. Routine rounds of witnesses ask only three relays, so a question for a snapshot now asks all five if such a record waits.
 - The tests found another bug. A writer that had merged such a record and taken it back still listed its blob as spent, so nobody confirmed its snapshots. A sole writer would have freed the blob.
 
+**A record names a blob that was never uploaded.** That takes changed code. The record counts, so the argument above does not apply. But a relay that has freed a blob bears no witness to it.
+So once its author may not write and all five relays have signed that they lack the blob, no snapshot has merged the record, and it is carried. So is whatever waits behind it, or behind a gap in that author's stream.
+
+- Four relays would not do, since the fifth and a liar may be the two that saved it.
+- Letting readers skip the record would split the board if the blob then appeared.
+- A lying relay could keep the blob for the author, and bring it out while two snapshots race. Newcomers might then lack that edit, which was never saved. To exclude that, notices would have to name the blobs that they await, and relays keep those. That changes a signed and stored format, and was not built.
+
 **The second writer never connects.** This [cannot hold](../../docs/guarantees.md#what-cannot-hold). Making that user a viewer resumes trimming.
 
 **Tests.** All in `snapshots::loose_ends`.
-
-**What remains.** A record that counts, and names a blob that was never uploaded, waits for good. That takes changed code. Carrying it is not safe by the argument above, because a blob that is absent may also have been freed.
-A fix must tell the two apart, for example by relays signing that they have not freed it. It was not built. The test is `a_board_is_trimmed_after_its_writer_named_a_blob_that_does_not_exist`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
@@ -121,6 +121,11 @@ impl Absence {
     pub fn is_witnessed(&self) -> bool {
         !self.witnesses.is_empty()
     }
+}
+
+/// Whether all five relays have lately signed that they lack the blob. One that has freed it would not.
+pub(crate) fn is_nowhere<S: Store>(context: &Context<S>, topic: Topic) -> bool {
+    context.absent_blobs.get(&topic).is_some_and(|absence| absence.witnesses.len() == RELAYS)
 }
 
 /// A sync needs fresh word that a blob is absent, from all the relays that it has `heard`. `None` as it begins.

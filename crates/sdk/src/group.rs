@@ -226,6 +226,9 @@ impl Group {
         let info = device.membership().group(self.id);
         match info.map(|info| info.status) {
             Some(Status::Forked) => Err(membership::Error::Forked.into()),
+            Some(Status::Creating) if device.is_uninvited(self.id) => {
+                Err(Error::TurnedDown(device.membership().standing()))
+            }
             _ if !device.membership().is_in_step(self.id) => Ok(None),
             Some(Status::Member) => Ok(info.cloned()),
             Some(Status::Creating) => Ok(None),

@@ -94,7 +94,8 @@ impl<S: Store, D: Document> Device<S, D> {
             status.unsettled += edits.count as usize;
             status.unsaved += if is_saved { 0 } else { edits.count as usize };
         }
-        if status.unsaved > 0 && self.is_uninvited(group) {
+        if status.unsaved + status.unsaved_attachments > 0 && self.is_uninvited(group) {
+            status.refused_attachments += std::mem::take(&mut status.unsaved_attachments);
             status.refused += std::mem::take(&mut status.unsaved);
         }
         status
@@ -171,7 +172,11 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {
         if let Some((_, _, is_saved)) = self.outbox.own_edits(group).find(|(edits, ..)| edits.contains(edit))
         {
-            return Ok(if is_saved { EditState::Saved } else { EditState::Local });
+            return Ok(match is_saved {
+                true => EditState::Saved,
+                false if self.is_uninvited(group) => EditState::Refused,
+                false => EditState::Local,
+            });
         }
         let saved: Option<u64> =
             self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(group), edit.stream));

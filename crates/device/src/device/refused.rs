@@ -4,7 +4,7 @@
 //! After that only the part that the board lacks is kept, and only while refused edits may build on it.
 
 use bytes::Bytes;
-use tessellate_wire::{GroupId, StreamId, Topic};
+use tessellate_wire::{GroupId, Set, StreamId, Topic};
 
 use super::Device;
 use crate::context::Standing;
@@ -80,7 +80,12 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn groups_with_refused_work(&self) -> impl Iterator<Item = GroupId> {
-        self.outbox.groups_with_refused_work()
+        let is_stuck = |group: &GroupId| {
+            let status = self.board_status(*group);
+            status.refused + status.refused_attachments > 0
+        };
+        let stuck = self.outbox.groups().filter(|group| self.is_uninvited(*group)).filter(is_stuck);
+        self.outbox.groups_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
     }
 
     /// Whether erasing the device would lose an edit, an attachment or a change.
@@ -91,18 +96,22 @@ impl<S: Store, D: Document> Device<S, D> {
             || self.core.membership.changes().any(|change| change.outcome.is_none())
     }
 
-    /// Whether the device has looked for an invitation to a group that it has yet to join, and found none.
-    /// Its edits then count as refused, though they still go out if it is added after all.
+    /// Whether the device has looked for an invitation to a group that it has yet to join, and found none. Or relays
+    /// will not certify a group that it has made, since they have turned down its link code or recovery key.
+    /// Its edits then count as refused, though they still go out if it gets in after all.
     pub fn is_uninvited(&self, group: GroupId) -> bool {
         let membership = &self.core.membership;
-        membership.group(group).is_none_or(|info| info.status == Status::Joining)
-            && membership.is_in_step(group)
-            && membership.is_account_settled()
+        match membership.group(group).map(|info| info.status) {
+            None | Some(Status::Joining) => membership.is_in_step(group) && membership.is_account_settled(),
+            Some(Status::Creating) => membership.standing().is_turned_down(),
+            Some(_) => false,
+        }
     }
 
     pub(super) fn refuse_if_uninvited(&mut self, group: GroupId) {
         if self.is_uninvited(group) {
-            self.outbox.give_up_writing(&mut self.core, Topic::Board(group), group);
+            let topics: Vec<Topic> = self.outbox.topics_of(group).collect();
+            topics.into_iter().for_each(|topic| self.outbox.give_up_writing(&mut self.core, topic, group));
         }
     }
 

@@ -233,6 +233,11 @@ impl Outbox {
         self.queues.keys().filter_map(Topic::group)
     }
 
+    pub fn topics_of(&self, group: GroupId) -> impl Iterator<Item = Topic> {
+        let uploads = self.uploads.keys().copied().filter(move |topic| topic.group() == Some(group));
+        uploads.chain([Topic::Board(group)])
+    }
+
     pub fn has_entries(&self, topic: Topic) -> bool {
         self.queues.get(&topic).is_some_and(|queue| !queue.entries.is_empty())
     }

@@ -188,3 +188,26 @@ fn a_backup_does_not_revive_a_code_that_was_made_offline() {
     world.run_for(seconds(30));
     assert_eq!(late.map(|device| standing(&world, device)), [DeviceStanding::CodeExpired; 8]);
 }
+
+#[test]
+fn work_on_a_board_of_a_device_whose_code_was_used_is_refused_and_can_be_exported() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let code = make_code(&mut world, ann);
+    world.add_device(Enrolment::Link(code.clone()));
+    world.run_for(seconds(20));
+    let late = world.add_device(Enrolment::Link(code));
+    world.isolate(late);
+    let (group, _) = world.create_group(late);
+    let edit = world.set(late, group, "key", "only copy");
+    world.act(late, |core| core.add_attachment(group, &[7; 10])).unwrap();
+    world.heal();
+    world.run_for(seconds(30));
+    let (device, status) = (world.device(late), world.device(late).board_status(group));
+    assert_eq!((status.unsaved, status.refused, status.refused_attachments), (0, 1, 1));
+    assert_eq!(device.edit_state(group, edit), Ok(tessellate_device::EditState::Refused));
+    assert_eq!(device.groups_with_refused_work().collect::<Vec<_>>(), [group]);
+    assert!(device.export(group).unwrap().unwrap().windows(9).any(|text| text == b"only copy"));
+    world.act(late, |core| core.discard_refused(group));
+    assert_eq!(world.device(late).groups_with_refused_work().count(), 0);
+}

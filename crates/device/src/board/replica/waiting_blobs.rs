@@ -4,15 +4,15 @@
 //! lost. So only a removed writer's record is carried, and only once no confirmed snapshot can have merged it.
 
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{BlobId, RelaySet};
+use tessellate_wire::{BlobId, Hash, RelaySet, Topic};
 
-use super::{Replica, Waiting, WaitingKey};
-use crate::Store;
+use super::{Replica, Waiting, WaitingKey, parse_edit};
 use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::Cursor;
 use crate::reading::witnesses::Witnesses;
 use crate::sealing::{Payload, parse_authored};
+use crate::{Store, blob};
 
 impl Replica {
     /// Whether any of `carrier`'s waiting records rules out a snapshot, by what this replica knows.
@@ -53,8 +53,25 @@ impl Replica {
         }
     }
 
+    /// Whether the record's author may not write, and its stream stops short of it: at a gap, or at a blob that was
+    /// never uploaded. That takes changed code, or a relay that has swallowed an unsaved edit.
+    fn is_stranded<S: Store>(&self, core: &mut Core<S>, (stream, sequence, _): &WaitingKey) -> bool {
+        let next = self.next(stream);
+        let due = self.pending.waiting.range((*stream, 0, Hash::ZERO)..=(*stream, next, Hash([u8::MAX; 32])));
+        let mut due = due
+            .map(|(_, waiting)| &waiting.record)
+            .filter(|record| parse_edit(record).is_some_and(|(_, edits)| edits.sequences().end > next));
+        *sequence >= next
+            && core.membership.latest_authority(&mut core.context, self.group, stream.0) != Authority::Holds
+            && due.all(|record| {
+                self.blob_of(core, record)
+                    .is_some_and(|blob| blob::is_nowhere(&core.context, Topic::Blob(self.group, blob)))
+            })
+    }
+
     /// A snapshot with no more records than these has no more evidence. So it could have merged the record only
-    /// if a majority held that before the removal, or if the author has gone on with the stream.
+    /// if a majority held that before the removal, or if the author has gone on with the stream. Nor could it have
+    /// merged one that no relay has the means for.
     fn is_merged_nowhere<S: Store>(
         &self,
         core: &mut Core<S>,
@@ -65,6 +82,9 @@ impl Replica {
         let Some(Waiting { record, places }) = self.pending.waiting.get(key) else { return false };
         let authority = parse_authored(record).map(|record| core.authority(self.group, &record.header));
         let Some(Authority::LostIn(epoch)) = authority else { return false };
+        if witnesses.in_epoch(epoch).len() == RELAYS && self.is_stranded(core, key) {
+            return true;
+        }
         let fenced = self.pending.evidence.fenced_since(epoch);
         let heard: RelaySet = witnesses.in_epoch(epoch).iter().chain(fenced).collect();
         let vouchers = self.evidence_with_hearsay().count_vouchers(cursor, digest, places, epoch);

@@ -148,17 +148,44 @@ fn a_board_whose_second_writer_never_connects_is_trimmed_once_that_is_a_viewer()
     assert!(is_trimmed_after_more_edits(&mut world, ann, group), "trimming does not resume");
 }
 
-#[test]
-#[should_panic(expected = "the missing blob stops trimming")]
-fn a_board_is_trimmed_after_its_writer_named_a_blob_that_does_not_exist() {
-    let mut world = world(6, 20);
-    let ([ann, _, eve], group) = team(&mut world);
+/// Eve names a blob that does not exist, at these places in her stream, and is removed.
+fn with_a_missing_blob(sequences: &[u64]) -> (World, [Dev; 2], GroupId) {
     const IN_BLOB: u8 = 1;
+    let mut world = world(6, 20);
+    let ([ann, bob, eve], group) = team(&mut world);
     let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
-    let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([1; 8]), sequence: 0 };
-    let pointer = Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId([1; 16]))) };
-    world.submit_forged(eve, Topic::Board(group), &[pointer], &mut Rng::seed_from_u64(1));
+    let pointer = |&sequence: &u64| {
+        let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([1; 8]), sequence };
+        Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId([sequence as u8; 16]))) }
+    };
+    let pointers: Vec<_> = sequences.iter().map(pointer).collect();
+    world.submit_forged(eve, Topic::Board(group), &pointers, &mut Rng::seed_from_u64(1));
     world.run_for(ms(2_000));
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
-    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the missing blob stops trimming");
+    (world, [ann, bob], group)
+}
+
+#[test]
+fn a_board_is_trimmed_after_its_writer_named_a_blob_that_does_not_exist() {
+    for sequences in [&[0][..], &[0, 1], &[5]] {
+        let (mut world, [ann, bob], group) = with_a_missing_blob(sequences);
+        let newcomer = absent_viewer(&mut world, ann, group);
+        for writer in [ann, bob] {
+            assert!(is_trimmed_after_more_edits(&mut world, writer, group), "{sequences:?} stop trimming");
+        }
+        open_from_snapshot(&mut world, newcomer, group);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_missing_blob_holds_up_snapshots_while_a_relay_that_may_have_it_is_unheard() {
+    let (mut world, [ann, _], group) = with_a_missing_blob(&[0]);
+    world.run_for(MINUTE);
+    world.kill(relay(4));
+    world.run_for(MINUTE);
+    let notices = meter(&mut world, notices_from(ann));
+    write(&mut world, ann, group, 400);
+    world.run_for(MINUTE);
+    assert_eq!(notices.get(), 0);
 }
