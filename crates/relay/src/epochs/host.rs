@@ -49,6 +49,8 @@ pub trait Host {
     /// Dropped if the session has ended.
     fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply);
     fn is_connected(&self, session: u64) -> bool;
+    /// Whether the trunk to the session's gateway can take a large answer now.
+    fn has_room(&self, session: u64) -> bool;
     fn spawn(&mut self, job: Job);
 
     /// Members that subscribe to the board here.

@@ -12,7 +12,7 @@ use tessellate_wire::{GroupId, Hash, NodeId, Time};
 use super::busy::Group;
 use super::learning::tell_holds;
 use super::rows::{self, Welcomes};
-use super::timers::{LONGEST_PAUSE, PAGES_BURST};
+use super::timers::{LONGEST_PAUSE, PAGES_BURST, POLL};
 use super::{Host, chapters, welcomes};
 
 /// A page this small is charged but holds nothing up, so routine changes never wait for a budget.
@@ -32,10 +32,13 @@ pub struct PageBudgets {
 #[derive(Default)]
 pub struct Pages {
     owed: BTreeMap<u64, Page>,
+    /// Large ones that wait for room on the trunk to their session's gateway, which would close if it overflowed.
+    held: BTreeMap<u64, Page>,
     next_session: u64,
     resume_at: Time,
 }
 
+#[derive(Clone)]
 enum Page {
     Epochs(Range<u64>),
     Chapters { newest: Hash },
@@ -43,11 +46,16 @@ enum Page {
 
 impl Pages {
     pub fn owe_chapters(&mut self, session: u64, newest: Hash) {
-        self.owed.insert(session, Page::Chapters { newest });
+        self.replace(session, Page::Chapters { newest });
     }
 
     pub fn owe(&mut self, session: u64, epochs: Range<u64>) {
-        self.owed.insert(session, Page::Epochs(epochs));
+        self.replace(session, Page::Epochs(epochs));
+    }
+
+    fn replace(&mut self, session: u64, page: Page) {
+        self.held.remove(&session);
+        self.owed.insert(session, page);
     }
 
     fn take_next(&mut self) -> Option<(u64, Page)> {
@@ -110,33 +118,47 @@ impl PageBudgets {
 impl<H: Host> Group<'_, H> {
     /// The node's debt delays only the groups that have just added to it.
     pub fn tend_pages(&mut self) {
+        let pages = &mut self.busy.pages;
+        pages.owed.extend(pages.held.extract_if(.., |session, _| self.host.has_room(*session)));
         while !self.pages.owed.is_empty() && self.is_due(self.pages.resume_at) {
-            let Some((session, page)) = self.pages.take_next() else { return };
-            let bytes = match page {
-                Page::Epochs(numbers) => self.send_page(session, numbers),
+            let Some((session, page)) = self.pages.take_next() else { break };
+            let has_room = self.host.has_room(session);
+            let fits = |bytes| has_room || bytes <= SMALL_PAGE_BYTES;
+            let bytes = match page.clone() {
+                Page::Epochs(numbers) => self.send_page(session, numbers, fits),
                 Page::Chapters { newest } => {
                     let page = chapters::page(self.host.store(), self.id, newest);
                     let bytes = chapters_size(&page);
-                    self.reply(session, EpochReply::Chapters(page));
+                    if fits(bytes) {
+                        self.reply(session, EpochReply::Chapters(page));
+                    }
                     bytes
                 }
             };
+            if !fits(bytes) {
+                self.pages.held.insert(session, page);
+            }
             let budget = &mut self.budgets.devices;
             budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
             if bytes > SMALL_PAGE_BYTES {
                 self.busy.pages.resume_at = self.now + budget.wait(self.now, PAGES_BURST).min(LONGEST_PAUSE);
             }
         }
+        if !self.pages.held.is_empty() {
+            self.wake_by(self.now + POLL);
+        }
     }
 
-    /// Returns its size.
-    fn send_page(&mut self, session: u64, numbers: Range<u64>) -> u64 {
+    /// Sends the page if it fits, and returns its size.
+    fn send_page(&mut self, session: u64, numbers: Range<u64>, fits: impl Fn(u64) -> bool) -> u64 {
         let (first, newest) = (self.horizon().first, numbers.end - 1);
         if numbers.start >= first {
-            self.notices_for(numbers.clone()).into_iter().for_each(|notice| self.reply(session, notice));
-            let epochs = rows::epochs(self.host.store(), self.id, numbers, Welcomes::Without);
+            let epochs = rows::epochs(self.host.store(), self.id, numbers.clone(), Welcomes::Without);
             let bytes = size(&epochs);
-            self.reply(session, EpochReply::Epochs { epochs, newest });
+            if fits(bytes) {
+                self.notices_for(numbers).into_iter().for_each(|notice| self.reply(session, notice));
+                self.reply(session, EpochReply::Epochs { epochs, newest });
+            }
             return bytes;
         }
         // All that the session may read may have been dropped since it asked.
@@ -145,7 +167,9 @@ impl<H: Host> Group<'_, H> {
             return 0;
         };
         let bytes = checkpoint.value.welcome.len() as u64;
-        self.tell_trimmed(session, None, Some(Box::new(checkpoint.into())));
+        if fits(bytes) {
+            self.tell_trimmed(session, None, Some(Box::new(checkpoint.into())));
+        }
         bytes
     }
 }

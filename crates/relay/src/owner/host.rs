@@ -184,6 +184,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.audiences.is_known(session)
     }
 
+    fn has_room(&self, session: u64) -> bool {
+        self.audiences.links.check_room(session).is_ok()
+    }
+
     fn spawn(&mut self, job: epochs::Job) {
         self.cx.outputs.push_back(Output::Job(Job(Work::Epoch(Box::new(job)))));
     }

@@ -29,6 +29,8 @@ pub struct Surroundings {
     pub heard_at: BTreeMap<RelayId, Time>,
     /// Every session subscribes to the one group. Whether it is a member follows the acceptor's rows.
     pub sessions: BTreeMap<u64, (Caller, bool)>,
+    /// Sessions whose gateway's trunk has much still to carry.
+    pub backed_up: BTreeSet<u64>,
     pub sent: Vec<(NodeId, EpochPeerMessage)>,
     pub held_for_sync: Vec<(NodeId, EpochPeerMessage)>,
     pub replies: Vec<(u64, EpochReply)>,
@@ -102,6 +104,10 @@ impl Host for Surroundings {
 
     fn is_connected(&self, session: u64) -> bool {
         self.sessions.contains_key(&session)
+    }
+
+    fn has_room(&self, session: u64) -> bool {
+        !self.backed_up.contains(&session)
     }
 
     fn spawn(&mut self, job: Job) {

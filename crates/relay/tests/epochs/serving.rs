@@ -119,6 +119,57 @@ fn fetches_of_large_epochs_keep_to_the_budgets_and_take_turns() {
 }
 
 #[test]
+fn large_epochs_wait_for_a_backed_up_trunk_and_hold_up_nobody_else() {
+    let mut world = World::new(4, 40);
+    world.change(1).unwrap();
+    back_up(&mut world, 0, true);
+    world.run_for(ms(2000));
+    [0, 5].into_iter().for_each(|who| world.devices[who].heard.clear());
+    [0, 5].into_iter().for_each(|who| world.request(who, fetch(0)));
+    let has_page = |world: &World, who: usize| {
+        world.devices[who].heard.iter().any(|reply| matches!(reply, EpochReply::Epochs { .. }))
+    };
+    assert!(world.run_until(ms(100), |world| has_page(world, 5)));
+    assert!(!world.run_until(ms(5000), |world| has_page(world, 0)), "the trunk was given more");
+    back_up(&mut world, 0, false);
+    assert!(world.run_until(ms(200), |world| has_page(world, 0)));
+}
+
+#[test]
+fn a_small_page_of_epochs_does_not_wait_for_a_backed_up_trunk() {
+    let mut world = World::new(4, 6);
+    world.change(1).unwrap();
+    back_up(&mut world, 0, true);
+    assert!(matches!(ask(&mut world, 0, fetch(1)), EpochReply::Epochs { epochs, .. } if epochs.len() == 1));
+}
+
+#[test]
+fn a_welcome_waits_for_a_backed_up_trunk_and_holds_up_no_later_one() {
+    let mut world = World::new(5, 5);
+    for who in [5, 6] {
+        world.devices.push(Device::new(&mut world.rng));
+        world.connect(who, node(0));
+        back_up(&mut world, who, who == 5);
+        let intent = world.submit(0, add(&world.devices[who]));
+        world.await_outcome(0, &intent).unwrap();
+    }
+    assert!(world.run_until(ms(1000), |world| world.devices[6].epoch() == Some(2)));
+    assert!(
+        !world.run_until(ms(5000), |world| world.devices[5].epoch().is_some()),
+        "the trunk was given more"
+    );
+    back_up(&mut world, 5, false);
+    assert!(world.run_until(ms(200), |world| world.devices[5].epoch().is_some()));
+}
+
+/// Says whether the trunk from relay 0 to the device's gateway is backed up.
+fn back_up(world: &mut World, who: usize, is_backed_up: bool) {
+    let session = who as u64;
+    let backed_up = &mut world.relays.get_mut(&node(0)).unwrap().host.backed_up;
+    _ = if is_backed_up { backed_up.insert(session) } else { backed_up.remove(&session) };
+}
+
+#[test]
 fn a_removed_device_reads_up_to_its_removal_and_no_further() {
     let mut world = World::new(4, 6);
     let intent = world.remove(0, 5);

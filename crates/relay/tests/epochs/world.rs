@@ -130,6 +130,7 @@ impl World {
             answering: Default::default(),
             heard_at: RelayId::ALL.map(|relay| (relay, self.clock.now)).into(),
             sessions: BTreeMap::new(),
+            backed_up: Default::default(),
             sent: Vec::new(),
             held_for_sync: Vec::new(),
             replies: Vec::new(),

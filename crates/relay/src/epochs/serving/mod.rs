@@ -17,7 +17,7 @@ use super::horizon::is_unseated;
 use super::job::is_complete;
 use super::rows::{self, SeatRow};
 use super::{Caller, Host};
-use crate::epochs::timers::NOTICE_INTERVAL;
+use crate::epochs::timers::{NOTICE_INTERVAL, POLL};
 
 /// A large group's Welcome is megabytes, and thousands may be owed it at once.
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
@@ -228,21 +228,26 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    /// Sends the Welcomes that are owed and announced, a share at a time.
+    /// Sends the Welcomes that are owed and announced, a share at a time, as their gateways' trunks have room.
     pub fn tend_welcomes(&mut self) {
         let announced = self.audience.announced;
-        let Some(&(number, _)) = self.audience.joiners.first().filter(|(number, _)| *number < announced)
-        else {
+        let mut due = self.audience.joiners.range(..(announced, 0)).peekable();
+        if due.peek().is_none() {
             return;
+        }
+        let Some(&(owed_number, _)) = due.find(|(_, session)| self.host.has_room(*session)) else {
+            return self.wake_by(self.now + POLL);
         };
         if !self.is_due(self.audience.welcomes_resume_at) {
             return;
         }
         self.wake_by(self.now);
-        let owed = self.busy.audience.joiners.extract_if(..(number + 1, 0), |_| true);
         // A checkpoint seats everyone again.
-        let number = number.max(rows::horizon(self.host.store(), self.id).first);
+        let number = owed_number.max(rows::horizon(self.host.store(), self.id).first);
         let epoch = rows::epoch(self.host.store(), self.id, number);
+        let of_epoch = (owed_number, 0)..(owed_number + 1, 0);
+        let owed =
+            self.busy.audience.joiners.extract_if(of_epoch, |(_, session)| self.host.has_room(*session));
         // The creator is seated by epoch 0, which then may have no Welcome at all.
         let is_whole =
             |epoch: &Epoch| !epoch.value.welcome.is_empty() || (number == 0 && is_complete(&epoch.value));
