@@ -29,9 +29,6 @@ class Group:
         for member in (self.first, self.second, self.writer, self.removed):
             self.require(self.admin.change("add", self.id, member.user)["exit"])
             self.edit(member)
-        # Otherwise the command line makes no checkpoint, which is a known defect.
-        for member in (self.admin, self.first, self.second, self.writer, self.removed):
-            self.require(member.change("rotate", self.id)["exit"])
 
     def age(self) -> None:
         for epoch in range(EPOCHS):

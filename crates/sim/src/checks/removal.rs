@@ -1,4 +1,4 @@
-//! No honest relay hands a removed device a record that another took after it knew of the removal.
+//! No honest relay hands a removed device a record that was sent after that relay, or the one that took it, knew of the removal.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use tessellate_wire::record::{Header, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
 
 use super::edits::{Made, edits_in};
+use super::epochs::Epochs;
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
 #[derive(Default)]
@@ -25,8 +26,9 @@ pub struct Removals {
     held: Map<(NodeId, GroupId), Vec<(u64, u64)>>,
     /// The epoch that a record's origin held before the record was sent.
     taken_in: Map<(LogId, Hash), u64>,
-    /// The latest of those among the records that each device was handed.
-    handed: BTreeMap<(Dev, GroupId), (u64, Hash)>,
+    /// By the newest epoch that was chosen when a device was handed records: the latest epoch that was known before
+    /// one of them was sent, to its origin or to the node that handed it on.
+    handed: BTreeMap<(Dev, GroupId, u64), (u64, Hash)>,
     edits_from_liar: Set<(Dev, (GroupId, EditId))>,
     /// How many edits had been made when a liar last handed the device a chunk of a snapshot.
     snapshot_from_liar: Map<(Dev, GroupId), usize>,
@@ -39,7 +41,7 @@ pub struct Removals {
 }
 
 impl Removals {
-    pub fn see(&mut self, packet: &Packet) {
+    pub fn see(&mut self, packet: &Packet, epochs: &Epochs) {
         self.tick += 1;
         match (&packet.message, packet.from, packet.to) {
             (Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })), ..) => {
@@ -57,12 +59,14 @@ impl Removals {
             (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node), _) => {
                 batch.entries.iter().for_each(|entry| self.see_taken(node, &entry.topic, &entry.run))
             }
-            (Message::ToDevice(ToDevice::Run { topic, run }), _, Place::Device(device)) => {
-                self.see_handed(device, topic, run)
+            (Message::ToDevice(ToDevice::Run { topic, run }), Place::Node(node), Place::Device(device)) => {
+                self.see_handed(node, device, topic, run, epochs)
             }
-            (Message::ToDevice(ToDevice::Page { topic, runs, .. }), _, Place::Device(device)) => {
-                runs.iter().for_each(|run| self.see_handed(device, topic, run))
-            }
+            (
+                Message::ToDevice(ToDevice::Page { topic, runs, .. }),
+                Place::Node(node),
+                Place::Device(device),
+            ) => runs.iter().for_each(|run| self.see_handed(node, device, topic, run, epochs)),
             _ => {}
         }
     }
@@ -139,35 +143,44 @@ impl Removals {
         self.seats.iter().any(|((of, number), seats)| *of == group && *number >= epoch && seats.contains(&id))
     }
 
-    /// A member reads the whole board, so a seat in any later epoch excuses it.
-    pub fn check(&self, device: Dev, id: DeviceId, group: GroupId, newest: u64) {
-        let Some(&(epoch, digest)) = self.handed.get(&(device, group)) else { return };
+    /// A member reads the whole board, so a later seat excuses a record that was handed once that seat was chosen.
+    pub fn check(&self, device: Dev, id: DeviceId, group: GroupId) {
         let may_have_seat = |epoch| self.seats.get(&(group, epoch)).is_none_or(|seats| seats.contains(&id));
-        assert!(
-            (epoch..=newest).any(may_have_seat),
-            "{device:?} has had no seat since epoch {epoch}, and was handed {digest:?}, whose origin knew that"
-        );
+        for (&(.., newest), &(epoch, digest)) in
+            self.handed.range((device, group, 0)..=(device, group, u64::MAX))
+        {
+            assert!(
+                (epoch..=newest).any(may_have_seat),
+                "{device:?} had no seat in epochs {epoch} to {newest}, and was handed {digest:?} by relays that knew"
+            );
+        }
+    }
+
+    /// The newest epoch that the node had said it holds when a device first sent the record.
+    fn known_before(&self, node: NodeId, group: GroupId, digest: &Hash) -> Option<u64> {
+        let (held, sent) = (self.held.get(&(node, group))?, self.submitted.get(digest)?);
+        held.iter().filter(|(tick, _)| tick < sent).map(|(_, epoch)| *epoch).max()
     }
 
     fn see_taken(&mut self, origin: NodeId, topic: &Topic, run: &Run) {
         let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
         // A relay also signs again for records that lie in another's log. It did not take those.
-        let Some(held) = self.held.get(&(origin, group)).filter(|_| run.log.relay == origin.relay) else {
+        if run.log.relay != origin.relay {
             return;
-        };
+        }
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
-            let earlier =
-                |(tick, _): &&(u64, u64)| self.submitted.get(&digest).is_some_and(|sent| tick < sent);
-            let epoch = held.iter().filter(earlier).map(|(_, epoch)| *epoch).max();
+            let epoch = self.known_before(origin, group, &digest);
             self.taken_in.extend(epoch.map(|epoch| ((run.log, digest), epoch)));
         }
     }
 
-    fn see_handed(&mut self, device: Dev, topic: &Topic, run: &Run) {
-        let Some(group) = topic.group() else { return };
+    fn see_handed(&mut self, node: NodeId, device: Dev, topic: &Topic, run: &Run, epochs: &Epochs) {
+        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
+        let newest = epochs.newest(group).unwrap_or(0);
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
-            if let Some(&epoch) = self.taken_in.get(&(run.log, digest)) {
-                let latest = self.handed.entry((device, group)).or_insert((epoch, digest));
+            let known_at_origin = self.taken_in.get(&(run.log, digest)).copied();
+            if let Some(epoch) = known_at_origin.max(self.known_before(node, group, &digest)) {
+                let latest = self.handed.entry((device, group, newest)).or_insert((epoch, digest));
                 *latest = (epoch, digest).max(*latest);
             }
         }

@@ -10,7 +10,7 @@ use crate::{Dev, Message, Packet, SimDevice};
 
 pub struct Trims {
     pub may_trim: bool,
-    /// Copies lock each other out, and so do faulty members and a liar that swaps Welcomes.
+    /// Copies and faulty members lock devices out for a while. At rest those too must hold every key.
     pub may_lock_out: bool,
     pub skips: Skips,
     /// The furthest that an honest relay has said it has trimmed.

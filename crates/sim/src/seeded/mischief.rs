@@ -99,7 +99,6 @@ impl Mischief {
         world.run_for(ms(500));
         self.stale = vec![(admin, change), (world.copy_device(admin), change)];
         self.stale.iter().for_each(|(device, _)| world.kill(*device));
-        world.checks.trims.may_lock_out = true;
         world.heal();
         world.commit(self.founder, self.group, add);
         world.run_until("it has joined", |world| world.is_member(target, self.group));

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
-use self::faults::{Fault, Faults};
+use self::faults::Faults;
 use self::forgery::Forgery;
 use self::mischief::Mischief;
 pub use self::moving::run_moving_seed;
@@ -90,7 +90,7 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     world.device_config.membership.checkpoint_every = plan.checkpoint_every;
     world.checks.do_lies_last = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
     world.checks.trims.may_trim = plan.keep_epochs_s.is_some();
-    world.checks.trims.may_lock_out = plan.faults.contains(&Fault::CopyDevice) || plan.liar.is_some();
+    world.checks.trims.may_lock_out = false;
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
     world.device_config.gesture_span = tessellate_device::Config::GESTURE_SPAN;

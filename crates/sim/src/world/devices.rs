@@ -81,6 +81,7 @@ impl World {
         let disk = original.core.as_ref().map_or(&original.disk, |core| core.store()).clone();
         let copy = self.add_handset(disk, original.id, original.boards.clone());
         self.note(format_args!("FAULT {:?} is a copy of {:?}", copy, device));
+        self.checks.trims.may_lock_out = true;
         self.start_device(copy);
         copy
     }

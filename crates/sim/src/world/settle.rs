@@ -68,8 +68,7 @@ impl World {
             self.act(informed, |core| core.with_membership(|groups, host| groups.members(host, group)));
         let is_listed =
             |device: &Dev| users.iter().any(|user| user.devices.contains(&self.device_id(*device)));
-        let listed = self.devices().into_iter().filter(is_listed);
-        listed.filter(|device| !self.has_orphaned_seat(*device, group)).collect()
+        self.devices().into_iter().filter(is_listed).collect()
     }
 
     /// Every honest relay must get what any has taken.
@@ -80,17 +79,6 @@ impl World {
 
     pub fn skips(&self) -> Skips {
         self.checks.trims.skips
-    }
-
-    /// A revoked device is told of no group, and its user's other devices take its seats away.
-    /// If they are all destroyed or revoked before that, the seat stays and is never used.
-    fn has_orphaned_seat(&self, device: Dev, group: GroupId) -> bool {
-        let all = (0..self.handsets.len()).map(Dev).filter(|other| self.user(*other) == self.user(device));
-        let (destroyed, left): (Vec<Dev>, Vec<Dev>) =
-            all.partition(|other| self.handsets[other.0].is_destroyed);
-        let is_revoked =
-            |other: &Dev| self.is_running(*other) && self.device(*other).membership().is_revoked();
-        self.group(device, group).is_none() && !destroyed.is_empty() && left.iter().all(is_revoked)
     }
 
     /// What has yet to cross each device's line of the edits that are too large for a record.
@@ -303,9 +291,8 @@ impl World {
             contents.iter().for_each(|bytes| self.checks.secrecy.see_bytes(bytes, "a relay's disk"));
         }
         for group in self.checks.epochs.groups() {
-            let newest = self.checks.epochs.newest(group).unwrap_or(0);
             for device in self.devices() {
-                self.checks.removals.check(device, self.device_id(device), group, newest);
+                self.checks.removals.check(device, self.device_id(device), group);
                 if let Some(barred) = self.checks.removals.barred_from(device, group) {
                     self.checks.secrecy.probe_removed(device, group, barred, self.disk_history(device));
                 }
