@@ -134,6 +134,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A line full of repeats](a-line-full-of-repeats.md)
 - [A differential test for boards](a-differential-test.md)
 - [The audits](audit.md)
+- [The checks that were loosened](checks-that-were-loosened.md)
+- [Which limits have a proof](which-limits-have-a-proof.md)
+- [Where the documents disagreed](where-the-documents-disagreed.md)
 - [A shorter manual, and running its commands](a-shorter-manual.md)
 - [When the lab measured itself](lab-generator-limits.md)
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
@@ -158,6 +161,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Saving, refused work and the device's store
 
+- **Open:** [A viewer cannot hand in a saved edit that only it has](bugs/viewer-cannot-hand-in-an-edit.md)
+- **Open:** [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
 - [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
 - [With a full disk, an export overwrote a good one and exited with 0](bugs/manual-full-disk-export-overwrites.md)
@@ -229,6 +234,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Boards, snapshots and syncing
 
+- **Open:** [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
@@ -316,6 +322,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
+- **Open:** [A relay that reboots alone passes on no edits](bugs/lone-reboot-passes-no-edits.md)
+- [Large epochs and Welcomes could overflow a trunk](bugs/epochs-overflow-a-trunk.md)
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
@@ -350,6 +358,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Space and quotas
 
+- **Open:** [One token admits any number of users](bugs/one-token-admits-any-number.md)
 - [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)

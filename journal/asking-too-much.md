@@ -18,7 +18,7 @@ The trunk's closing was found by reading, and was not reproduced under load.
 **Why refuse a page, and not keep it queued.** Fetches of all gateways share two queues. One that waited would either
 hold up the rest or spend their budget on being put back. Devices already handle `Later`.
 
-**Still open.** Answers about epochs are not held back for a backed-up trunk. One lookup still reads a whole `Keys`
+**Still open.** Answers about epochs were [held back only later](bugs/epochs-overflow-a-trunk.md). One lookup still reads a whole `Keys`
 topic on the main thread, and only its count of records is capped.
 
 ## Limits for a user

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
+use tessellate_device::membership::Role;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Head;
@@ -12,7 +13,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::snapshots::{await_trim, trimmed_at, world, write};
-use crate::{await_key, message_to, move_to, relay_of, team};
+use crate::{add_member, await_key, message_to, move_to, relay_of, team};
 
 /// Relay 1 shows Eve's edit to Bob alone, and passes on Bob's as if they built on nothing. Eve is then gone.
 fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
@@ -207,4 +208,37 @@ fn a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed() {
     let is_told = |event: &Event| matches!(event, Event::Merged { edits, .. } if edits.contains(edit));
     assert!(world.board(bob, group).contains_key("late") && !world.events(bob).iter().any(is_told));
     assert!(world.device(bob).merged_edits(group).iter().any(|edits| edits.contains(edit)));
+}
+
+/// Beyond the tolerated faults: Eve's edit is saved at two relays, Bob reads it, and then she and both disks are lost.
+fn lose_both_signers(bobs_role: Role) {
+    let mut world = World::new(1);
+    let ([ann, eve], group) = team(&mut world);
+    let bob = add_member(&mut world, ann, group, 0, bobs_role);
+    world.open(bob, group);
+    move_to(&mut world, eve, relay(0));
+    world.run_for(Duration::from_secs(2));
+    world.kill(ann);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let edit = world.set(eve, group, "eve's", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    await_key(&mut world, bob, group, "eve's");
+    world.destroy(eve);
+    (0..2).for_each(|seat| world.wipe(relay(seat)));
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    world.start(ann);
+    world.open(ann, group);
+    let has_it = |world: &mut World| world.board(ann, group).contains_key("eve's");
+    assert!(world.run_within(Duration::from_secs(120), has_it), "nobody has handed it in");
+}
+
+#[test]
+fn a_writer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
+    lose_both_signers(Role::Editor);
+}
+
+#[test]
+#[should_panic(expected = "nobody has handed it in")]
+fn a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
+    lose_both_signers(Role::Viewer);
 }

@@ -176,3 +176,22 @@ fn an_owner_that_has_not_been_told_that_its_shards_moved_serves_no_removed_devic
     assert!(world.board(eve, group).is_empty());
     world.settle();
 }
+
+/// A power cut keeps a random part of what is not synced, so this takes several seeds.
+#[test]
+#[should_panic(expected = "its copy lacks an edit that it has shown")]
+fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
+    for seed in 0..32 {
+        let mut world = World::new(seed);
+        let ([ann, bob], group) = team(&mut world);
+        world.run_for(Duration::from_secs(2));
+        world.slow_disk(bob, Duration::from_secs(1));
+        world.set(ann, group, "shown", "1");
+        await_key(&mut world, bob, group, "shown");
+        world.power_off(bob);
+        world.commit(ann, group, Change::Remove { user: world.user(bob) });
+        world.start(bob);
+        world.settle();
+        assert!(world.board(bob, group).contains_key("shown"), "its copy lacks an edit that it has shown");
+    }
+}
