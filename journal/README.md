@@ -303,7 +303,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
 - [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
 - [A member that was added again was told that it was none, when a cut healed](bugs/record-readded-told-no-member-at-heal.md)
-- [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
+- **Partly open:** [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
 - [A backup showed an old title as up to date](bugs/member-old-title-exits-0.md)
 - [A change behind a waiting leave made every sync time out](bugs/record-change-behind-leave-blocks-sync.md)
 - [A dead invite link shut a member out of its group](bugs/member-dead-link-blocks-member.md)

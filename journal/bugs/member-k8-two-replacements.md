@@ -59,4 +59,19 @@ The bars, the need for five and the relay's second look at its logs are gone. Li
 `a_lying_relay_cannot_let_a_second_replacement_undo_the_first`, `a_replacement_follows_an_unfinished_one_with_one_or_two_relays_down`, `a_replacement_that_waits_for_a_fourth_relay_holds_up_no_sync`,
 `a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later` and `of_two_devices_that_use_a_code_at_once_one_gets_it` run the whole system.
 
+**It caused two regressions,** which a model tester showed on the real programs.
+
+- If the only device was lost between the lock and the decision, `recover` refused both keys for good. The new key's device gave up because no decision admitted it. The old key's device made the decision, was disowned by it, and was erased before it had sent it.
+  Neither is now turned down while a key is locked or a record is unsent. `a_key_works_after_the_only_device_was_lost_between_the_lock_and_the_decision` shows it.
+- A confirmation that release 0.4.0 had left in an outbox was saved although it was superseded, and its change was called committed. We had trusted the device's second lookup, but such a store no longer awaits the handover. Relays refuse it again.
+  `a_superseded_confirmation_that_an_earlier_release_left_unsent_is_refused` shows it.
+
 **Cost.** One more record and one more round of endorsements for each link and each replacement. With two relays down, a replacement waits out their silence. While one is down and another answers heartbeats but no lookups, it waits for either.
+
+## Still open: a backup revives a refused replacement
+
+A model tester found this by reading, and it is as old as that refusal. A replacement is given up if the old key has started a device that it would disown. Once that device is revoked, relays endorse the replacement again, and a backup that still awaits it finishes it.
+`a_backup_does_not_revive_a_replacement_that_was_refused` is expected to fail.
+
+Counting revoked devices as obstacles would block every replacement after a theft, since a handover does not say which revocations it knew of. Naming them in it fails for stores that kept only a revoked device's id.
+A published withdrawal would work, but any device could sign one for a replacement that is about to be locked, so it needs a place in the rounds. Neither was built.

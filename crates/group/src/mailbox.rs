@@ -237,6 +237,12 @@ impl Directory {
         self.handovers_of(key).any(|held| held.is_confirmed)
     }
 
+    /// Whether a later replacement of the recovery key has been signed to take this unconfirmed one's place.
+    pub fn is_superseded(&self, handover: &Revocation) -> bool {
+        !self.revocation(&handover.hash()).is_some_and(|(_, is_confirmed)| is_confirmed)
+            && self.handovers_of(handover.device).any(|later| later.revocation.supersedes(handover))
+    }
+
     /// Whether relays will give it no lock, and hold none on its key. A higher attempt has come, or the old recovery
     /// key has since started a device that it would disown.
     pub fn is_hopeless(&self, handover: &Revocation) -> bool {

@@ -94,16 +94,24 @@ impl Membership {
         let (account, identity) = (&self.shared.account, self.identity());
         let (directory, credential) = (&account.directory, &identity.credential);
         let is_disowned = directory.is_disowned(credential);
+        let is_posting = self.shared.changes.is_posting_to(account.keys_topic());
         if directory.is_admitted(credential) {
             let is_of_old_key = |revocation: &Revocation| revocation.is_handover() && revocation.is_by_user();
             return match is_disowned {
                 false => DeviceStanding::Active,
-                true if directory.disowners(credential).all(is_of_old_key) => DeviceStanding::KeyReplaced,
-                true => DeviceStanding::Revoked,
+                true if !directory.disowners(credential).all(is_of_old_key) => DeviceStanding::Revoked,
+                // A device that is turned down is erased, and this one may hold the only copy of the decision.
+                true if is_posting => DeviceStanding::Linking,
+                true => DeviceStanding::KeyReplaced,
             };
         }
         match credential.code() {
             None if self.shared.unread.contains(&account.keys_topic()) => DeviceStanding::Linking,
+            None if is_posting
+                || directory.locked_steps().any(|step| step.handover.replaces_recovery_key()) =>
+            {
+                DeviceStanding::Linking
+            }
             None => DeviceStanding::KeyReplaced,
             Some(code) if self.has_expired(code) && !is_disowned => DeviceStanding::CodeExpired,
             Some(_)

@@ -3,14 +3,16 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, RecoveryKey};
+use rand::SeedableRng;
+use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, Host, RecoveryKey};
 use tessellate_group::Mail;
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::GroupId;
-use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_sim::{Dev, Fate, Message, World, keys_mail, ms, relay};
+use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
+use tessellate_wire::listing::Endorses;
+use tessellate_wire::{GroupId, Refusal, Rng};
 
 use crate::recovery_keys::{replace, replaced, resume_recovery};
-use crate::revoking::linked;
+use crate::revoking::{linked, lose};
 use crate::support::{Membership, seconds};
 
 /// Kills the device as it sends the first request for which `is_fatal`, which is lost.
@@ -100,7 +102,7 @@ fn a_replacement_that_is_confirmed_late_gives_way_to_the_one_that_superseded_it(
     let unknown_to_the_phone = world.group_of(laptop, &[]);
     world.save(laptop, unknown_to_the_phone, "diary");
     let (_, first) = replace(&mut world, laptop, &key).unwrap();
-    kill_at(&mut world, laptop, is_confirmation);
+    kill_at(&mut world, laptop, is_lock);
     world.start(phone);
     let second = replaced(&mut world, phone, &key);
     world.start(laptop);
@@ -147,19 +149,23 @@ fn both_keys_together_open_a_board_whose_device_was_lost_halfway_through_the_rep
 }
 
 /// Each device is cut off just as it has its endorsements.
-fn replace_twice_unpublished() -> (World, GroupId, [(Dev, RecoveryKey, ChangeId); 2]) {
+fn replace_twice_unpublished(
+    is_last: fn(&Request) -> bool,
+) -> (World, GroupId, [(Dev, RecoveryKey, ChangeId); 2]) {
     let (mut world, laptop, group, key) = with_a_diary();
     let phone = linked(&mut world, laptop);
+    world.kill(phone);
     let asked = [laptop, phone].map(|device| {
+        world.start(device);
         let (new, change) = replace(&mut world, device, &key).unwrap();
-        kill_at(&mut world, device, is_confirmation);
+        kill_at(&mut world, device, is_last);
         (device, new, change)
     });
     (world, group, asked)
 }
 
-fn is_confirmation(request: &Request) -> bool {
-    submits(request, |mail| matches!(mail, Mail::Passed(..)))
+fn is_lock(request: &Request) -> bool {
+    submits(request, |mail| matches!(mail, Mail::Passed(step, _) if !step.is_decision()))
 }
 
 fn is_decision(request: &Request) -> bool {
@@ -168,8 +174,9 @@ fn is_decision(request: &Request) -> bool {
 
 #[test]
 fn a_replacement_that_has_committed_is_not_undone_by_one_that_is_published_later() {
-    for order in [[0, 1], [1, 0]] {
-        let (mut world, group, asked) = replace_twice_unpublished();
+    let steps: [fn(&Request) -> bool; 2] = [is_lock, is_decision];
+    for (is_last, order) in steps.into_iter().flat_map(|step| [(step, [0, 1]), (step, [1, 0])]) {
+        let (mut world, group, asked) = replace_twice_unpublished(is_last);
         let committed = order.map(|place| {
             let (device, new, change) = asked[place].clone();
             world.start(device);
@@ -189,7 +196,7 @@ fn with_a_lone_confirmation() -> (World, [Dev; 2], GroupId, [RecoveryKey; 2], Ch
     world.prefer_relay(phone, relay(4));
     world.run_for(seconds(20));
     let (first, change) = replace(&mut world, laptop, &key).unwrap();
-    kill_at(&mut world, laptop, is_confirmation);
+    kill_at(&mut world, laptop, is_lock);
     world.run_for(seconds(1));
     (1..5).for_each(|seat| world.cut(relay(0), relay(seat)));
     (1..5).for_each(|seat| world.cut(relay(seat), relay(0)));
@@ -211,10 +218,8 @@ fn a_replacement_whose_lock_only_one_relay_holds_gives_way_for_good() {
     assert_opens(&mut world, second, group);
 }
 
-/// The relay that holds the first lock endorses the second replacement all the same.
-#[test]
-fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
-    let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
+/// Relay 0 endorses whatever another relay does.
+fn forge_endorsements(world: &mut World) {
     world.distrust(relay(0));
     let liar = world.signer(relay(0)).clone();
     world.tamper(move |packet| {
@@ -224,8 +229,35 @@ fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
         }
         Fate::Deliver
     });
+}
+
+/// The first is decided by the liar and two others, and the liar then sides with the two that lack its lock.
+#[test]
+fn a_lying_relay_cannot_get_a_second_replacement_decided() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    let (first, change) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, is_lock);
+    let (_, second) = replace(&mut world, phone, &key).unwrap();
+    kill_at(&mut world, phone, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    world.partition(&[relay(3).into(), relay(4).into(), phone.into()]);
+    world.start(laptop);
+    world.await_outcome(laptop, change).unwrap();
+    forge_endorsements(&mut world);
+    world.start(phone);
+    world.run_for(seconds(30));
+    world.stop_tampering();
+    world.heal();
+    assert!(world.await_outcome(phone, second).is_err());
+    assert_opens(&mut world, first, group);
+}
+
+#[test]
+fn a_lying_relay_cannot_let_a_second_replacement_undo_the_first() {
+    let (mut world, [laptop, phone], group, [key, first], change) = with_a_lone_confirmation();
+    forge_endorsements(&mut world);
     replace(&mut world, phone, &key).unwrap();
-    kill_at(&mut world, phone, is_confirmation);
+    kill_at(&mut world, phone, is_lock);
     world.heal();
     world.run_for(seconds(10));
     world.start(laptop);
@@ -259,7 +291,7 @@ fn a_replacement_follows_an_unfinished_one_with_one_or_two_relays_down() {
         down.for_each(|seat| world.kill(relay(seat)));
         world.run_for(seconds(6));
         let (_, first) = replace(&mut world, laptop, &key).unwrap();
-        kill_at(&mut world, laptop, is_confirmation);
+        kill_at(&mut world, laptop, is_lock);
         let second = replaced(&mut world, phone, &key);
         world.start(laptop);
         assert!(world.await_outcome(laptop, first).is_err());
@@ -300,4 +332,81 @@ fn a_replacement_that_waits_for_a_fourth_relay_holds_up_no_sync() {
     world.stop_tampering();
     world.await_outcome(laptop, change).unwrap();
     assert_opens(&mut world, new, group);
+}
+
+#[test]
+fn a_key_works_after_the_only_device_was_lost_between_the_lock_and_the_decision() {
+    for tries_old_key_first in [true, false] {
+        let (mut world, laptop, group, old) = with_a_diary();
+        let (new, _) = replace(&mut world, laptop, &old).unwrap();
+        kill_at(&mut world, laptop, is_decision);
+        world.destroy(laptop);
+        // An app erases a device as soon as it is turned down.
+        let recover = |world: &mut World, key: &RecoveryKey, ending: DeviceStanding| {
+            let device = world.add_device(Enrolment::Recover(key.clone()));
+            world.run_until("it is turned down or settled", |world| {
+                let membership = world.device(device).membership();
+                membership.standing().is_turned_down() || membership.is_account_settled()
+            });
+            assert_eq!(world.device(device).membership().standing(), ending);
+            device
+        };
+        if tries_old_key_first {
+            let device = recover(&mut world, &old, DeviceStanding::KeyReplaced);
+            world.destroy(device);
+        }
+        let found = recover(&mut world, &new, DeviceStanding::Active);
+        resume_recovery(&mut world, found, &old).unwrap();
+        world.await_key(found, group, "diary");
+    }
+}
+
+#[test]
+fn a_superseded_confirmation_that_an_earlier_release_left_unsent_is_refused() {
+    let (mut world, laptop, _, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    replace(&mut world, laptop, &key).unwrap();
+    let first = Rc::new(Cell::new(None));
+    let seen = first.clone();
+    kill_at(&mut world, laptop, move |request| {
+        let Request::Submit { records, .. } = request else { return false };
+        let lock = records.iter().filter_map(Mail::in_record).find(|mail| matches!(mail, Mail::Passed(..)));
+        lock.is_some_and(|lock| seen.replace(lock.revocation().cloned()).is_none())
+    });
+    replaced(&mut world, phone, &key);
+    world.run_for(seconds(2));
+
+    let first = first.take().unwrap();
+    let endorsements = (0..3).map(|seat| world.signer(relay(seat)).sign(Endorses(first.hash()))).collect();
+    let author = world.device(phone).membership().identity().clone();
+    let (topic, record) =
+        keys_mail(&author, &Mail::Confirmed(first, endorsements), &mut Rng::seed_from_u64(1));
+    let is_refused = Rc::new(Cell::new(false));
+    let seen = is_refused.clone();
+    world.tamper(move |packet| {
+        let refusal = Refusal::BadCredential;
+        let expected = ToDevice::Refused { topic, operation: Operation::Submit, refusal };
+        seen.set(seen.get() || matches!(&packet.message, Message::ToDevice(said) if *said == expected));
+        Fate::Deliver
+    });
+    world.act(phone, |core| core.with_membership(|_, host| host.post(topic, record.into())));
+    world.run_until("it is refused", |_| is_refused.get());
+}
+
+/// A known issue: once the device that stood in its way is revoked, nothing shows that the replacement was given up.
+#[test]
+#[should_panic(expected = "the backup has revived it")]
+fn a_backup_does_not_revive_a_replacement_that_was_refused() {
+    let (mut world, laptop, _, key) = with_a_diary();
+    let (_, change) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    let backup = world.copy_device(laptop);
+    world.kill(backup);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_accounts(&[found]);
+    world.start(laptop);
+    assert!(world.await_outcome(laptop, change).is_err());
+    lose(&mut world, laptop, found);
+    world.start(backup);
+    assert!(world.await_outcome(backup, change).is_err(), "the backup has revived it");
 }

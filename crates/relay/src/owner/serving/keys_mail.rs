@@ -51,6 +51,8 @@ impl KeysMail {
                 directory.revocation(&revocation.hash()).is_none()
                     && directory.is_disowned(&revocation.signer)
             }
+            // An earlier release has left it in an outbox, and only a refusal tells its device that it has lost.
+            Some(Mail::Confirmed(handover, _)) => directory.is_superseded(&handover),
             _ => false,
         };
         if self.records.iter().any(is_unwanted) {
@@ -72,8 +74,12 @@ impl<S: Store> Owner<S> {
         let count = self.check_records(caller, topic, &records)?;
         let mail = || records.iter().map(Mail::in_record);
         let room = self.reserve_share.take(records.0.len());
+        let is_judged = |mail| match mail {
+            Some(Mail::Confirmed(revocation, _)) => revocation.replaces_recovery_key(),
+            mail => matches!(mail, Some(Mail::Revocation(_))),
+        };
         let past_quota = match room.and_then(|()| self.charge(caller, topic, &records, count)) {
-            Ok(()) if mail().any(|mail| matches!(mail, Some(Mail::Revocation(_)))) => None,
+            Ok(()) if mail().any(is_judged) => None,
             Ok(()) => {
                 self.take_all(topic, records, Some(caller.session));
                 return Ok(());
