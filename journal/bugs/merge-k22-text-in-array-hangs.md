@@ -18,7 +18,7 @@ We looked for a way round it, and found none short of a new interface. The loop 
 |---|---|
 | Withhold text from a root that the app has taken for an array | The board is loaded before the app asks, and `get_array` leaves no trace. |
 | Count offsets in UTF-16 | It changes every index that apps pass, and an emoji is still two units and one letter. |
-| Give documents the letters in pieces that `yrs` can read | It joins neighbouring pieces again, and one letter of two bytes is enough. |
+| Give documents the letters in pieces that `yrs` can read | One emoji is enough, and its halves are no letters. |
 | Withhold text from a root that also holds values | A root with only text still hangs, and documents would differ by what came first. |
 | Ship a copy of `yrs` in the SDK | Apps that also depend on `yrs` would have two sets of types. |
 | Patch `yrs` | A patch applies only in this workspace, and not to apps that use the SDK. |
