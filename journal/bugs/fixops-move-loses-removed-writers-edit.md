@@ -9,7 +9,7 @@
 | What the keeper had | What happened without it |
 |---|---|
 | Pledges | The edit above did not count. The keeper's review also deleted them unpublished. |
-| The fence that it would have raised | An heir votes before it has the records. If a removal committed during five moves, every fence was empty, and *all* of that writer's edits stopped counting. |
+| The fence that it would have raised | An heir votes before it has the records. If a removal committed during five moves, every fence was empty, and *all* of that writer's edits stopped counting. On the real programs, four boards of four came up empty. |
 | Which snapshots are confirmed | [Trimmed boards were stranded](fixops-five-moves-strand-trimmed-board.md). |
 | Which blobs are freed | The heir could copy one back, and would call it absent to a reader that should have looked for the snapshot. |
 | Revocations that it had yet to carry | A node that was being filled took every revocation for an old one. After five moves the revoked device kept its seats. |

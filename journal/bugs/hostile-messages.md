@@ -23,7 +23,7 @@ The job now falls back on the first. `forgeries_behind_a_real_epoch_do_not_keep_
 
 **The long run.** Seeds 5000 to 5799 pass with those attacks, and 1,500 others passed before they were added. The ten reproductions of the first testers pass on the real programs, with each node held to 2 GiB, or 3 in one case.
 
-**Repair.** Every fourth seed now also reboots a relay and answers its questions about pledges, and asks for notes and Welcomes. A further 1,600 seeds found one more, seed 20593: a cut that named one log 1,400 times took a read of 60 KB for each.
+**Repair.** Every fourth seed now also reboots a relay and answers its questions about pledges, and asks for notes and Welcomes. A further long run found one more, in seed 20593: a cut that named one log 1,400 times took a read of 60 KB for each.
 Only each log's furthest cut is now made. `a_cut_that_names_one_log_over_and_over_costs_little` shows it.
 
 **What it does not try.** Proposals with valid values, which the consensus model covers, relays of several nodes, and memory as such, which shows only where it comes from the store.

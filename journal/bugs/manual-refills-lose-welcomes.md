@@ -16,4 +16,5 @@ So having caught up with a peer or a keeper includes its Welcomes. A node that g
 
 **Test.** `a_welcome_outlasts_moves_and_refills_beside_a_relay_that_a_device_has_told_of_its_epoch`.
 
-**Limits.** A bare epoch that an earlier release stored has no note. That relay still fetches the Welcome when a joiner asks, and whoever copies the epoch from it asks all the others.
+**Older stores.** The first fix noted only the epochs that came after it, and we judged that enough, since whoever copies a bare epoch asks all the others. A second model tester began five moves under release 0.4.0 and ended them after the upgrade. The heirs had their bare epochs already, and the keepers erased the only Welcomes.
+A node now searches its groups once, 320 a second, and releases no keeper before that has ended. `heirs_with_older_stores_find_the_welcomes_that_they_lack_before_they_release_their_keepers` shows it.

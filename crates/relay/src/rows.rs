@@ -38,6 +38,8 @@ pub enum Table {
     Withheld = b'U',
     Bodies = b'V',
     Welcomes = b'W',
+    /// The next group that has yet to be searched for epochs without their Welcomes, if any.
+    WelcomesDue = b'X',
 
     /// A user and a kind of use, to when its monthly allowance will be full again, or to how much it has used for good.
     Allowances = b'a',
@@ -118,7 +120,7 @@ impl Table {
             // Quotas count at each node separately.
             Allowances => InAMove::Stays,
             // An heir has its own gaps and migrations, and repeats the rounds that came while it was being filled.
-            TurnedAway | SeatingsDue | DirectoriesDue | EarlyRounds => InAMove::Stays,
+            TurnedAway | SeatingsDue | DirectoriesDue | WelcomesDue | EarlyRounds => InAMove::Stays,
             Memory | Proposals | Boots | Changes | Feed | Log | Marks | PledgeNumbers | Repairing
             | Shedding => InAMove::Stays,
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_group::Access;
 use tessellate_storage::Store;
-use tessellate_wire::epoch::Value;
+use tessellate_wire::epoch::{Epoch, Value};
 use tessellate_wire::{GroupId, NodeId};
 
 use super::job::is_complete;
@@ -17,21 +17,23 @@ const PAGE_EPOCHS: usize = 128;
 const PAGE_BYTES: usize = 1 << 20;
 
 impl Epochs {
-    /// Those of the epochs that a seat dates from, and whose Welcome is not here.
-    pub fn unwelcomed_among(
+    /// Those of the epochs that a seat dates from, and that lack their Welcome here.
+    pub fn unwelcomed(
         &self,
         host: &mut impl Host,
         group: GroupId,
-        epochs: &BTreeSet<u64>,
+        is_among: impl Fn(&u64) -> bool,
     ) -> BTreeSet<u64> {
         let store = host.store();
         let is_deleted = rows::STANDING.get(store, group, &()).is_none_or(|standing| standing.is_deleted);
         let seats = rows::SEATS.of_group(store, group).into_iter().filter(|seat| seat.access != Access::None);
-        let (live, first): (BTreeSet<u64>, _) =
-            (seats.map(|seat| seat.since).collect(), rows::horizon(store, group).first);
-        let is_wanted =
-            |epoch: &u64| !is_deleted && *epoch >= first && welcome(store, group, *epoch).is_none();
-        epochs.intersection(&live).copied().filter(is_wanted).collect()
+        let mut epochs: BTreeSet<u64> = seats.map(|seat| seat.since).filter(is_among).collect();
+        let first = rows::horizon(store, group).first;
+        let is_bare = |epoch: Epoch| epoch.value.welcome.is_empty() && !is_complete(&epoch.value);
+        epochs.retain(|epoch| {
+            !is_deleted && *epoch >= first && rows::epoch(store, group, *epoch).is_some_and(is_bare)
+        });
+        epochs
     }
 
     pub fn read_welcomes(

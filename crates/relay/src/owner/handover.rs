@@ -83,7 +83,8 @@ impl<S: Store> Owner<S> {
             .votes
             .iter()
             .for_each(|(shards, _)| self.follower.note_filled(&mut self.shared.store, shards));
-        if self.shared.epochs.is_recovered() {
+        let has_its_welcomes = self.pulls.unwelcomed.is_searched() && self.pulls.backlog(keeper) == 0;
+        if self.shared.epochs.is_recovered() && has_its_welcomes {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
         }
     }

@@ -353,6 +353,7 @@ impl<S: Store> Owner<S> {
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
         let pledges = self.pledges.tick(&mut self.shared, &self.follower);
         self.publish_pledges(pledges);
+        self.pulls.search_for_welcomes(&mut self.shared);
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);

@@ -168,6 +168,36 @@ fn a_welcome_outlasts_moves_and_refills_beside_a_relay_that_a_device_has_told_of
     }
 }
 
+/// Earlier releases kept no note of the Welcomes that they lacked.
+#[test]
+fn heirs_with_older_stores_find_the_welcomes_that_they_lack_before_they_release_their_keepers() {
+    let mut world = World::new(16);
+    let (ann, key) = world.add_user();
+    let group = world.group_of(ann, &[]);
+    world.save(ann, group, "kept");
+    world.destroy(ann);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Inherited(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    (0..5).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    world.run_for(seconds(30));
+    for heir in (0..5).map(|seat| node(seat, 1)) {
+        world.feed_node(heir, |core| {
+            let rows = core.store_mut().scan(&b"W"[..]..b"Y", usize::MAX);
+            rows.iter().for_each(|(key, _)| core.store_mut().delete(key));
+        });
+        world.shut_down(heir);
+    }
+    world.run_for(seconds(2));
+    world.stop_tampering();
+    world.settle();
+    world.run_for(seconds(30));
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "kept");
+}
+
 /// Of the three that voted, two lose their disks and one is away. The first's keeper knows nothing of the vote.
 #[test]
 fn a_wiped_heir_does_not_take_a_keepers_votes_from_before_its_own() {

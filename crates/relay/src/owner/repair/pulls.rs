@@ -115,7 +115,13 @@ impl Pulls {
 
     /// Pulls start only from peers that have been added.
     pub fn add_peer(&mut self, peer: NodeId) {
-        self.backlogs.insert(peer, Backlog::default());
+        self.backlogs
+            .insert(peer, Backlog { ready: self.unwelcomed.listings().collect(), ..Backlog::default() });
+    }
+
+    pub fn search_for_welcomes(&mut self, shared: &mut Shared<impl Store>) {
+        let found = self.unwelcomed.search(shared);
+        self.backlogs.values_mut().for_each(|backlog| backlog.ready.extend(found.iter().cloned()));
     }
 
     pub fn retain_peers(&mut self, is_kept: impl Fn(NodeId) -> bool) {
