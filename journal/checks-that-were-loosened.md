@@ -20,7 +20,7 @@ While 0.4.0 was developed, several checks came to excuse a failure. A model list
 | Seeds | Checks | Result |
 |---|---|---|
 | 9,700,000 to 9,710,000 | The tighter check of reads, with no excuse for seats, gaps or narrow lines | All passed. |
-| 9,720,000 to 9,723,000 | The tighter checks of reads and keys, as they are now | All passed. |
+| 9,720,000 to 9,723,000, and 9,730,000 to 9,731,000 | The tighter checks of reads and keys, as they are now | All passed. |
 
 The gap and the narrow lines were needed in none of the first sweep's seeds. We kept them all the same, since both cases are real, and a check that fails on right behaviour once in a long sweep costs a search each time.
 

@@ -11,7 +11,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 5 | Work is not sent again after a restore of all five | [Fixed](bugs/ops-k5-restore-all-five.md), but for what only viewers hold |
 | 6 | Both signers lose an edit | A writer that has read it hands it in, and for a viewer that is [open](bugs/viewer-cannot-hand-in-an-edit.md). Without any reader it cannot hold. |
 | 7 | Damage to a device's store | [Fixed](bugs/client-k7-damaged-key.md), but for damage that leaves no trace |
-| 8 | Two replacements of the recovery key | [Fixed](bugs/member-k8-two-replacements.md), also with a liar |
+| 8 | Two replacements of the recovery key | [Fixed](bugs/member-k8-two-replacements.md), also with a liar. A backup that finishes a refused one is open. |
 | 9 | A device loses an edit that it has shown | [Fixed](bugs/client-node-kill-loses-shown.md) for a killed process, and [open](bugs/power-cut-takes-a-shown-edit.md) for a power cut or a killed browser |
 | 10 | Durability under real disk faults | A gap in the evidence. Tests of damage since found and fixed [a fork](bugs/core-flipped-bit-forks-group.md) and [failed repairs](bugs/reports-damage-not-repaired.md), and `audit/syncs.py` holds. No real disk has lost power, and no test makes the kernel lose a page. |
 | 11 to 14 | "Synced" without a saved edit | [Fixed](bugs/member-k12-synced-without-edit.md) where four sound relays answer |
@@ -21,9 +21,9 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 19 | Single commands never trim | [Fixed](bugs/data-orphan-snapshots.md) |
 | 20 | A member stops changes by proposing twice | [Fixed](bugs/member-proposes-twice.md) |
 | 21 | One relay fills the others | [Open](bugs/one-relay-fills-the-others.md) for disks, and fixed for memory, quotas and the reserve |
-| 22 | Crafted Yjs updates | [Fixed](bugs/merge-k22-text-in-array-hangs.md) for crashes. One hang, and the order of items, are open. |
+| 22 | Crafted Yjs updates | [Fixed](bugs/merge-k22-text-in-array-hangs.md) for crashes, and for [the order of items](bugs/crafted-orders.md). One hang is open. |
 | 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open. |
-| 25 | Unbounded growth | Partly fixed. Directories and inboxes are open. |
+| 25 | Unbounded growth | Partly fixed. Directories and inboxes are [open](bugs/directories-only-grow.md). |
 | 26 | Smaller hangs | [See below](#the-smaller-hangs) |
 | 27 | A removed device reads at a heal | [Fixed](bugs/removal-meets-a-heal.md) in scripts and in three loads on real processes. The audit's rig has not been run. |
 | 28, 29 | Late and lying relays, and the old key | [Narrowed](bugs/late-relay-serves-a-removed-device.md), and open |
@@ -31,18 +31,18 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 31 | A thief's seat from before the upgrade | [Fixed](bugs/restart-in-migration-leaves-a-thiefs-seat.md) |
 | 32 | One lying relay forks a group | [Fixed](bugs/one-liar-can-fork-a-group.md) for a colluding member. The rest cannot hold. |
 | 33 | The federation's keys | [Two cannot hold](bugs/weak-points-of-the-federations-keys.md), and the key for tokens is open. |
-| 34 | A thief's powers | Its refused revocation no longer wins in a group. Its allowance is open, and the rest cannot hold. |
+| 34 | A thief's powers | Its refused revocation no longer wins in a group. It can no longer keep a recovered device waiting by spending the allowance. The rest cannot hold. |
 | 35, 36 | Links, and delays by one member or relay | [Open](bugs/limits-of-seats-and-links.md) for members. A relay can no longer hide closed boards. |
 | 37 | Admission and clocks | Tokens that name no user are [open](bugs/one-token-admits-any-number.md). A lone node's date cannot hold. There has still been no outside audit. |
 | 38 to 40, 43, 45 | Stalls past 3 s | Open, some shorter in the simulator |
 | 41 | The whole peak | A gap in the evidence, which remains. The README says what was run. |
 | 42 | A key rotation stalls editors | The node is out for 0.85 s in place of 2.5. The stall itself was not reproduced. |
 | 44 | Four full disks | [Fixed](bugs/four-full-disks-hide-edits.md) in the simulator |
-| 46 | A slow committer | One case is fixed, and the others were not reproduced. |
+| 46 | A slow committer | [One case is fixed](bugs/change-waits-at-a-second-relay.md). The others did not show in 14,000 [fresh seeds](checks-that-were-loosened.md), which is too few to rule them out. |
 | 47 | A lone reboot | [Open](bugs/lone-reboot-passes-no-edits.md) |
 | 48 | Four relays for a change after a reboot | Cannot hold |
 | 49 | Exceptions to "nobody else online" | A removed writer's edits with two relays in reach cannot hold, and nor can a copy that its twin has left behind without a majority. The promise does not cover a single relay. |
-| 50 | Changes without an outcome | Fixed for tabs. The rest is open. |
+| 50 | Changes without an outcome | [Fixed](bugs/takeover-rejects-change-that-happens.md) for tabs and for a race for a link code. A [long absence](bugs/outcome-unknown-after-long-absence.md) and a new group that is refused are open. |
 | 51 | Slow links, and going home | Missed targets of speed, which the [performance page](../docs/performance.md#other-figures) lists. Scripts such as `a_crowd_goes_home_a_few_at_a_time` pass, and the storm has not been run again. |
 | 52 | Untested steps and platforms | A gap in the evidence. The systemd lines and Safari are still untested. |
 
