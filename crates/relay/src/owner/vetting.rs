@@ -47,7 +47,7 @@ impl<S: Store> Shared<S> {
         logs > SPARE_LOGS && logs > self.longest_list(topic)
     }
 
-    fn longest_list(&mut self, topic: &Topic) -> usize {
+    pub(super) fn longest_list(&mut self, topic: &Topic) -> usize {
         SPARE_LOGS + 2 * self.peek(topic, |state, _| state.logs.len())
     }
 }

@@ -71,6 +71,22 @@ fn a_cut_that_names_one_log_over_and_over_costs_little() {
     arena.check_service();
 }
 
+/// Any of a relay's logs may be the story that a branch holds.
+#[test]
+fn a_cut_that_names_countless_logs_beside_a_branch_costs_little() {
+    let mut arena = arena(Limits::default());
+    let (group, topic) = (arena.group, Topic::Intents(arena.group));
+    for records in [[b"a"; 3].iter().collect(), [[1; 60_000]; 2].iter().collect()] {
+        arena.offer(vec![page(topic, vec![], vec![Run { log: log(7), after: Head::START, records }])]);
+    }
+    arena.rest();
+    assert!(arena.stored_bytes(0, topic) > 120_000, "the second story was not kept");
+    let bases = (0..1_400).map(|_| arena.made_up_head()).collect();
+    let snapshots = Records::one(&encode(&Record::Cut(arena.rig.signer(LIAR).sign(Cut { group, bases }))));
+    arena.offer(vec![TopicPage { snapshots, ..page(topic, vec![], vec![]) }]);
+    arena.check_service();
+}
+
 #[test]
 fn claims_of_countless_logs_cost_little() {
     let mut arena = arena(Limits::default());

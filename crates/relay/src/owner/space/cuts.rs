@@ -7,7 +7,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
 use tessellate_wire::record::{Cut, Record};
-use tessellate_wire::{GroupId, Map, RelayId, RelaySigned, Topic, encode};
+use tessellate_wire::{GroupId, RelayId, RelaySigned, Topic, encode};
 
 use super::cut_queue::may_cut;
 use crate::owner::Owner;
@@ -65,17 +65,12 @@ impl<S: Store> Owner<S> {
         if new.is_empty() || !self.shared.cx.owns(group.shard()) || self.shared.topic(&topic).is_gone() {
             return;
         }
-        // Each cut of a log takes a read, so only the furthest is made, however often the log is named.
-        let mut furthest: Map<LogId, u64> = Map::default();
-        for (log, base) in new.iter().flat_map(|cut| &cut.statement.bases) {
-            furthest.entry(*log).and_modify(|end| *end = base.position.max(*end)).or_insert(base.position);
-        }
+        // Each base takes a read. Those that find no room are left to their relay's next cut, or to a pull.
+        let mut room = self.shared.longest_list(&topic);
         for cut in &new {
-            let is_furthest = |(log, base): &&(LogId, Head)| {
-                furthest.get(log) == Some(&base.position) && furthest.remove(log).is_some()
-            };
-            let bases = cut.statement.bases.iter().filter(is_furthest);
-            let skipped = bases.filter(|(log, base)| self.cut_log(group, *log, *base)).count();
+            let bases = &cut.statement.bases[..room.min(cut.statement.bases.len())];
+            room -= bases.len();
+            let skipped = bases.iter().filter(|(log, base)| self.cut_log(group, *log, *base)).count();
             // Nothing here has checked what was skipped, so those who hold it must see the cut.
             if skipped > 0 {
                 self.take(topic, Records::one(&encode(&Record::Cut(cut.clone()))), None);
