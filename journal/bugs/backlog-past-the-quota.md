@@ -23,6 +23,9 @@ That passed the script, and failed 8 of 32 new seeds, in which writers go on ove
 | A snapshot that could never fit took room until it was refused. | A snapshot or backlog gets in only if it takes at most two thirds of what is left. | |
 | A relay went on asking writers to confirm a snapshot whose following records it had trimmed, and asked for no new one. | It passes over such a snapshot. | 0 of 128, with the two above |
 
+The script with two writers then failed at 7 of 12 other seeds, with slightly different timing. A promise counted as freeable only the blobs that its own device named, so each writer was kept out by the other's leftovers.
+Relays now note which blobs are large edits or snapshots, in a small row for each, and count them all but the device's own snapshot. 40 of 40 seeds pass.
+
 **What remains.** A writer whose unsaved content is live, and does not fit, cannot confirm a snapshot. If no other user can, the group frees nothing until that writer deletes the content or is made a viewer.
 The test is `a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot`.
 

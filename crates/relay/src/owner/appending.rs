@@ -85,7 +85,13 @@ impl<S: Store> Owner<S> {
                 Topic::Blob(group, blob) => {
                     Header::of(bytes).inspect(|header| {
                         self.shared.note_upload(group, blob, header, bytes);
-                        self.snapshot_questions.inspect_chunk(&mut self.shared, group, header, bytes.len())
+                        self.snapshot_questions.inspect_chunk(
+                            &mut self.shared,
+                            group,
+                            blob,
+                            header,
+                            bytes.len(),
+                        )
                     });
                 }
                 Topic::Keys(user) => self.carrying.inspect(&mut self.shared, user, bytes),

@@ -117,7 +117,13 @@ fn await_room(world: &mut World, writer: Dev, group: GroupId, edit: EditId) {
 
 #[test]
 fn two_writers_whose_backlogs_span_restarts_and_blobs_make_room() {
-    let mut world = with_quota(500_000);
+    (1..=4).for_each(make_room_with_two_backlogs);
+}
+
+fn make_room_with_two_backlogs(seed: u64) {
+    let mut setup = Setup::new(seed);
+    (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (500_000, 2);
+    let mut world = World::with(setup);
     let ([ann, bob], group) = team(&mut world);
     let mut last = None;
     for writer in [ann, bob] {

@@ -90,6 +90,10 @@ impl<S: Store> Owner<S> {
             freed.insert(board);
             let kept = to_confirm.filter(|_| !may_propose).map(|(_, snapshot)| snapshot.notice.blob);
             let replaced = snapshots.iter().map(|old| &old.notice.blob).filter(|blob| Some(**blob) != kept);
+            // Other writers' large edits and snapshots go too, though this device may never have heard of them.
+            let passing = shared.passing_blobs(group).into_iter();
+            let passing = passing.filter(|(blob, author)| *author != Some(device) && Some(*blob) != kept);
+            freed.extend(passing.map(|(blob, _)| topic_of(&blob)));
             freed.extend(replaced.chain(spent.iter().take(MAX_RELEASES)).map(topic_of));
         }
         shared.heavy_reads.count(group.0, freed.len() * ROW_BYTES);

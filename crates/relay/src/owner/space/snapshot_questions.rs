@@ -12,7 +12,7 @@ use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{GroupId, Map, Time, Topic};
+use tessellate_wire::{BlobId, GroupId, Map, Time, Topic};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
@@ -126,14 +126,19 @@ impl SnapshotQuestions {
         &mut self,
         shared: &mut Shared<impl Store>,
         group: GroupId,
+        blob: BlobId,
         header: &Header,
         bytes: usize,
     ) {
         if header.stream.0.starts_with(EDIT_MARK) {
+            if header.sequence == 0 {
+                shared.note_passing(group, blob, None);
+            }
             shared.count_oversized_edit(group, header.sequence, bytes as u64);
             shared.topic(&Topic::Board(group)).snapshots.look_again();
         } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
             if header.sequence == 0 {
+                shared.note_passing(group, blob, Some(header.author));
                 shared.forget_oversized_edits(group);
             }
             self.handle_chunk(shared, group);

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::{BlobId, GroupId, Topic, decode};
+use tessellate_wire::limits::MAX_RELEASES;
+use tessellate_wire::{BlobId, DeviceId, GroupId, Topic, decode};
 
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
@@ -124,6 +125,17 @@ impl<S: Store> Shared<S> {
         }
     }
 
+    /// Notes a blob that is no attachment: an oversized edit, or this device's snapshot.
+    pub(super) fn note_passing(&mut self, group: GroupId, blob: BlobId, snapshot_of: Option<DeviceId>) {
+        Table::Usage.put(&mut self.store, &passing_key(group, blob), &(blob, snapshot_of));
+    }
+
+    pub(super) fn passing_blobs(&self, group: GroupId) -> Vec<(BlobId, Option<DeviceId>)> {
+        let [first, last] =
+            [0, u8::MAX].map(|byte| Table::Usage.key(&passing_key(group, BlobId([byte; 16]))));
+        self.store.scan(&first[..]..&last[..], MAX_RELEASES).iter().map(|(_, row)| parse(row)).collect()
+    }
+
     /// Whether the notice of the last trim had no room for all the blobs that the board may have released.
     pub(super) fn has_more_to_free(&self, group: GroupId) -> bool {
         Table::Usage.get(&self.store, &more_to_free_key(group)).unwrap_or(false)
@@ -189,6 +201,9 @@ impl<S: Store> Shared<S> {
         self.store.remove(&topic);
         self.forget_samples(topic);
         Table::Uploads.delete(&mut self.store, &topic.key());
+        if let Topic::Blob(group, blob) = topic {
+            Table::Usage.delete(&mut self.store, &passing_key(group, blob));
+        }
         self.topics.swap_remove(&topic);
         self.shrink_usage(topic, |_| 0);
     }
@@ -212,6 +227,11 @@ fn more_to_free_key(group: GroupId) -> Vec<u8> {
 /// Nor this one.
 fn when_full_key(group: GroupId) -> Vec<u8> {
     [&group.0[..], b"full"].concat()
+}
+
+/// Nor this one.
+fn passing_key(group: GroupId, blob: BlobId) -> Vec<u8> {
+    [&group.0[..], b"passing", &blob.0].concat()
 }
 
 fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {
