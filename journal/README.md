@@ -295,7 +295,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Keys and members
 
-- **Open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
+- **Partly open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
 - [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
 - [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
 - **Partly open:** [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)

@@ -7,6 +7,9 @@ These were stated limits of 0.4.0, found by reading the rules. None loses data. 
 No two leaves may share a key, so the add leaves that device out, and it must ask a member for a seat. Both leaves are well signed, and nothing shows whose key it is.
 Another published package does not help, since the member can copy them all. A fix needs each leaf to prove that it holds its encryption key, which is a new version of the rules.
 
+We looked for a way round that, and built none. Only published packages would need the proof, if a leaf that has one evicted a leaf that has none. But an X25519 key cannot sign, so that takes XEdDSA or keys derived from Ed25519 ones inside mls-rs's key generation.
+It would also gain little: the same member can commit the add with a useless Welcome, after which the newcomer waits in the same way.
+
 `a_member_who_takes_the_key_of_a_published_package_keeps_no_device_waiting`
 
 ## A thief spends its user's allowance
@@ -22,6 +25,7 @@ A device that a link code made cannot be told from one of the thief's own. It st
 ## A link's holder delays other joins
 
 All who hold a link draw on one allowance, and anyone can make up users, so no share for each holder is possible. Only a limit on a link's uses would bound it, which is a new feature. An admin can revoke the link.
+Letting sound joins overdraw, as a recovered device now may, does not help. A join can look sound and still be refused, by copying another leaf's key, and 4,500 sound ones by made-up users shut out everyone.
 
 `a_links_holder_with_changed_code_delays_no_other_join`
 

@@ -25,9 +25,13 @@ So a founder that has not read its directory in this session now acts as though 
 Users with several devices had that gap before. A founder now seals nothing until its user's own add has ended, so in that moment its edits wait for a majority, as they do before epoch 0.
 `no_edit_is_saved_in_a_new_group_before_the_recovery_key_has_its_seat` shows it.
 
-**Still open.** Epoch 0 also seats the first members of `create_group_with`, and a lone founder's recovery key. If one of those is revoked before the vote, the group can never exist, since its id is that epoch's hash.
-`a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile` is expected to fail.
+**A first member that is revoked before the vote.** Epoch 0 also seats the first members of `create_group_with`. If one of their devices is revoked before the vote, the group can never exist, since its id is that epoch's hash.
+That call waited for relays anyway. It now waits for the certificate too, and starts again if there is none, so the app never sees the void id. `a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile` shows it.
+Adding the members in a second epoch would also do, at [21.3 ms of relays' processor time for a group in place of 11.0](../cost-of-a-group/README.md).
 
-[Seating only the founder](../founder-alone.patch) fixes it. With that patch the test passes, and of the other 241 membership scripts only the one that expects members in epoch 0 fails.
-It has not been taken yet, because every new group then needs a lookup and a second epoch. By the SDK's own figures that about doubles the cost of `create_group_with`, with which the lab sets up all its groups,
-and nobody has yet measured whether its workloads would still end in time. That measurement is the next step.
+**Still open.** `create_group` hands out a board at once, and a lone founder that has read its directory seats its recovery key in epoch 0. If it is cut off just then, and a recovered device replaces the key, the group is refused.
+`a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vote` is expected to fail.
+
+[Seating only the founder](../founder-alone.patch) makes that test pass. We built it and ran the whole suite, and did not keep it. Every such group takes a second epoch, which moves the timing of nearly every script, and six then failed:
+the two in `snapshots/endorsements.rs` that read from one or two relays, `two_writers_whose_backlogs_span_restarts_and_blobs_make_room`, `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance`,
+`editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` and `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices`. Their causes were not traced, and each may be a fault of its own.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use tessellate_device::membership::{self, ChangeId, Membership};
+use tessellate_device::membership::{self, ChangeId, Membership, Status};
 use tessellate_device::{Context, Device};
 use tessellate_wire::Rng;
 use tokio::sync::{broadcast, oneshot};
@@ -148,21 +148,28 @@ impl Client {
     }
 
     /// Like [`Self::create_group`] followed by [`Group::add`], at about half the cost and a third of the wait.
-    /// It first fetches the users' keys, so it needs a relay in reach, and does nothing if dropped before then.
+    /// It returns once relays have certified the group, so it needs a majority. If it is dropped after it has
+    /// fetched the users' keys, the group may still be made.
     pub async fn create_group_with(
         &self,
         title: &str,
         members: &[(UserId, Role)],
     ) -> Result<(Group, Pending)> {
-        let members: Vec<_> = self.with_membership(|membership, _| {
-            Ok(members.iter().map(|(user, role)| (membership.look_up(*user), *role)).collect())
-        })?;
-        self.shared
-            .wait_for(|_| Ok(members.iter().all(|(lookup, _)| lookup.is_answered()).then_some(())))
-            .await?;
-        let (group, pending) =
-            self.request(|membership, host| membership.create_group_with(host, title, &members))?;
-        Ok((self.group(group), pending))
+        loop {
+            let members: Vec<_> = self.with_membership(|membership, _| {
+                Ok(members.iter().map(|(user, role)| (membership.look_up(*user), *role)).collect())
+            })?;
+            self.shared
+                .wait_for(|_| Ok(members.iter().all(|(lookup, _)| lookup.is_answered()).then_some(())))
+                .await?;
+            let (group, pending) =
+                self.request(|membership, host| membership.create_group_with(host, title, &members))?;
+            if !self.shared.wait_for(|state| Ok(is_void(state.device.membership(), group))).await? {
+                return Ok((self.group(group), pending));
+            }
+            // One of its first seats was revoked meanwhile, and its id is the hash of the epoch that has them.
+            self.group(group).clear()?;
+        }
     }
 
     /// A handle for a group, whether or not the device has joined it yet. It joins by itself when added.
@@ -262,5 +269,17 @@ impl Client {
         start: impl FnOnce(&mut Membership, &mut Context<AnyStorage>) -> Result<ChangeId, membership::Error>,
     ) -> Result<Pending> {
         Ok(self.request(|membership, host| Ok(((), start(membership, host)?)))?.1)
+    }
+}
+
+/// Whether relays would not certify a new group. `None` until they have, or its change has ended.
+fn is_void(membership: &Membership, group: GroupId) -> Option<bool> {
+    let info = membership.group(group)?;
+    let has_ended =
+        || membership.changes().all(|change| change.group != Some(group) || change.outcome.is_some());
+    match info.status {
+        Status::Creating => None,
+        Status::Removed if info.committer.is_none() => has_ended().then_some(true),
+        _ => Some(false),
     }
 }

@@ -10,10 +10,10 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use tessellate_device::membership::{Change, ChangeId, DeviceStanding, Enrolment, InviteLink, LinkCode};
-use tessellate_device::membership::{Host, RecoveryKey, Role};
+use tessellate_device::membership::{Host, RecoveryKey, Revoking, Role};
 use tessellate_group::CHAPTER_EPOCHS;
 use tessellate_sim::{Dev, Setup, World, ms};
-use tessellate_wire::{GroupId, Rng, UserId};
+use tessellate_wire::{DeviceId, GroupId, Rng, UserId};
 
 const STEPS: usize = 40;
 const ROLES: [Role; 3] = [Role::Viewer, Role::Editor, Role::Admin];
@@ -25,6 +25,7 @@ struct User {
     /// Each with the device that it was copied from.
     backups: Vec<(Dev, Dev)>,
     codes: Vec<LinkCode>,
+    lost: Vec<DeviceId>,
 }
 
 struct Life {
@@ -57,7 +58,7 @@ fn play(seed: u64) {
         let user = life.rng.random_range(0..life.users.len());
         // The first admin does most.
         let user = if life.rng.random() { 0 } else { user };
-        match life.rng.random_range(0..14) {
+        match life.rng.random_range(0..17) {
             0..3 => life.edit(user, format!("seed {seed}, step {step}")),
             3..5 => life.rotate(user),
             5 => life.back_up(user),
@@ -67,7 +68,10 @@ fn play(seed: u64) {
             9 => life.replace_key(user),
             10..12 => life.change_a_member(),
             12 => life.make_link(),
-            _ => life.open_link(user),
+            13 => life.open_link(user),
+            14 => life.rename(user, format!("step {step}")),
+            15 => life.revoke_a_lost_device(user),
+            _ => life.leave(user),
         }
         life.world.run_for(ms(*[0, 50, 3000].choose(&mut life.rng).unwrap()));
     }
@@ -84,7 +88,14 @@ impl Life {
         world.device_config.membership.checkpoint_every = *[4, 64].choose(&mut rng).unwrap();
         let users = [(); 3].map(|()| {
             let (device, key) = world.add_user();
-            User { id: key.user(), key, devices: vec![device], backups: Vec::new(), codes: Vec::new() }
+            User {
+                id: key.user(),
+                key,
+                devices: vec![device],
+                backups: Vec::new(),
+                codes: Vec::new(),
+                lost: Vec::new(),
+            }
         });
         let firsts = users.each_ref().map(|user| user.devices[0]);
         world.await_accounts(&firsts);
@@ -198,6 +209,8 @@ impl Life {
 
     fn lose_and_recover(&mut self, user: usize) {
         let lost = self.users[user].devices.remove(0);
+        let id = self.world.device_id(lost);
+        self.users[user].lost.push(id);
         self.world.destroy(lost);
         self.enrol(user, Enrolment::Recover(self.users[user].key.clone()));
     }
@@ -231,18 +244,111 @@ impl Life {
         self.choose_habit(device);
     }
 
+    /// A first attempt may be cut short at any step, and another device may then make a second. Just one key works.
     fn replace_key(&mut self, user: usize) {
-        self.call(user, "replace the key", |life, device| {
-            let current = life.users[user].key.clone();
-            let (new, change) = life.world.act(device, |core| {
-                core.with_membership(|groups, host| {
-                    let new = current.successor(host.rng()).unwrap();
-                    let change = groups.replace_recovery_key(host, &current, &new).unwrap();
-                    (new, change)
-                })
+        let (old, mut attempts) = (self.users[user].key.clone(), Vec::new());
+        let is_cut_short = self.rng.random();
+        for is_cut_short in [is_cut_short, false].into_iter().take(1 + usize::from(is_cut_short)) {
+            self.call(user, "replace the key", |life, device| {
+                let asked = life.world.act(device, |core| {
+                    core.with_membership(|groups, host| {
+                        let new = old.successor(host.rng()).unwrap();
+                        groups.replace_recovery_key(host, &old, &new).map(|change| (device, new, change))
+                    })
+                });
+                let Ok(attempt) = asked else { return };
+                if is_cut_short {
+                    // Any sooner, the change might not be stored, and the next would get its id.
+                    life.world.run_for(ms(life.rng.random_range(100..2000)));
+                    life.world.kill(device);
+                } else {
+                    _ = life.world.await_outcome(device, attempt.2);
+                }
+                attempts.push(attempt);
             });
-            assert!(life.check_outcome(device, change, life.roles.clone()));
-            life.users[user].key = new;
+        }
+        let mut committed = Vec::new();
+        for (device, new, change) in attempts {
+            self.world.start(device);
+            self.world.await_accounts(&[device]);
+            self.sync(device);
+            if self.check_outcome(device, change, self.roles.clone()) {
+                committed.push(new);
+            } else {
+                self.assert_starts_no_device(new);
+            }
+            if self.brief.contains(&device) {
+                self.world.kill(device);
+            }
+        }
+        [self.users[user].key] = committed.try_into().expect("just one attempt commits");
+        self.assert_starts_no_device(old);
+    }
+
+    fn assert_starts_no_device(&mut self, key: RecoveryKey) {
+        let device = self.world.add_device(Enrolment::Recover(key));
+        self.world.run_until("the key is turned down", |world| {
+            world.device(device).membership().standing() == DeviceStanding::KeyReplaced
+        });
+        self.world.destroy(device);
+    }
+
+    fn rename(&mut self, user: usize, title: String) {
+        self.call(user, "rename", |life, device| {
+            let (group, may_edit) = (life.group, life.role_at(device) >= Some(Role::Editor));
+            if let Ok(change) =
+                life.world.try_change(device, group, Change::SetTitle { title: title.clone() })
+            {
+                assert_eq!(life.check_outcome(device, change, life.roles.clone()), may_edit);
+                assert_eq!(life.world.group(device, group).unwrap().title == title, may_edit);
+            }
+        });
+    }
+
+    /// Those that it linked are kept, and a backup of it is given up.
+    fn revoke_a_lost_device(&mut self, user: usize) {
+        let Some(lost) = self.users[user].lost.pop() else { return };
+        let (world, owner) = (&mut self.world, &mut self.users[user]);
+        let backups: Vec<_> =
+            owner.backups.extract_if(.., |(backup, _)| world.device_id(*backup) == lost).collect();
+        backups.into_iter().for_each(|(backup, _)| world.destroy(backup));
+        if owner.devices.iter().any(|device| world.device_id(*device) == lost) {
+            return;
+        }
+        owner.codes.clear();
+        let held = owner.devices.iter().chain(owner.backups.iter().map(|(backup, _)| backup));
+        let how =
+            Revoking { keep: held.map(|device| world.device_id(*device)).collect(), recovery_key: None };
+        self.call(user, "revoke", |life, device| {
+            let group = life.group;
+            let change = life.world.act(device, |core| {
+                core.with_membership(|groups, host| groups.revoke_device_with(host, lost, &how))
+            });
+            assert!(life.check_outcome(device, change.unwrap(), life.roles.clone()));
+            if life.world.is_member(device, group) {
+                let members = life
+                    .world
+                    .act(device, |core| core.with_membership(|groups, host| groups.members(host, group)));
+                assert!(members.iter().all(|member| !member.devices.contains(&lost)), "it has kept its seat");
+            }
+        });
+    }
+
+    /// Another member has to commit it, so the first admin comes online.
+    fn leave(&mut self, user: usize) {
+        let mut roles = self.roles.clone();
+        if user == 0 || roles.remove(&self.users[user].id).is_none() {
+            return;
+        }
+        self.call(0, "stand by", |life, admin| {
+            if life.world.is_member(admin, life.group) {
+                life.call(user, "leave", |life, device| {
+                    if let Ok(change) = life.world.try_change(device, life.group, Change::Leave) {
+                        assert!(life.check_outcome(device, change, roles));
+                        assert!(!life.world.is_member(device, life.group));
+                    }
+                });
+            }
         });
     }
 

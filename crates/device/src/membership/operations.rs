@@ -23,7 +23,8 @@ impl Membership {
     }
 
     /// Users whose lookups are answered are members from epoch 0 on, which takes one round of votes.
-    /// The others are added afterwards, as part of the same change.
+    /// The others are added afterwards, as part of the same change. It is refused if one of those first seats is
+    /// revoked before the vote, so keep the group from the app while it is [`Status::Creating`].
     pub fn create_group_with(
         &mut self,
         host: &mut impl Host,

@@ -276,6 +276,22 @@ impl Roster {
         }
     }
 
+    /// Whether the roster holds what only this intent can have put there, which proves a commit that it has forgotten.
+    pub fn shows_effect_of(&self, intent: &Intent) -> bool {
+        let is_own = |held: &(u64, Bytes), sealed: &Bytes| held.1 == *sealed;
+        match intent.action() {
+            Action::SetTitle { sealed, .. } => self.title.as_ref().is_some_and(|held| is_own(held, sealed)),
+            Action::SetName { sealed, .. } => {
+                let name = self.user_of(intent.author()).and_then(|user| self.sealed_name(user));
+                name.is_some_and(|held| is_own(held, sealed))
+            }
+            Action::CreateInvite { package, .. } => {
+                package.device().is_some_and(|link| self.invites.contains_key(&link))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether a relay should store the intent: its author has a seat or shows a right to one.
     pub fn admits(&self, intent: &Intent) -> bool {
         let author = intent.author();

@@ -1,10 +1,10 @@
 //! Groups that are made together with their first members.
 
-use tessellate_device::membership::{ChangeId, Error, Lookup, Role};
+use tessellate_device::membership::{ChangeId, Enrolment, Error, Lookup, Role};
 use tessellate_sim::{Dev, World, relay};
 use tessellate_wire::{GroupId, UserId};
 
-use crate::revoking::{linked, lose};
+use crate::recovery_keys::replaced;
 use crate::support::{Membership, seconds};
 
 #[test]
@@ -94,17 +94,21 @@ fn create(world: &mut World, device: Dev, members: &[(Lookup, Role)]) -> Result<
     world.act(device, |core| core.with_membership(|groups, host| groups.create_group_with(host, "", members)))
 }
 
-/// A known issue: the group's id is the hash of an epoch that seats the revoked device.
+/// A known issue: the group's id is the hash of an epoch that seats the replaced key.
 #[test]
 #[should_panic(expected = "has been revoked since the group was made")]
-fn a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile() {
+fn a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vote() {
     let mut world = World::new(1);
-    let [ann, bob] = world.add_users();
-    let phone = linked(&mut world, bob);
-    let named = [(world.user(bob), Role::Editor)];
-    let members = look_up(&mut world, ann, &named);
-    lose(&mut world, bob, phone);
-    let (group, change) = create(&mut world, ann, &members).unwrap();
+    let (ann, key) = world.add_user();
+    world.await_accounts(&[ann]);
+    world.isolate(ann);
+    let (group, change) = world.create_group(ann);
+    let edit = world.set(ann, group, "plan", "yes");
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_accounts(&[found]);
+    replaced(&mut world, found, &key);
+    world.heal();
     world.await_outcome(ann, change).unwrap();
-    world.assert_members(group, &[ann, bob]);
+    world.run_until("the edit is saved", |world| world.is_saved(edit));
+    world.assert_members(group, &[ann, found]);
 }

@@ -150,10 +150,8 @@ fn a_sync_that_skips_to_a_checkpoint_goes_on_past_a_second_removal() {
     assert_eq!(world.epoch(bob, group), world.epoch(ann, group));
 }
 
-/// An open bug: relays have dropped the epoch with the outcome, and the roster has forgotten it.
-#[test]
-#[should_panic(expected = "away too long to learn")]
-fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
+/// Bob's title is committed while he hears nothing. He returns once that epoch is dropped, and asks for the outcome.
+fn return_long_after_a_title(meanwhile: Option<Change>) {
     let mut world = world_with_checkpoints(1);
     let [ann, bob, cat] = world.add_users();
     let group = world.group_of(ann, &[bob, cat]);
@@ -162,10 +160,23 @@ fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
     world.run_until("it is committed", |world| world.group(ann, group).unwrap().title == "Bob's");
     world.kill(bob);
     world.stop_tampering();
+    meanwhile.into_iter().for_each(|later| _ = world.commit(ann, group, later));
     reach_chapter(&mut world, ann, group, INTENT_WINDOW_EPOCHS / CHAPTER_EPOCHS + 1);
     age(&mut world, ann, group);
     world.start(bob);
     world.await_outcome(bob, change).unwrap();
+}
+
+#[test]
+fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
+    return_long_after_a_title(None);
+}
+
+/// An open bug: relays have dropped the epoch with the outcome, and the roster has no trace of it.
+#[test]
+#[should_panic(expected = "away too long to learn")]
+fn a_device_that_was_away_for_long_learns_of_a_change_that_left_no_trace() {
+    return_long_after_a_title(Some(Change::SetTitle { title: "Ann's".into() }));
 }
 
 #[test]

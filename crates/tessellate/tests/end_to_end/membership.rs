@@ -1,8 +1,13 @@
 //! Changes to a group: many at once, in conflict, by role and by link.
 
+use std::pin::pin;
+
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use serde_json::json;
-use tessellate_sdk::{Client, Error, Event, MembershipEvent, RelayId, Role, UserId};
+use tessellate_sdk::{
+    Client, Enrolment, Error, Event, MembershipEvent, MemoryStorage, RelayId, Role, UserId,
+};
 
 use crate::harness::{Home, Relays, contents, eventually, new_user, set, soon, team};
 
@@ -280,6 +285,30 @@ async fn a_group_is_created_with_its_first_members_and_their_roles() {
     let seen = viewer.group().members().unwrap();
     assert_eq!(seen.len(), 3);
     assert!(seen.iter().all(|member| members.contains(&(member.user, member.role))), "{seen:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile() {
+    let relays = Relays::start();
+    let [ann, bob] = [new_user(relays.options(0)).await, new_user(relays.options(1)).await];
+    let code = bob.link_device().unwrap();
+    soon(bob.sync()).await.unwrap();
+    let phone = Client::create(MemoryStorage::default(), relays.options(2), Enrolment::Link(code)).unwrap();
+    soon(phone.sync()).await.unwrap();
+
+    // The call is left at its lookup, which is answered by the time that the same lookup has served another.
+    let members = [(bob.user(), Role::Editor)];
+    let mut creating = pin!(ann.create_group_with("Plans", &members));
+    let early = creating.as_mut().now_or_never();
+    soon(soon(ann.create_group_with("", &members)).await.unwrap().1).await.unwrap();
+    soon(bob.revoke_device(phone.device()).unwrap()).await.unwrap();
+    let (group, created) = match early {
+        Some(made) => made.unwrap(),
+        None => soon(creating).await.unwrap(),
+    };
+    assert_eq!(soon(created).await.unwrap().left_out, []);
+    soon(bob.group(group.id()).joined()).await.unwrap();
+    assert_eq!(ann.groups().unwrap().len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

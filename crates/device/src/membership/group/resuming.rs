@@ -118,7 +118,13 @@ impl Group {
             !wish.goal.is_in_every_group() && wish.intent.as_ref().is_some_and(is_forgotten)
         });
         for id in forgotten {
-            self.end_wish(context, id, Part::Refused(Refused(OUTCOME_UNKNOWN.into())));
+            let part = match roster.zip(self.wishes[&id].intent.as_ref()) {
+                Some((roster, intent)) if roster.shows_effect_of(intent) => {
+                    Part::Committed { epoch: roster.epoch() }
+                }
+                _ => Part::Refused(Refused(OUTCOME_UNKNOWN.into())),
+            };
+            self.end_wish(context, id, part);
         }
     }
 }
