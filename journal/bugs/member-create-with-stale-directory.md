@@ -34,4 +34,5 @@ Adding the members in a second epoch would also do, at [21.3 ms of relays' proce
 
 [Seating only the founder](../founder-alone.patch) makes that test pass. We built it and ran the whole suite, and did not keep it. Every such group takes a second epoch, which moves the timing of nearly every script, and six then failed:
 the two in `snapshots/endorsements.rs` that read from one or two relays, `two_writers_whose_backlogs_span_restarts_and_blobs_make_room`, `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance`,
-`editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` and `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices`. Their causes were not traced, and each may be a fault of its own.
+`editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` and `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices`. Each may be a fault of its own.
+We looked only at the first. The lone relay holds two snapshots there, of which only the older is endorsed, and the newcomer fetches the records after the trim without loading either.
