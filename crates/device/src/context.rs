@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
     Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set, StreamId,
@@ -287,5 +288,15 @@ impl<S: Store> Core<S> {
 
     pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64, from: Option<RelayId>) {
         self.membership.handle_epoch_heard(&mut self.context, group, epoch, from);
+    }
+
+    /// Hears of a witness's epoch. Returns false unless it is the genuine word of another relay than the own one.
+    pub fn heed_second_relay(&mut self, group: GroupId, witness: &Witness) -> bool {
+        let counts =
+            Some(witness.relay) != self.context.relay() && witness.is_current(self.context.federation());
+        if let Some(epoch) = witness.statement.epoch.filter(|_| counts) {
+            self.hear_of_epoch(group, epoch, Some(witness.relay));
+        }
+        counts
     }
 }

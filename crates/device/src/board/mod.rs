@@ -171,7 +171,13 @@ impl<D: Document> Board<D> {
     /// Follows the outbox in a turn, so that presence can share a frame with an edit.
     pub fn send_presence<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) {
         if let Some(presence) = self.presence.as_mut().filter(|_| self.feed.is_subscribed()) {
-            presence.advance(core, self.group, outbox.sent_at(self.feed.topic));
+            // A cursor gets no receipt, so only witnesses would show that its key is out of date.
+            if presence.advance(core, self.group, outbox.sent_at(self.feed.topic))
+                && !self.witnesses.is_in_use
+            {
+                self.witnesses.note_use(&mut core.context);
+                core.context.agenda.touch(self.feed.topic);
+            }
         }
     }
 

@@ -11,16 +11,16 @@ use super::{Link, TOKENS};
 use crate::Output;
 
 impl Link {
-    /// Asks for a witness of the board. That costs a handshake only if nothing explains the own relay's delay: under
-    /// load, or on a line that is full, every editor's handshake would add to the cause.
-    pub fn consult(&mut self, group: GroupId, is_unexplained: bool, now: Time) {
-        if self.standby.is_some() || self.consultant.is_some() || is_unexplained && self.seems_sound(now) {
+    /// Asks for a witness, which names the epoch.
+    pub fn consult(&mut self, group: GroupId, may_dial: bool, now: Time) {
+        if self.standby.is_some() || self.consultant.is_some() || may_dial {
             self.questions.insert(group);
             self.consulted_at = now;
         }
     }
 
-    fn seems_sound(&self, now: Time) -> bool {
+    /// Under load, or on a line that is full, every editor's handshake would add to the cause.
+    pub fn seems_sound(&self, now: Time) -> bool {
         let (Some(session), Some(word)) = (&self.session, self.word()) else { return false };
         word.busy.is_empty()
             && self.storing_relays().len() >= SAVED_RELAYS
@@ -38,7 +38,7 @@ impl Link {
         match self.consultant.as_mut().or(self.standby.as_mut()) {
             Some(other) if other.stage == Stage::Greeted => {
                 let relays = [other.node.relay].into_iter().collect();
-                for topic in std::mem::take(&mut self.questions).into_iter().map(Topic::Board) {
+                for topic in std::mem::take(&mut self.questions).into_iter().map(Topic::Intents) {
                     let question = Request::AskWitnesses { topic, nonce: 0, relays, is_routine: false };
                     other.send(&ToRelay::Request(question), &mut self.outputs);
                 }

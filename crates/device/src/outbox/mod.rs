@@ -29,6 +29,7 @@ use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
 use self::queue::{Awaited, Clearance, Queue};
+use self::second_opinion::Hold;
 pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
 use self::timers::BACKLOG_AFTER;
@@ -82,7 +83,7 @@ impl Outbox {
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
-        outbox.queues.values_mut().for_each(|queue| queue.opinion.backlog_at = Some(context.now()));
+        outbox.queues.values_mut().for_each(|queue| queue.opinion.expect_backlog(context.now()));
         outbox.load_gates(context);
         outbox.load_proofs(context);
         outbox.load_holders(context);
@@ -272,7 +273,8 @@ impl Outbox {
         self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
-            (queue.held, queue.opinion.question) = Default::default();
+            queue.held = Default::default();
+            queue.opinion.restart(context.now());
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
@@ -370,7 +372,8 @@ impl Outbox {
                 && core.context.is_due(topic, queue.paused_until)
             {
                 let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
-                let key = key.filter(|_| !queue.awaits_opinion(&mut core.context));
+                let hold = if key.is_some() { queue.hold(&mut core.context) } else { Hold::Nothing };
+                let key = key.filter(|_| hold != Hold::Everything);
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
                     if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
@@ -383,6 +386,8 @@ impl Outbox {
                 if !is_held {
                     let barrier =
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
+                    let unsealed = (hold == Hold::Unsealed).then(|| queue.first_unsealed()).flatten();
+                    let barrier = unsealed.map_or(barrier, |row| row.min(barrier));
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);
@@ -394,7 +399,7 @@ impl Outbox {
         }
         queue.has_backlog = queue.has_unsent();
         if !queue.has_backlog {
-            (queue.opinion.backlog_at, queue.opinion.question) = (None, None);
+            queue.opinion.end_backlog();
         }
         self.tidy(core, topic);
     }
@@ -406,7 +411,7 @@ impl Outbox {
         }
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         queue.push(row, cargo, ticket);
-        queue.opinion.backlog_at.get_or_insert(context.now() + BACKLOG_AFTER);
+        queue.opinion.expect_backlog(context.now() + BACKLOG_AFTER);
         if matches!(topic, Topic::Blob(..)) {
             self.uploads.insert(topic, false);
         }

@@ -136,11 +136,11 @@ impl Outbox {
                 self.queues
                     .get_mut(&Topic::Board(group))
                     .into_iter()
-                    .for_each(|board| board.opinion.renew(core.context.now()));
+                    .for_each(|board| board.opinion.note_receipt(core.context.now()));
             }
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
             if signers.len() >= SAVED_RELAYS {
-                queue.opinion.renew(core.context.now());
+                queue.opinion.note_receipt(core.context.now());
             }
             if let Some(group) = topic.group()
                 && let Some(epoch) = queue.sealed_epoch(row)

@@ -2,16 +2,24 @@
 //!
 //! Another relay's receipt says whether an edit's key was out of date. So only two cases need a question: edits that
 //! get no such receipt, and a backlog, which would all have left before the first receipt came.
+//!
+//! Load can explain either, and a liar can feign load. So signs of it only put off the dialling of a second relay. The
+//! queue seals nothing meanwhile, unless the own relay brings another's signed word.
 
 use rand::RngExt;
 use tessellate_wire::device::Request;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{GroupId, Time, Topic};
 
 use super::Outbox;
 use super::queue::Queue;
-use super::timers::{BACKLOG_AFTER, CONSULT_AFTER, CONSULT_AGAIN_AFTER, SECOND_OPINION_WITHIN};
+use super::timers::{
+    BACKLOG_AFTER, CONSULT_AFTER, CONSULT_AGAIN_AFTER, HOLD_AFTER, LONGEST_HOLD_IN_QUEUE,
+    SECOND_OPINION_WITHIN,
+};
 use crate::context::{Context, Core};
+use crate::link::Trouble;
 use crate::membership::Host;
 use crate::{Connectivity, Store};
 
@@ -19,98 +27,188 @@ use crate::{Connectivity, Store};
 #[derive(Default)]
 pub(super) struct Opinion {
     /// From then on, the entries that have never been sent are a backlog.
-    pub backlog_at: Option<Time>,
-    /// Its nonce, and when it was asked.
-    pub question: Option<(u64, Time)>,
-    /// The row that is the first to lack its receipts, and when to ask a second relay because of it.
+    backlog_at: Option<Time>,
+    question: Option<Question>,
+    /// The row that is the first to lack its receipts, and since when nobody has made up for that.
     unsigned: Option<(u64, Time)>,
+    /// A second relay is not asked again before then.
+    consult_at: Time,
+}
+
+/// To other relays, through the own one.
+struct Question {
+    nonce: u64,
+    repeat_at: Time,
+    /// Since when nothing has come from them.
+    since: Time,
+    /// When to dial one whatever the signs of load, or when that was done.
+    insist_at: Time,
+    has_insisted: bool,
+}
+
+/// What must wait until another relay has named its epoch.
+#[derive(PartialEq, Eq)]
+pub(super) enum Hold {
+    Nothing,
+    /// What has been sealed already may be sent again, which can bring the receipts.
+    Unsealed,
+    Everything,
 }
 
 impl Queue {
-    /// Whether another relay has yet to name its epoch before the queue may seal.
-    pub fn awaits_opinion<S: Store>(&mut self, context: &mut Context<S>) -> bool {
+    pub fn hold<S: Store>(&mut self, context: &mut Context<S>) -> Hold {
         let now = context.now();
         let (Topic::Board(group) | Topic::Blob(group, _), Some(own)) = (self.topic, context.relay()) else {
-            return false;
+            return Hold::Nothing;
         };
-        if self.opinion.backlog_at.is_none_or(|at| now < at) || self.first_unsaved().is_none() {
-            return false;
+        // A device whose relay admits to having no majority dials the others anyway.
+        let has_majority = context.link.reachable().len() >= MAJORITY;
+        let unsigned_for = self.unsigned_since().filter(|_| has_majority).map(|since| now - since);
+        let is_backlog =
+            self.opinion.backlog_at.is_some_and(|at| at <= now) && self.first_unsaved().is_some();
+        if !is_backlog && unsigned_for < Some(CONSULT_AFTER) {
+            return Hold::Nothing;
         }
-        let (_, asked_at) = *self.opinion.question.get_or_insert_with(|| {
-            let (nonce, relays) = (context.rng.random(), own.others().collect());
-            context.send(Request::AskWitnesses {
-                topic: Topic::Board(group),
-                nonce,
-                relays,
-                is_routine: false,
-            });
-            (nonce, now)
-        });
-        if matches!(context.link.connectivity(), Connectivity::CutOff { .. })
-            || context.is_due(self.topic, asked_at + SECOND_OPINION_WITHIN)
-        {
+        let is_queued = self.is_queued(context);
+        let is_first = self.opinion.question.is_none();
+        let question = self.opinion.question.get_or_insert_with(|| Question::new(context.rng.random(), now));
+        if is_first || !is_queued && context.is_due(self.topic, question.repeat_at) {
+            let (topic, nonce, relays) = (Topic::Intents(group), question.nonce, own.others().collect());
+            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
+            question.repeat_at = now + CONSULT_AFTER;
+            context.agenda.wake(self.topic, question.repeat_at);
+        }
+        if is_queued && has_majority && !question.has_insisted {
+            question.insist_at = (now + SECOND_OPINION_WITHIN).min(question.since + LONGEST_HOLD_IN_QUEUE);
+        }
+        let (since, is_overdue) = (question.since, context.is_due(self.topic, question.insist_at));
+        if is_overdue && has_majority && !std::mem::replace(&mut question.has_insisted, true) {
+            question.insist_at = now;
+            context.link.consult(group, true, now);
+        }
+        let is_hopeless = is_overdue
+            && (!has_majority || context.is_due(self.topic, question.insist_at + SECOND_OPINION_WITHIN));
+        if is_hopeless || matches!(context.link.connectivity(), Connectivity::CutOff { .. }) {
             self.opinion.renew(now);
-            return false;
+            return Hold::Nothing;
         }
-        self.consult_if_due(context, group, u64::MAX, asked_at);
-        true
+        self.consult_if_due(context, group, since);
+        match unsigned_for {
+            _ if is_backlog => Hold::Everything,
+            Some(time) if time >= HOLD_AFTER => Hold::Unsealed,
+            _ => Hold::Nothing,
+        }
+    }
+
+    pub fn first_unsealed(&self) -> Option<u64> {
+        self.entries
+            .iter()
+            .find(|entry| entry.parcel.is_none() && !entry.has_receipts)
+            .map(|entry| entry.rows.start)
     }
 
     pub fn consult_if_unsigned<S: Store>(&mut self, context: &mut Context<S>) {
-        let sent = self.first_unsaved().filter(|entry| entry.parcel.is_some());
-        if let (Topic::Board(group), Some(entry), None) = (self.topic, sent, self.opinion.question) {
-            self.consult_if_due(context, group, entry.rows.start, entry.sent_at);
+        if let (Topic::Board(group), Some(since)) = (self.topic, self.unsigned_since()) {
+            self.consult_if_due(context, group, since);
+        } else if !self.has_unsent() {
+            self.opinion.question = None;
         }
     }
 
+    fn unsigned_since(&mut self) -> Option<Time> {
+        let sent = self.first_unsaved().filter(|entry| entry.parcel.is_some());
+        let sent = sent.filter(|_| matches!(self.topic, Topic::Board(_)));
+        let sent = sent.map(|entry| (entry.rows.start, entry.sent_at));
+        self.opinion.unsigned =
+            self.opinion.unsigned.filter(|(row, _)| sent.is_some_and(|sent| sent.0 == *row)).or(sent);
+        self.opinion.unsigned.map(|(_, since)| since)
+    }
+
+    /// Whether more edits would seem to wait on their way to the own relay anyway.
+    fn is_queued<S: Store>(&self, context: &Context<S>) -> bool {
+        let now = context.now();
+        now < self.paused_until
+            || context.allowing_for_link(now).max(context.link.allowing_for_crowd(now)) > now
+            || context.carrier.untaken(self.topic) > 0
+    }
+
     /// The wait does not follow the relay's speed, since it could stretch that.
-    fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, row: u64, since: Time) {
-        self.opinion.unsigned.take_if(|(awaited, ..)| *awaited != row);
-        let (_, due) = self.opinion.unsigned.get_or_insert((row, since + CONSULT_AFTER));
-        if context.is_due(self.topic, *due) {
-            let is_unexplained = self.paused_until <= context.now()
-                && context.allowing_for_link(*due) <= *due
-                && context.carrier.untaken(self.topic) == 0;
-            context.link.consult(group, is_unexplained, context.clock.now);
-            *due = context.now() + CONSULT_AGAIN_AFTER;
-            context.agenda.wake(self.topic, *due);
+    fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, since: Time) {
+        let now = context.now();
+        if context.is_due(self.topic, self.opinion.consult_at.max(since + CONSULT_AFTER)) {
+            let is_unexplained = !self.is_queued(context) && context.link.seems_sound(now);
+            context.link.consult(group, is_unexplained, now);
+            self.opinion.consult_at = now + CONSULT_AGAIN_AFTER;
+            context.agenda.wake(self.topic, self.opinion.consult_at);
+        }
+    }
+}
+
+impl Question {
+    fn new(nonce: u64, now: Time) -> Question {
+        Question {
+            nonce,
+            repeat_at: now,
+            since: now,
+            insist_at: now + SECOND_OPINION_WITHIN,
+            has_insisted: false,
         }
     }
 }
 
 impl Opinion {
-    /// Another relay has just been heard, or has had its time.
-    pub fn renew(&mut self, now: Time) {
-        (self.backlog_at, self.question) = (self.backlog_at.map(|_| now + BACKLOG_AFTER), None);
+    /// What is unsent now is a backlog from then on, unless it is one sooner.
+    pub fn expect_backlog(&mut self, at: Time) {
+        self.backlog_at = Some(self.backlog_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    pub fn end_backlog(&mut self) {
+        self.backlog_at = None;
+    }
+
+    /// A new session owes no answer.
+    pub fn restart(&mut self, now: Time) {
+        (self.question, self.unsigned) = (None, self.unsigned.map(|(row, _)| (row, now)));
+    }
+
+    /// Another relay has signed for a record. That says nothing of those that were sent later.
+    pub fn note_receipt(&mut self, now: Time) {
+        self.backlog_at = self.backlog_at.map(|_| now + BACKLOG_AFTER);
+        let anew = |earlier: Question| Question {
+            repeat_at: now + CONSULT_AFTER,
+            ..Question::new(earlier.nonce, now)
+        };
+        self.question = self.question.take().map(anew);
+    }
+
+    /// Another relay has just named its epoch, or has had its time.
+    fn renew(&mut self, now: Time) {
+        self.note_receipt(now);
+        self.restart(now);
     }
 }
 
 impl Outbox {
     /// `is_direct` says that it came over its signer's own connection, and so is no old one that the own relay has kept.
+    /// The questions are about the group's intents, since a relay that is full or catching up bears no witness to a board.
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness, is_direct: bool) {
-        let Topic::Board(group) = witness.statement.topic else { return };
+        let Topic::Intents(group) = witness.statement.topic else { return };
         let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
         let is_answered = |topic: &Topic| {
-            let question = self.queues.get(topic).and_then(|queue| queue.opinion.question);
-            question.is_some_and(|(nonce, _)| is_direct || nonce == witness.statement.nonce)
+            let question = self.queues.get(topic).and_then(|queue| queue.opinion.question.as_ref());
+            is_direct || question.is_some_and(|question| question.nonce == witness.statement.nonce)
         };
         let answered: Vec<Topic> = blobs.chain([Topic::Board(group)]).filter(is_answered).collect();
-        if (is_direct || !answered.is_empty())
-            && Some(witness.relay) != core.context.relay()
-            && witness.is_current(core.context.federation())
-        {
-            witness
-                .statement
-                .epoch
-                .into_iter()
-                .for_each(|epoch| core.hear_of_epoch(group, epoch, Some(witness.relay)));
-            for topic in answered {
-                self.queues
-                    .get_mut(&topic)
-                    .into_iter()
-                    .for_each(|queue| queue.opinion.renew(core.context.now()));
-                core.context.agenda.touch(topic);
-            }
+        if answered.is_empty() || !core.heed_second_relay(group, witness) {
+            return;
+        }
+        if is_direct && witness.statement.epoch > core.epoch(group) {
+            // The own relay has brought neither that epoch nor anyone's word.
+            core.context.report(Trouble::Stuck);
+        }
+        for topic in answered {
+            self.queues.get_mut(&topic).into_iter().for_each(|queue| queue.opinion.renew(core.context.now()));
+            core.context.agenda.touch(topic);
         }
     }
 }

@@ -20,5 +20,10 @@ pub const CONSULT_AFTER: Duration = Duration::from_secs(1);
 pub const CONSULT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Edits have waited to be sent, with no word from another relay: they are sealed only after one has named its epoch.
 pub const BACKLOG_AFTER: Duration = Duration::from_secs(5);
-/// None has: they are sealed anyway, since edits must go on with one relay.
+/// An edit has no second receipt, and no other relay has named its epoch since: later edits wait for one to.
+pub const HOLD_AFTER: Duration = Duration::from_secs(2);
+/// They wait behind a line that seems full: a second relay is dialled all the same.
+pub const LONGEST_HOLD_IN_QUEUE: Duration = Duration::from_secs(15);
+/// No other relay has answered: one is dialled. If it does not answer either, or the own relay has no majority, the
+/// edits are sealed anyway, since they must go on with one relay.
 pub const SECOND_OPINION_WITHIN: Duration = Duration::from_millis(2500);

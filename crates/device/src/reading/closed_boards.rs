@@ -58,14 +58,8 @@ impl ClosedBoards {
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness, is_open: bool) {
         if let Some((group, nonce)) = self.question
             && (witness.statement.topic, witness.statement.nonce) == (Topic::Board(group), nonce)
-            && Some(witness.relay) != core.context.relay()
-            && witness.is_current(core.context.federation())
+            && core.heed_second_relay(group, witness)
         {
-            witness
-                .statement
-                .epoch
-                .into_iter()
-                .for_each(|epoch| core.hear_of_epoch(group, epoch, Some(witness.relay)));
             if !is_open && !self.changed.contains(&group) {
                 self.handle_heads(&mut core.context, group, &witness.statement.heads);
             }

@@ -42,6 +42,7 @@ fn overload(times: u64) -> (Duration, usize) {
 fn devices_recover_from_full_networks_when_the_load_ends() {
     for times in [2, 5] {
         let (took, dials) = overload(times);
+        println!("{times} times: {took:?} and {dials} dials");
         let backlog = Duration::from_secs(10 * times);
         assert!(took < 5 * backlog / 2 && dials < 120 * times as usize, "{took:?} and {dials} dials");
     }

@@ -10,7 +10,7 @@ use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::late_relays::{is_epoch_news_for, make_relay_4_say_it_is_busy};
 use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
@@ -154,10 +154,8 @@ fn a_sender_whose_relay_hides_all_word_of_the_removal_soon_gives_up_the_old_key(
     assert_the_old_key_ends_soon_at_a_relay_that_tells(World::new(4), &[Lie::IgnoreRemovals, Lie::Withhold]);
 }
 
-#[test]
-#[should_panic(expected = "kept the old key in use")]
-fn a_sender_whose_relay_also_feigns_overload_soon_gives_up_the_old_key() {
-    let mut world = World::new(4);
+fn with_relay_4_feigning_overload(seed: u64) -> World {
+    let mut world = World::new(seed);
     world.tamper(|packet| {
         if let Message::ToDevice(ToDevice::Pong(pong)) = &mut packet.message
             && packet.from.relay() == Some(relay(4))
@@ -167,7 +165,48 @@ fn a_sender_whose_relay_also_feigns_overload_soon_gives_up_the_old_key() {
         }
         Fate::Deliver
     });
+    world
+}
+
+#[test]
+fn a_sender_whose_relay_also_feigns_overload_soon_gives_up_the_old_key() {
+    let world = with_relay_4_feigning_overload(4);
     assert_the_old_key_ends_soon_at_a_relay_that_tells(world, &[Lie::IgnoreRemovals, Lie::Withhold]);
+}
+
+#[test]
+fn so_does_one_whose_relay_feigns_a_slow_line() {
+    let mut world = World::new(4);
+    let mut is_lying = false;
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Suspended { .. })) => {
+            is_lying = true;
+            Fate::Deliver
+        }
+        Message::ToDevice(ToDevice::Pong(_)) if is_lying && packet.from.relay() == Some(relay(4)) => {
+            Fate::Delay(ms(600))
+        }
+        _ => Fate::Deliver,
+    });
+    assert_the_old_key_ends_soon_at_a_relay_that_tells(world, &[Lie::IgnoreRemovals, Lie::Withhold]);
+}
+
+#[test]
+fn a_device_that_sends_only_its_cursor_finds_out_at_the_pace_of_a_board_in_use() {
+    for lies in [&[Lie::IgnoreRemovals][..], &[Lie::IgnoreRemovals, Lie::Withhold]] {
+        let mut world = World::new(7);
+        let ([ann, bob, eve], group) = team(&mut world);
+        move_to(&mut world, bob, relay(4));
+        world.run_for(ms(60_000));
+        let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, lies);
+        let committed_at = world.now();
+        while world.group(bob, group).unwrap().epoch == earlier {
+            assert!(world.now() < committed_at + ms(40_000), "{lies:?} kept the old key in use");
+            world.act(bob, |core| core.set_presence(group, vec![1])).unwrap();
+            world.run_for(ms(200));
+        }
+        println!("{lies:?}: the cursor has the new key after {:?}", world.now() - committed_at);
+    }
 }
 
 /// Returns the epoch before.
@@ -207,9 +246,7 @@ fn a_device_that_returns_to_a_relay_that_ignores_the_removal_seals_no_backlog_wi
     assert_no_backlog_has_the_old_key_at_a_liar(World::new(5));
 }
 
-#[test]
-fn nor_does_it_if_that_relay_also_hides_what_the_others_say() {
-    let mut world = World::new(5);
+fn hide_witnesses_at_relay_4(mut world: World) -> World {
     world.tamper(|packet| match &packet.message {
         Message::ToDevice(ToDevice::Witness(witness))
             if packet.from.relay() == Some(relay(4)) && witness.relay != relay(4) =>
@@ -218,19 +255,26 @@ fn nor_does_it_if_that_relay_also_hides_what_the_others_say() {
         }
         _ => Fate::Deliver,
     });
-    assert_no_backlog_has_the_old_key_at_a_liar(world);
+    world
 }
 
 #[test]
-fn a_false_rumour_makes_no_sender_ignore_a_true_one() {
+fn nor_does_it_if_that_relay_also_hides_what_the_others_say() {
+    assert_no_backlog_has_the_old_key_at_a_liar(hide_witnesses_at_relay_4(World::new(5)));
+}
+
+#[test]
+fn nor_if_it_feigns_overload_as_well() {
+    assert_no_backlog_has_the_old_key_at_a_liar(hide_witnesses_at_relay_4(with_relay_4_feigning_overload(5)));
+}
+
+fn assert_a_false_rumour_hides_no_true_one(source: Option<RelayId>, age: Duration) {
     let mut world = World::new(6);
     let ([ann, bob, eve], group) = team(&mut world);
     world.act(bob, |core| {
-        core.with_membership(|membership, host| {
-            membership.handle_epoch_heard(host, group, 1 << 30, Some(relay(4)))
-        })
+        core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30, source))
     });
-    world.run_for(ms(120_000));
+    world.run_for(age);
     move_to(&mut world, bob, relay(4));
     let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, &[Lie::IgnoreRemovals]);
     let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
@@ -239,4 +283,16 @@ fn a_false_rumour_makes_no_sender_ignore_a_true_one() {
         world.run_for(ms(100));
     }
     assert!(sealed_in_old.get() <= 5, "{} edits were sealed with the old key", sealed_in_old.get());
+}
+
+#[test]
+fn a_false_rumour_makes_no_sender_ignore_a_true_one() {
+    assert_a_false_rumour_hides_no_true_one(Some(relay(4)), ms(120_000));
+}
+
+#[test]
+fn nor_does_one_that_a_majority_has_just_denied() {
+    for source in [None, Some(relay(4))] {
+        assert_a_false_rumour_hides_no_true_one(source, ms(10_000));
+    }
 }

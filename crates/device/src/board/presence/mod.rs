@@ -83,7 +83,13 @@ impl Presence {
         self.unsent_since.get_or_insert(now);
     }
 
-    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, edit_sent_at: Option<Time>) {
+    /// Returns whether it has sent a state.
+    pub fn advance<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        edit_sent_at: Option<Time>,
+    ) -> bool {
         let (topic, now) = (Topic::Board(group), core.context.now());
         if let Some(base) = &self.base
             && base.is_lacked
@@ -92,12 +98,12 @@ impl Presence {
             self.base = None;
             self.unsent_since.get_or_insert(now);
         }
-        let Some(since) = self.unsent_since else { return };
+        let Some(since) = self.unsent_since else { return false };
         let next_edit = edit_sent_at.filter(|at| *at < now).map(|at| at.min(since) + EDIT_WITHIN);
         if !core.context.is_due(topic, self.next_send.max(next_edit.unwrap_or_default())) {
-            return;
+            return false;
         }
-        let Some((epoch, key)) = core.sealing_key(group) else { return };
+        let Some((epoch, key)) = core.sealing_key(group) else { return false };
         if self.asked_at.is_some_and(|at| now - at >= REPEAT_AFTER) {
             (self.lacked, self.asked_at) = Default::default();
         }
@@ -111,6 +117,7 @@ impl Presence {
         self.next_send = now + SEND_EVERY.max(Duration::from_millis((record.len() / BYTES_PER_MS) as u64));
         let waited_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
         core.context.send(Request::Presence { group, record, waited_ms });
+        true
     }
 
     pub fn handle_record<S: Store>(

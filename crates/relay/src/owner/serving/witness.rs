@@ -93,11 +93,11 @@ impl<S: Store> Owner<S> {
     /// A node that may have lost data, or has turned some away, never says "that is all". Nor does one that has
     /// freed a blob: a reader would take its edit for one that was never made, and not look for the snapshot.
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
-        if !self.follower.may_lack(&self.shared.cx.peers, topic.shard())
+        let is_whole = !self.follower.may_lack(&self.shared.cx.peers, topic.shard())
             && !self.reserve.has_gap_in(&topic)
-            && !self.shared.is_released(&topic)
-            && self.shared.cx.owns(topic.shard())
-        {
+            && !self.shared.is_released(&topic);
+        // Devices ask about intents only to hear of the epoch.
+        if (is_whole || matches!(topic, Topic::Intents(_))) && self.shared.cx.owns(topic.shard()) {
             let (epoch, heads, is_trimmed) = self.shared.peek(&topic, |state, store| {
                 let is_trimmed = state.logs.iter().any(|span| span.base.position > 0);
                 (state.epoch(), tips(state, store, &topic), is_trimmed)
