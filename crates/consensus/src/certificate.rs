@@ -17,7 +17,7 @@ pub fn is_certified(federation: &Federation, group: GroupId, epoch: &Epoch) -> b
 #[must_use]
 pub fn is_valid_certificate(federation: &Federation, certificate: &Certificate) -> bool {
     let Certificate { choice, votes } = certificate;
-    let signers: Vec<_> = votes.iter().map(|vote| (vote.relay, &vote.statement)).collect();
+    let signers: Vec<_> = votes.iter().map(|vote| (vote.relay, vote.key, &vote.statement)).collect();
     (choice.slot > 0 || choice.value.0 == choice.group.0)
         && is_quorum(&signers)
         && votes.iter().all(|vote| {
@@ -75,8 +75,9 @@ impl Tally {
 
     fn certify(&self, choice: Choice) -> Option<Certificate> {
         let votes: Vec<&Vote> = self.votes.iter().filter(|vote| vote.statement.choice == choice).collect();
-        let smallest =
-            quorums(&votes, |vote| (vote.relay, &vote.statement.incarnations)).into_iter().next()?;
+        let smallest = quorums(&votes, |vote| (vote.relay, vote.key, &vote.statement.incarnations))
+            .into_iter()
+            .next()?;
         let votes = smallest.into_iter().map(|vote| vote.restated(vote.statement.incarnations)).collect();
         Some(Certificate { choice, votes })
     }

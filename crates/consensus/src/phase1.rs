@@ -124,7 +124,7 @@ pub(crate) fn is_genuine(federation: &Federation, verifier: &mut Verifier, promi
 }
 
 pub(crate) fn signer(promise: &Promise) -> Signer<'_> {
-    (promise.relay, &promise.statement.incarnations)
+    (promise.relay, promise.key, &promise.statement.incarnations)
 }
 
 /// Silence counts only in the slot in which it was named.

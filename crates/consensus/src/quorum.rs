@@ -4,16 +4,19 @@ use tessellate_wire::epoch::Incarnations;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{RelayId, RelaySet};
 
-pub type Signer<'a> = (RelayId, &'a Incarnations);
+/// A relay, the key that it signed with, and the incarnations that it listed.
+pub type Signer<'a> = (RelayId, u16, &'a Incarnations);
 
 /// A majority of distinct relays, none of which knows a newer incarnation of another.
 /// A message from before a relay's recovery thus never counts beside one from a peer that it recovered from.
+/// Nor does one under a retired key count beside a peer that knows an incarnation of the next key.
 pub fn is_quorum(signers: &[Signer]) -> bool {
-    let agree = |(relay, own): &Signer, (other, seen): &Signer| {
+    let agree = |(relay, _, own): &Signer, (other, _, seen): &Signer| {
         relay != other && seen[relay.index()] <= own[relay.index()]
     };
     let pairs = || (0..signers.len()).flat_map(|a| (0..signers.len()).map(move |b| (a, b)));
     (MAJORITY..=RELAYS).contains(&signers.len())
+        && signers.iter().all(|(relay, key, own)| own[relay.index()].key <= *key)
         && pairs().all(|(a, b)| a == b || agree(&signers[a], &signers[b]))
 }
 

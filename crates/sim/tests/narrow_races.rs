@@ -3,12 +3,15 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::{Change, Role};
+use tessellate_device::membership::{Change, Host, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::ids::SHARDS;
+use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, NodeId, RelayId};
+use tessellate_wire::receipt::{SavedProof, Stored};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, NodeId, RelayId, Topic, encode, merkle};
 
 /// The liar takes a removed writer's edit, and only then hears of the removal, so its fence covers the edit.
 #[test]
@@ -32,6 +35,49 @@ fn one_relays_fence_does_not_keep_a_removed_device_writing() {
     world.settle();
     world.run_for(ms(15_000));
     assert_eq!(world.board(ann, group).get("late"), None);
+}
+
+/// An open bug. A signature that lasts has no date, so a retired key counts as a second liar.
+#[test]
+#[should_panic(expected = "the late edit counts")]
+fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
+    let mut world = World::new(1);
+    let [ann, eve] = world.add_users();
+    let group = world.group_of(ann, &[eve]);
+    let forgers = [1, 2].map(|seat| world.signer(relay(seat)).clone());
+    world.change_key(relay(2));
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_for(ms(10_000));
+    pin(&mut world, ann, group, relay(0));
+    pin(&mut world, eve, group, relay(1));
+    world.settle();
+    relay(1).others().for_each(|other| world.cut(eve, other));
+    world.make_liar(relay(1), &[Lie::IgnoreRemovals], 1.0);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+
+    let (topic, sent) = (Topic::Board(group), Rc::new(Cell::new(None)));
+    let digest = sent.clone();
+    world.tamper(move |packet| {
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
+            && packet.from == eve.into()
+        {
+            digest.set(digest.get().or(records.iter().next().map(|record| Record::digest(&topic, record))));
+        }
+        Fate::Deliver
+    });
+    world.set(eve, group, "late", "yes");
+    world.run_for(ms(1_000));
+    world.stop_tampering();
+    world.run_for(ms(5_000));
+    assert!(!world.board(ann, group).contains_key("late"));
+    let tree = merkle::Tree::new(vec![sent.get().unwrap()]);
+    let stored = Stored { root: tree.root(), except: Vec::new(), stale: Vec::new() };
+    let receipts = forgers.iter().map(|forger| forger.sign(stored.clone())).collect();
+    let proof = Record::Proof(SavedProof { records: tree.prove(&[0]), receipts });
+    let submit = Request::Submit { topic, records: Records::one(&encode(&proof)), resend: true };
+    world.act(eve, |core| core.with_membership(|_, host| host.send(submit)));
+    world.run_for(ms(40_000));
+    assert!(!world.board(ann, group).contains_key("late"), "the late edit counts");
 }
 
 /// Bob's relay takes his edit in the old epoch, and passes it on only after he has been removed and added again.

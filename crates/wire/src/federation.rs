@@ -102,6 +102,10 @@ pub struct RelaySigned<T> {
 }
 
 impl<T> RelaySigned<T> {
+    pub fn has_current_key(&self, federation: &Federation) -> bool {
+        usize::from(self.key) + 1 == federation.operator(self.relay).keys.len()
+    }
+
     /// The same signature beside another form of its statement, such as one that leaves out a shared part.
     pub fn restated<U>(&self, statement: U) -> RelaySigned<U> {
         RelaySigned { statement, relay: self.relay, key: self.key, signature: self.signature }
@@ -129,7 +133,7 @@ impl<T: Signable> RelaySigned<T> {
     /// For statements about now, such as receipts: a retired key does not count.
     #[must_use]
     pub fn is_current(&self, federation: &Federation) -> bool {
-        usize::from(self.key) + 1 == federation.operator(self.relay).keys.len() && self.is_valid(federation)
+        self.has_current_key(federation) && self.is_valid(federation)
     }
 }
 

@@ -91,9 +91,11 @@ pub struct Model<'a> {
 impl Model<'_> {
     pub fn new(scenario: &Scenario) -> Model<'_> {
         let cast = Cast::new();
-        let vote = if scenario.has_assents { Cast::vote } else { Cast::bare_vote };
+        let vote = |device| if scenario.has_assents(device) { Cast::vote } else { Cast::bare_vote };
         Model {
-            votes: (0..=STRANGER).map(|device| VALUES.map(|value| vote(&cast, device, value))).collect(),
+            votes: (0..=STRANGER)
+                .map(|device| VALUES.map(|value| vote(device)(&cast, device, value)))
+                .collect(),
             proposals: (0..=STRANGER)
                 .map(|device| VALUES.map(|value| cast.proposal(device, value)))
                 .collect(),
@@ -184,6 +186,14 @@ impl Model<'_> {
 
     fn run(&self, step: Step, node: &mut Node, peer: &mut Node) -> bool {
         let (cast, scenario) = (&self.cast, self.scenario);
+        if let Step::Prepare { device, .. } | Step::Accept { device, .. } = step
+            && scenario.is_upgrade()
+        {
+            if node.is_upgraded && !scenario.has_assents(device) {
+                return false;
+            }
+            node.is_upgraded = scenario.has_assents(device);
+        }
         match step {
             Step::Prepare { seat, device } => node.prepare(cast, scenario, seat, device),
             Step::Assent { seat, value } => {
@@ -207,7 +217,7 @@ impl Model<'_> {
     }
 
     fn awaits_assents(&self, device: usize) -> bool {
-        self.scenario.has_assents && self.scenario.has_equivocator && device == 0
+        self.scenario.has_assents(device) && self.scenario.has_equivocator && device == 0
     }
 
     /// The proposals that have been made, and have enough assents.
@@ -240,6 +250,17 @@ impl Model<'_> {
         self.proposals[0].iter().all(is_voted)
     }
 
+    /// Whether honest relays have voted both with assents and without.
+    pub fn has_mixed_votes(&self, state: &State) -> bool {
+        let is_voted = |device: &usize| {
+            let mut votes = (0..5).flat_map(|seat| &self.node(state, seat).votes);
+            votes.any(|vote| vote.choice.ballot == self.proposals[*device][0].choice.ballot)
+        };
+        let voted =
+            || (0..self.scenario.proposers).filter(is_voted).map(|device| self.scenario.has_assents(device));
+        self.scenario.is_upgrade() && voted().any(|is_new| is_new) && voted().any(|is_new| !is_new)
+    }
+
     /// The votes that a liar can claim as its own.
     fn claims(&mut self, state: &State) -> Vec<PastVote> {
         let mut invented = self.issued(state);
@@ -253,7 +274,8 @@ impl Model<'_> {
         }
         let vote = |(device, value): (usize, u8)| self.votes[device][value as usize].clone();
         let bare = invented.into_iter().map(vote).map(|vote| PastVote { assents: Vec::new(), ..vote });
-        bare.chain(backed.into_iter().map(vote).filter(|_| self.scenario.has_assents)).collect()
+        bare.chain(backed.into_iter().filter(|(device, _)| self.scenario.has_assents(*device)).map(vote))
+            .collect()
     }
 
     fn may_propose(&self, state: &State, device: usize) -> bool {

@@ -17,6 +17,7 @@ pub struct Node {
     /// While recovering, how many peers' reports it has merged.
     merged: Option<usize>,
     is_lost: bool,
+    pub is_upgraded: bool,
     pub faults_suffered: usize,
     attempts: u64,
     pub promises: Vec<Promised>,
@@ -31,6 +32,7 @@ impl Node {
             ledger: Ledger::default(),
             merged: None,
             is_lost: false,
+            is_upgraded: false,
             faults_suffered: 0,
             attempts: 0,
             promises: Vec::new(),

@@ -15,8 +15,8 @@ pub struct Scenario {
     pub has_liar: bool,
     /// The first proposer may sign both values under its one ballot, and signs whatever a liar wants.
     pub has_equivocator: bool,
-    /// Votes wait for assents. Those that releases before 0.5 stored did not, and a slot may still hold some.
-    pub has_assents: bool,
+    /// Those of release 0.4, where votes wait for no assents. A relay serves them until it has served one of the rest.
+    pub old_proposers: &'static [usize],
     /// Each honest relay names as silent the seats below its entry here.
     pub silent_below: [usize; 5],
     pub without: Option<Rule>,
@@ -53,10 +53,11 @@ const PLAIN: Scenario = Scenario {
     faults: &[],
     has_liar: false,
     has_equivocator: false,
-    has_assents: true,
+    old_proposers: &[],
     silent_below: [5; 5],
     without: None,
 };
+const ALL_OLD: &[usize] = &[0, 1, 2, 3];
 const EQUIVOCATOR: Scenario = Scenario { has_equivocator: true, ..PLAIN };
 /// Nobody hears the liar or the second relay, and the second hears nobody: the most silence that is safe.
 const LIAR: Scenario = Scenario { has_liar: true, silent_below: [5, 5, 2, 2, 2], ..PLAIN };
@@ -67,6 +68,14 @@ const TWO_WIPES: Scenario = Scenario { faults: &[&[Fault::Wipe], &[Fault::Wipe]]
 impl Scenario {
     pub fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    pub fn has_assents(&self, device: usize) -> bool {
+        !self.old_proposers.contains(&device)
+    }
+
+    pub fn is_upgrade(&self) -> bool {
+        !self.old_proposers.is_empty() && (0..self.proposers).any(|device| self.has_assents(device))
     }
 
     pub fn fault(&self, seat: usize, suffered: usize) -> Option<Fault> {
@@ -119,7 +128,7 @@ fn three_proposers() {
 #[test]
 fn a_member_that_proposes_two_values() {
     assert!(!EQUIVOCATOR.assert_safe().has_split_votes);
-    let earlier = Scenario { has_assents: false, ..EQUIVOCATOR };
+    let earlier = Scenario { old_proposers: ALL_OLD, ..EQUIVOCATOR };
     assert!(earlier.assert_safe().has_split_votes);
     earlier.assert_needs(Rule::CountRivalValues);
 }
@@ -127,7 +136,7 @@ fn a_member_that_proposes_two_values() {
 #[test]
 fn a_lying_relay() {
     Scenario { proposers: 3, ..LIAR }.assert_safe();
-    let earlier = Scenario { has_assents: false, ..LIAR };
+    let earlier = Scenario { old_proposers: ALL_OLD, ..LIAR };
     earlier.assert_safe();
     earlier.assert_needs(Rule::SignReportedVotes);
 }
@@ -161,7 +170,18 @@ fn a_lying_relay_and_a_member_together_cannot_fork() {
     let together = Scenario { has_equivocator: true, ..LIAR };
     assert!(!together.assert_safe().has_split_votes);
     together.assert_needs(Rule::ProveReportedVotes);
-    Scenario { has_assents: false, ..together }.assert_forks();
+    Scenario { old_proposers: ALL_OLD, ..together }.assert_forks();
+}
+
+#[test]
+fn relays_that_are_upgraded_in_turn_while_a_slot_is_open() {
+    for old_proposers in [&[0][..], &[0, 1], &[0, 2]] {
+        assert!(Scenario { proposers: 3, old_proposers, ..PLAIN }.assert_safe().has_mixed_votes);
+    }
+    for scenario in [LIAR, EQUIVOCATOR, WIPE] {
+        assert!(Scenario { old_proposers: &[0], ..scenario }.assert_safe().has_mixed_votes);
+    }
+    Scenario { old_proposers: &[0], ..PLAIN }.assert_needs(Rule::JustifyProposals);
 }
 
 #[test]

@@ -18,6 +18,7 @@ pub struct Verdict {
     pub decided_states: usize,
     /// Whether two values have had votes under one ballot.
     pub has_split_votes: bool,
+    pub has_mixed_votes: bool,
     pub fork: Option<Vec<Step>>,
 }
 
@@ -26,17 +27,24 @@ pub fn check(scenario: &Scenario) -> Verdict {
     let start = model.start();
     let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
     let mut queue = VecDeque::from([start]);
-    let (mut decided_states, mut has_split_votes) = (0, false);
+    let (mut decided_states, mut has_split_votes, mut has_mixed_votes) = (0, false, false);
     while let Some(state) = queue.pop_front() {
         let chosen = model.chosen_values(&state);
         if chosen > 1 {
             let back = std::iter::successors(parents[&state], |(parent, _)| parents[parent]);
             let mut fork: Vec<Step> = back.map(|(_, step)| step).collect();
             fork.reverse();
-            return Verdict { states: parents.len(), decided_states, has_split_votes, fork: Some(fork) };
+            return Verdict {
+                states: parents.len(),
+                decided_states,
+                has_split_votes,
+                has_mixed_votes,
+                fork: Some(fork),
+            };
         }
         decided_states += usize::from(chosen == 1 && model.has_suffered_all(&state));
         has_split_votes |= model.has_split_votes(&state);
+        has_mixed_votes |= model.has_mixed_votes(&state);
         for step in model.steps_from(&state) {
             if let Some(next) = model.take(state, step).map(|next| next.sorted_from(scenario.special_seats()))
                 && let Entry::Vacant(entry) = parents.entry(next)
@@ -46,13 +54,14 @@ pub fn check(scenario: &Scenario) -> Verdict {
             }
         }
     }
-    Verdict { states: parents.len(), decided_states, has_split_votes, fork: None }
+    Verdict { states: parents.len(), decided_states, has_split_votes, has_mixed_votes, fork: None }
 }
 
 /// For scenarios with too many states to visit: walks at random until nothing more can happen, many times.
 pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
     let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
-    let mut verdict = Verdict { states: 0, decided_states: 0, has_split_votes: false, fork: None };
+    let mut verdict =
+        Verdict { states: 0, decided_states: 0, has_split_votes: false, has_mixed_votes: false, fork: None };
     for _ in 0..walks {
         let (mut state, mut path) = (model.start(), Vec::new());
         // A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
@@ -81,6 +90,7 @@ pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
         }
         verdict.states += path.len();
         verdict.has_split_votes |= model.has_split_votes(&state);
+        verdict.has_mixed_votes |= model.has_mixed_votes(&state);
         match model.chosen_values(&state) {
             0 => {}
             1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),

@@ -136,7 +136,10 @@ impl Queue {
     fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, since: Time) {
         let now = context.now();
         if context.is_due(self.topic, self.opinion.consult_at.max(since + CONSULT_AFTER)) {
-            let is_unexplained = !self.is_queued(context) && context.link.seems_sound(now);
+            // A refusal explains the delay until the retry has had its time.
+            let is_unexplained = self.paused_until + CONSULT_AFTER <= now
+                && !self.is_queued(context)
+                && context.link.seems_sound(now);
             context.link.consult(group, is_unexplained, now);
             self.opinion.consult_at = now + CONSULT_AGAIN_AFTER;
             context.agenda.wake(self.topic, self.opinion.consult_at);

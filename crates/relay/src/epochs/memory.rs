@@ -87,7 +87,9 @@ impl Memory {
             memory.custody.disown_kept_votes();
         }
         memory.has_gained = memory.take_shard_map(host);
-        if memory.has_gained || matches!(boot, Boot::Unproven | Boot::Lost) {
+        // A life under the new key is what makes peers' votes void the old key's.
+        let has_new_key = memory.life().key < host.signer().key;
+        if memory.has_gained || has_new_key || matches!(boot, Boot::Unproven | Boot::Lost) {
             memory.reincarnate(host);
         }
         memory.save(host);

@@ -13,7 +13,7 @@ use tessellate_wire::{DeviceId, RelayId, RelaySigner, StreamId};
 use crate::world::{World, ms, node};
 
 /// The last member gathers promises through relay 4, which then stops. Returns its two valid proposals.
-fn propose_twice(world: &mut World) -> [(Accept, Value); 2] {
+pub fn propose_twice(world: &mut World) -> [(Accept, Value); 2] {
     let caught = Rc::new(RefCell::new(None));
     let seen = caught.clone();
     world.tap = Box::new(move |_, _, message| match message {

@@ -5,5 +5,6 @@ mod committing;
 mod device;
 mod recovering;
 mod relay;
+mod retired_keys;
 mod serving;
 mod world;

@@ -1,0 +1,71 @@
+//! Someone still holds a key that its relay has given up.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tessellate_consensus::is_valid_certificate;
+use tessellate_relay::Boot;
+use tessellate_wire::epoch::{
+    Certificate, Choice, Epoch, EpochPeerMessage, EpochRequest, Incarnations, Voted,
+};
+use tessellate_wire::{RelaySigned, RelaySigner, SecretKey};
+
+use crate::assenting::propose_twice;
+use crate::world::{World, ms, node};
+
+/// Returns the retired key.
+fn rotate(world: &mut World, seat: usize) -> RelaySigner {
+    let (retired, disk) = (signer(world, seat), world.stop(node(seat)));
+    world.keys[seat] = SecretKey::generate(&mut world.rng);
+    let key = world.keys[seat].public();
+    world.change_federation(|federation| federation.relays[seat].keys.push(key));
+    world.start(node(seat), disk, Boot::Current);
+    world.connect(seat, node(seat));
+    world.run_for(ms(3000));
+    retired
+}
+
+fn signer(world: &World, seat: usize) -> RelaySigner {
+    RelaySigner::find(&world.federation, world.keys[seat].clone()).unwrap()
+}
+
+fn vote(signer: &RelaySigner, choice: Choice, incarnations: Incarnations) -> RelaySigned<Incarnations> {
+    signer.sign(Voted { choice, incarnations }).restated(incarnations)
+}
+
+#[test]
+fn a_liar_with_a_retired_key_cannot_make_a_certificate_of_one_honest_vote() {
+    let mut world = World::new(40, 5);
+    let retired = rotate(&mut world, 3);
+    let caught = Rc::new(RefCell::new(None));
+    let seen = caught.clone();
+    world.tap = Box::new(move |from, _, message| {
+        if let (EpochPeerMessage::Vote(vote), true) = (message, from == node(0)) {
+            seen.replace(Some(vote.clone()));
+        }
+        true
+    });
+    world.change(0).unwrap();
+    let honest = caught.take().unwrap();
+    let Voted { choice, incarnations } = honest.statement;
+    let is_certified = |third: &RelaySigner, listed| {
+        let others = [vote(&signer(&world, 4), choice, incarnations), vote(third, choice, listed)];
+        let votes = [honest.restated(incarnations)].into_iter().chain(others).collect();
+        is_valid_certificate(&world.federation, &Certificate { choice, votes })
+    };
+    assert!(is_certified(&signer(&world, 3), incarnations));
+    assert!(!is_certified(&retired, incarnations) && !is_certified(&retired, Incarnations::default()));
+}
+
+#[test]
+fn a_member_with_three_retired_keys_cannot_bring_relays_an_epoch() {
+    let mut world = World::new(41, 5);
+    let retired = [0, 1, 2].map(|seat| rotate(&mut world, seat));
+    let [(accept, value), _] = propose_twice(&mut world);
+    (1..4).for_each(|who| world.disconnect(who));
+    let choice = accept.proposal.choice;
+    let votes = retired.iter().map(|signer| vote(signer, choice, Incarnations::default())).collect();
+    world.request(0, EpochRequest::Carry(vec![Epoch { certificate: Certificate { choice, votes }, value }]));
+    world.run_for(ms(100));
+    assert_eq!(world.epoch_at(node(0)), Some(0));
+}
