@@ -45,7 +45,7 @@ impl<S: Store> Owner<S> {
 
 impl<S: Store> Shared<S> {
     /// What to send with the topic's records. Zero for topics that hold nothing sealed.
-    pub(super) fn last_revocation(&mut self, topic: &Topic) -> u64 {
+    pub(super) fn removal_mark(&mut self, topic: &Topic) -> u64 {
         self.revocation_mark(topic, Epochs::overdue_removal)
     }
 

@@ -202,6 +202,11 @@ fn choose_unseen(world: &mut World) -> Choice {
     assert!(world.run_until(ms(5000), |_| votes.borrow().len() == 3));
     world.disconnect(0);
     world.run_for(ms(400));
+    // The other two have assented, and must not keep the value.
+    for seat in 3..5 {
+        let disk = world.stop(node(seat));
+        world.start(node(seat), disk, Boot::Current);
+    }
     world.tap = Box::new(|_, _, _| true);
     votes.borrow()[0]
 }

@@ -120,7 +120,7 @@ fn pull_next(
     let snapshots = shared.snapshot_notices(&topic);
     pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
     *spent += page.bytes + snapshots.0.len() + LOOKUP_BYTES;
-    let revoked = shared.last_revocation(&topic);
+    let revoked = shared.removal_mark(&topic);
     pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
     Some(pull)
 }

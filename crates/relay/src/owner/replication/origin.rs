@@ -189,7 +189,7 @@ impl Origin {
             is_stale: stale.contains(&leaf),
         });
         let start = Run { records: Records::default(), ..*run };
-        let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.last_revocation(&topic) };
+        let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
         let index = self.batch_with_room(shared, pledges, topic, digests.len());
         let likely = shared.topic(&topic).likely_entry;
         shared.topic(&topic).likely_entry = self.open[index].push(entry, &run.records, head, leaves, likely);

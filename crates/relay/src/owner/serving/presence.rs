@@ -33,7 +33,7 @@ impl<S: Store> Shared<S> {
             self.audiences.cursors(group).map(|cursors| cursors.relays_to_spare(now)).unwrap_or_default();
         self.audiences.hold_presence(group, state, now);
         for relay in own.others().filter(|relay| is_probe || !without_viewers.contains(*relay)) {
-            let (record, revoked) = (record.clone(), self.last_revocation(&Topic::Board(group)));
+            let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(group)));
             let expects_viewers = !without_viewers.contains(relay);
             self.tell(
                 relay,
