@@ -12,6 +12,7 @@ use crate::codec::Fields;
 use crate::limits::MAX_BATCH_RECORDS;
 use crate::log::{Head, LogId, Records, Run};
 use crate::peer::BatchEntry;
+use crate::peer::RemovalMark;
 use crate::{Hash, Malformed, Topic, codec};
 
 /// Room for an ordinary entry's fields other than its records.
@@ -24,7 +25,7 @@ struct Entry<'a> {
     log: u32,
     after: Head,
     builds_on: SmallVec<[(u32, u64); 4]>,
-    revoked: u64,
+    revoked: RemovalMark,
     #[serde(with = "serde_bytes")]
     records: &'a [u8],
 }
@@ -78,6 +79,6 @@ fn take_entry(fields: &mut Fields, logs: &[LogId], bytes: &Bytes) -> Option<Batc
     for _ in 0..fields.number()? {
         builds_on.push((take_log(fields)?, fields.number()?));
     }
-    let (revoked, records) = (fields.number()?, Records(bytes.slice_ref(fields.bytes()?)));
+    let (revoked, records) = (RemovalMark(fields.number()?), Records(bytes.slice_ref(fields.bytes()?)));
     Some(BatchEntry { topic, run: Run { log, after, records }, builds_on, revoked })
 }

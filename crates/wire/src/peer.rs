@@ -207,7 +207,7 @@ pub enum PresenceMessage {
         record: Bytes,
         waited_ms: u8,
         /// See [`BatchEntry::revoked`].
-        revoked: u64,
+        revoked: RemovalMark,
         /// Whether the sender takes the receiver to have viewers. If that is wrong, the receiver says so.
         expects_viewers: bool,
     },
@@ -249,9 +249,8 @@ pub struct BatchEntry {
     pub run: Run,
     /// How much of the topic's other logs the origin held. The run may build on any of it.
     pub builds_on: SmallVec<[(LogId, u64); 4]>,
-    /// Twice the last epoch known to the sender that took rights away, or zero. It is one less for an epoch that is
-    /// only proposed. A relay that knows less must not take the run.
-    pub revoked: u64,
+    /// A relay that knows less must not take the run.
+    pub revoked: RemovalMark,
 }
 
 /// What a directory says to a proposal's assumptions, best first.
@@ -262,4 +261,24 @@ pub enum Finding {
     Disagrees,
     /// It holds the revocation of a device that the proposal trusts.
     Revoked,
+}
+
+/// The last epoch known to a relay that takes rights away. A proposal ranks below its commit.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RemovalMark(pub(crate) u64);
+
+impl RemovalMark {
+    pub const NONE: RemovalMark = RemovalMark(0);
+
+    pub fn committed(epoch: u64) -> RemovalMark {
+        RemovalMark(epoch.saturating_mul(2))
+    }
+
+    pub fn proposed(epoch: u64) -> RemovalMark {
+        RemovalMark(RemovalMark::committed(epoch).0.saturating_sub(1))
+    }
+
+    pub fn epoch(self) -> u64 {
+        self.0.div_ceil(2)
+    }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Heads, Records, Run};
+use crate::peer::RemovalMark;
 use crate::{GroupId, Topic};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,5 +110,5 @@ pub struct TopicPage {
     pub snapshots: Records,
     pub runs: Vec<Run>,
     /// See [`crate::peer::BatchEntry::revoked`].
-    pub revoked: u64,
+    pub revoked: RemovalMark,
 }

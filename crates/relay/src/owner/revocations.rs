@@ -7,6 +7,7 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::log::Records;
+use tessellate_wire::peer::RemovalMark;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, NodeId, Refusal, Topic};
 
@@ -17,11 +18,6 @@ use crate::timers::SILENCE;
 
 /// For a reader whose removal may be committing.
 pub(super) const SUSPENDED: Refusal = Refusal::Later { retry_ms: 200 };
-
-/// The epoch that records with this [`revoked`](tessellate_wire::peer::BatchEntry::revoked) wait for.
-pub(super) fn marked_epoch(revoked: u64) -> u64 {
-    revoked.div_ceil(2)
-}
 
 impl<S: Store> Owner<S> {
     /// A node that may have missed a removal takes and serves none of the group's records until it has asked.
@@ -44,32 +40,37 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
-    /// What to send with the topic's records. Zero for topics that hold nothing sealed.
-    pub(super) fn removal_mark(&mut self, topic: &Topic) -> u64 {
+    /// What to send with the topic's records.
+    pub(super) fn removal_mark(&mut self, topic: &Topic) -> RemovalMark {
         self.revocation_mark(topic, Epochs::overdue_removal)
     }
 
     /// Whether records that a peer sent with `revoked` must wait. If so, the peer is asked for its epochs.
-    pub(super) fn awaits_revocation(&mut self, peer: NodeId, topic: &Topic, revoked: u64) -> bool {
-        let is_behind = revoked > 0 && self.revocation_mark(topic, Epochs::suspended_for) < revoked;
+    pub(super) fn awaits_revocation(&mut self, peer: NodeId, topic: &Topic, revoked: RemovalMark) -> bool {
+        let is_behind =
+            revoked > RemovalMark::NONE && self.revocation_mark(topic, Epochs::suspended_for) < revoked;
         if let Some(group) = topic.group().filter(|_| is_behind) {
             // This learns nothing at once, so no log grows under the caller.
-            self.with_epochs(|epochs, host| epochs.expect_soon(host, group, peer, marked_epoch(revoked)));
+            self.with_epochs(|epochs, host| epochs.expect_soon(host, group, peer, revoked.epoch()));
         }
         is_behind
     }
 
-    /// A proposal ranks below its commit, since a suspension can lapse.
-    fn revocation_mark(&mut self, topic: &Topic, proposed: fn(&Epochs, GroupId) -> Option<u64>) -> u64 {
-        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return 0 };
+    /// A suspension can lapse, so it stands in only for a proposal's mark.
+    fn revocation_mark(
+        &mut self,
+        topic: &Topic,
+        proposed: fn(&Epochs, GroupId) -> Option<u64>,
+    ) -> RemovalMark {
+        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return RemovalMark::NONE };
         if let Some(epoch) = proposed(&self.epochs, group) {
-            return 2 * epoch - 1;
+            return RemovalMark::proposed(epoch);
         }
         let standing = match self.topics.get(&Topic::Board(group)) {
             Some(board) => board.standing,
             None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
         };
-        standing.map_or(0, |standing| 2 * standing.last_revocation)
+        RemovalMark::committed(standing.map_or(0, |standing| standing.last_revocation))
     }
 
     /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.

@@ -188,7 +188,7 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 topic,
                 run: Run { log: span.log, after: span.head, records },
                 builds_on: Default::default(),
-                revoked: 0,
+                revoked: Default::default(),
             };
             let frame = encode(&PeerMessage::Batch(Batch {
                 entries: vec![entry],

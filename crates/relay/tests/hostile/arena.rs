@@ -333,9 +333,9 @@ pub fn page(topic: Topic, trimmed: Heads, runs: Vec<Run>) -> TopicPage {
         |run: &Run| run.after.followed_by(&Record::digests(run.records.iter().map(|one| (&topic, one))));
     let heads = runs.iter().map(|run| (run.log, end(run))).chain(trimmed.clone()).collect();
     let holding = Holding { topic, epoch: None, heads };
-    TopicPage { holding, trimmed, snapshots: Records::default(), runs, revoked: 0 }
+    TopicPage { holding, trimmed, snapshots: Records::default(), runs, revoked: Default::default() }
 }
 
 pub fn entry(topic: Topic, run: Run) -> BatchEntry {
-    BatchEntry { topic, run, builds_on: Default::default(), revoked: 0 }
+    BatchEntry { topic, run, builds_on: Default::default(), revoked: Default::default() }
 }

@@ -10,7 +10,7 @@ use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::peer::{PeerMessage, RemovalMark};
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
@@ -354,10 +354,10 @@ fn a_relay_that_claims_a_removal_holds_up_only_its_own_records() {
         match &mut packet.message {
             _ if packet.from.relay() != Some(relay(2)) => {}
             Message::Peer(PeerMessage::Batch(batch)) => {
-                batch.entries.iter_mut().for_each(|entry| entry.revoked = u64::MAX)
+                batch.entries.iter_mut().for_each(|entry| entry.revoked = RemovalMark::committed(u64::MAX))
             }
             Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
-                pages.iter_mut().for_each(|page| page.revoked = u64::MAX)
+                pages.iter_mut().for_each(|page| page.revoked = RemovalMark::committed(u64::MAX))
             }
             _ => {}
         }

@@ -134,7 +134,7 @@ mod tests {
             let log = LogId { relay: RelayId::ALL[0], run: 1 };
             let run = Run { log, after: head(position), records: Records::default() };
             let topic = Topic::Board(GroupId([group; 32]));
-            let entry = BatchEntry { topic, run, builds_on: SmallVec::new(), revoked: 0 };
+            let entry = BatchEntry { topic, run, builds_on: SmallVec::new(), revoked: Default::default() };
             let leaf = Leaf { digest: Hash::ZERO, session: None, is_excepted: false, is_stale: false };
             batch.push(
                 entry,

@@ -12,7 +12,6 @@ use super::copies::{Copy, Kept, Place, Waiting};
 use super::parked::{Need, Slot};
 use crate::owner::Owner;
 use crate::owner::repair::pulls::{self, Answer};
-use crate::owner::revocations::marked_epoch;
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
@@ -144,7 +143,7 @@ impl<S: Store> Owner<S> {
         page.runs.retain_mut(|run| answer.admit(&mut run.records));
         page.runs.iter().for_each(|run| self.reserve.charge(from.relay, run));
         if self.shared.awaits_revocation(from, &topic, page.revoked) {
-            return self.pulls.await_epoch(answer, topic, marked_epoch(page.revoked), self.shared.cx.now());
+            return self.pulls.await_epoch(answer, topic, page.revoked.epoch(), self.shared.cx.now());
         }
         let (length, copied) = (self.shared.topic(&topic).length(), self.shared.cx.counters.records_copied);
         let refusals = self.new_logs.refusals;
