@@ -19,6 +19,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, RelayId, Rng, Topic};
 
 use crate::devices::{make_code, revoke};
+use crate::forgotten_epochs::keep_relays_from_finishing;
 use crate::invites::{accept, invite};
 use crate::revoking::{is_seated, linked, lose};
 use crate::support::{Membership, epoch_request, seconds};
@@ -569,11 +570,11 @@ fn a_seat_that_had_one_vote_before_a_revocation_is_taken_away_however_late_it_is
     let link = invite(&mut world, bob, group, Role::Editor);
     let before = world.epoch(bob, group);
     world.kill(bob);
-    // All five clear the value, and only relay 0 hears that they have.
+    // All five assent to the value, and only relay 0 hears that they have.
     let has_voted = Rc::new(Cell::new(false));
     let voted = has_voted.clone();
     world.tamper(move |packet| match packet.message {
-        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { .. }))
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Assents { .. }))
             if packet.to.relay() != Some(relay(0)) =>
         {
             Fate::Drop
@@ -587,13 +588,14 @@ fn a_seat_that_had_one_vote_before_a_revocation_is_taken_away_however_late_it_is
     accept(&mut world, lost, &link);
     world.run_until("one relay has voted", |_| has_voted.get());
     world.destroy(lost);
+    keep_relays_from_finishing(&mut world);
     world.run_for(seconds(10));
-    world.stop_tampering();
     let change = revoke(&mut world, ann, lost);
     world.await_outcome(ann, change).unwrap();
     world.destroy(ann);
     world.run_for(seconds(700));
 
+    world.stop_tampering();
     world.start(bob);
     world.run_until("the seat is given", |world| world.epoch(bob, group) > before);
     assert!(is_seated(&mut world, bob, group, lost));
