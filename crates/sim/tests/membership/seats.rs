@@ -10,9 +10,7 @@ use tessellate_group::{Action, INTENT_WINDOW_EPOCHS, Intent, Keyring, Mail, Memb
 use tessellate_sim::{Dev, Fate, Lie, Message, Setup, World, keys_mail, relay};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::epoch::{
-    Choice, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, PastVote, Promised,
-};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof, PastVote, Promised};
 use tessellate_wire::listing::{Endorses, Listed};
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
@@ -663,21 +661,22 @@ fn claim_votes_at_relay_4(world: &mut World) -> Rc<Cell<usize>> {
     let (counted, mut last, mut seen) = (claims.clone(), None, Assents::default());
     world.distrust(relay(4));
     world.tamper(move |packet| {
-        let Message::Peer(PeerMessage::Epoch(message)) = &mut packet.message else { return Fate::Deliver };
-        match message {
-            EpochPeerMessage::Accept { accept, value } => {
-                last = Some((accept.proposal.clone(), value.clone()))
+        match &mut packet.message {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { accept, .. })) => {
+                last = Some(accept.proposal.clone())
             }
-            EpochPeerMessage::Assents { assents, .. } => assents.iter().for_each(|one| seen.add(one.clone())),
-            // Five promises would show that the value was never chosen.
-            EpochPeerMessage::Promise { promise, .. } if promise.relay == relay(3) => return Fate::Drop,
-            EpochPeerMessage::Promise { promise, values, .. } if promise.relay == relay(4) => {
-                let is_earlier = |choice: Choice| choice.ballot < promise.statement.ballot;
-                if let Some((proposal, value)) = last.as_ref().filter(|(one, _)| is_earlier(one.choice)) {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Assents { assents, .. })) => {
+                assents.iter().for_each(|one| seen.add(one.clone()))
+            }
+            Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. }) => {
+                let earlier = last.as_ref().filter(|one| one.choice.ballot < promise.statement.ballot);
+                // Five promises would show that the value was never chosen.
+                if promise.relay == relay(3) {
+                    return Fate::Drop;
+                } else if let Some(proposal) = earlier.filter(|_| promise.relay == relay(4)) {
                     let voted =
                         vec![PastVote::new(proposal, seen.proof(proposal.choice).unwrap_or_default())];
                     *promise = liar.sign(Promised { voted, ..promise.statement.clone() });
-                    *values = vec![value.clone()];
                     counted.set(counted.get() + 1);
                 }
             }
