@@ -22,4 +22,4 @@ A relay that cannot check must not stop a group while another is down. So one wh
 **Cost.** Validation and the assent's write no longer overlap, so a commit takes one validation longer. If two relays are too slow to validate, it waits half a second.
 
 **Tests.** In `crates/sim/tests/membership/seats.rs`: `two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat` and `a_liar_that_claims_a_vote_for_a_members_proposal_gives_an_outcast_no_seat`.
-Our first version of the second failed before and after the fix, because it took any new epoch for the seat. `choose_unseen` in `crates/relay/tests/epochs/recovering.rs` kept two relays from voting by hiding the value, and now hides the assents and restarts them. A model tester noticed that without the restart they kept the value.
+Two early versions of the second proved nothing: one took any new epoch for the seat, and in the other a relay dropped the claim for an incomplete value. `choose_unseen` in `crates/relay/tests/epochs/recovering.rs` kept two relays from voting by hiding the value, and now hides the assents and restarts them. A model tester noticed that without the restart they kept the value.

@@ -22,7 +22,7 @@ Simulated time from the first relay's holding the epoch, with two connected send
 | Says that it is busy, too | 6,090 ms | 40 ms | 6,080 ms | 6,040 ms |
 | Feigns lag | 10,100 ms | 50 ms | 10,100 ms | 10,010 ms |
 
-What is left is the time that the votes and the epoch take to reach the sender.
+What is left is the time that the votes and the epoch take to reach the sender. It was still 40 to 50 ms in all four runs once commits [waited for late relays](late-relay-serves-a-removed-device.md).
 
 **Not chosen.** Stopping the senders for the whole wait is a few lines, and closes the same leak. But the first column would then be a stall of every writer, which a liar could cause at each removal.
 

@@ -22,3 +22,5 @@ The script in which the relay restarts passed before the fix too, and is kept as
 
 **Checked later on real processes.** A model tester's load ran three times for 120 s with cuts, splits, kills and frequent removals, under the same rule. It noted 13 late reads, all with both devices at relays that had been apart since before the removal.
 One of those edits was made 0.14 s after its cut had healed, which is within one heartbeat. The lab allows a second for that, and the audit's checker nothing.
+
+That load ran three more times once [removals waited for late relays](late-relay-serves-a-removed-device.md), with 59 faults and 1,119 committed changes in all. One run had 21 late reads, each with both devices at relays that a cut had kept apart since before the removal. The other two had none.
