@@ -14,7 +14,7 @@ use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::link::{LinkFrame, Up};
 use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::{Head, Heads, LogId, Records, Run};
-use tessellate_wire::peer::{BatchEntry, PeerMessage, PledgeMessage};
+use tessellate_wire::peer::{BatchEntry, PeerMessage, PledgeMessage, RemovalMark};
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::{Cut, Fence, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::{AskChanges, Mark, RepairMessage, TopicPage};
@@ -257,7 +257,11 @@ impl Attacker {
             let builds_on =
                 self.heads(topic, 50_000).into_iter().map(|(log, head)| (log, head.position)).collect();
             let revoked = self.pick(&[0, 0, 0, u64::MAX]);
-            entries.push(BatchEntry { builds_on, revoked, ..entry(topic, self.run(topic)) });
+            entries.push(BatchEntry {
+                builds_on,
+                revoked: RemovalMark::committed(revoked),
+                ..entry(topic, self.run(topic))
+            });
         }
         self.arena.tell_all(&self.arena.batch(entries));
     }
