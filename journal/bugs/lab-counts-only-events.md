@@ -7,4 +7,4 @@
 **Fix.** On opening a board, the lab asks which edits it holds. We did not make the device send an event instead, since apps that count events would then hear of every edit again at each opening.
 
 **Test.** `a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed` in `crates/sim/tests/edits/lone_copies.rs` plays that schedule. The board holds the edit, and no event names it.
-We did not run the whole workload again with this change.
+We have no valid run of the whole workload with this change. The lab declared two void, since on a machine with three to five times as much work as it had processors its edits were made seconds late.
