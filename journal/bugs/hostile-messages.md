@@ -25,7 +25,7 @@ The job now falls back on the first. `forgeries_behind_a_real_epoch_do_not_keep_
 
 **Repair.** Every fourth seed now also reboots a relay and answers its questions about pledges, and asks for notes and Welcomes. A further long run found one more, in seed 20593: a cut that named one log 1,400 times took a read of 60 KB for each.
 Cutting each log only once was not enough: in seed 30098 the cut named 1,400 different logs, any of which a branch might have held. A page's cuts now share the limit that other lists of logs have.
-`a_cut_that_names_one_log_over_and_over_costs_little` and `a_cut_that_names_countless_logs_beside_a_branch_costs_little` show the two.
+`a_cut_that_names_one_log_over_and_over_costs_little` and `a_cut_that_names_countless_logs_beside_a_branch_costs_little` show the two. After that, 1,280 fresh seeds passed.
 
 **What it does not try.** Proposals with valid values, which the consensus model covers, relays of several nodes, and memory as such, which shows only where it comes from the store.
 
