@@ -52,3 +52,6 @@ So it was with `trust-a-logs-name`, whose first script a later rule also stopped
 At 3a789ca the command caught 34 of 35 in nine minutes. It missed `blob-absent-on-one-relays-word`, whose script had caught it an hour before. Once large pages travelled in parts,
 a page that the script emptied on its way made the reader time out and not give up, so the script passed without reaching the rule. We did not trace why. The script now has the relay
 send empty pages itself, and catches the bug again.
+
+With the fixes of 0.5.0 it caught 37 of 38, and missed `trust-a-logs-name` once more. The reader in its script now sees that no witness holds a head which it had confirmed, takes that for [lost records](bugs/ops-k5-restore-all-five.md), and reads the board again.
+The patch now turns that defence off too. With only that one off the script passes, so it still tests the rule on names.
