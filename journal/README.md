@@ -278,6 +278,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
 - [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
 - **Partly open:** [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
+- **Open:** [With one relay down, a second one's slow disk stalls changes](bugs/slow-fourth-disk-stalls-changes.md)
 - [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
 - [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
 - [A reread hid that restored relays had lost an edit](bugs/reread-hides-a-restore.md)
