@@ -426,6 +426,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Screens dropped typing, or said what was not so](bugs/app-screens.md)
 - [Undo of a deletion brought back what others had changed or deleted](bugs/app-undo-brought-back-others-deletions.md)
 - [With storage full, the app restarted the device every 2 s](bugs/clients-full-storage-restart-loop.md)
+- [A browser whose device code had expired was told that it was revoked](bugs/clients-expired-code-called-revoked.md)
 - [Undo of an Alt-drag split another user's shape](bugs/app-alt-drag-moved-original.md)
 - [What the context menu did to many shapes was not saved](bugs/app-context-menu-not-saved.md)
 

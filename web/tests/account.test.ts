@@ -87,6 +87,21 @@ test('a code that was used says so, and the browser can start again', async () =
   await other.close();
 });
 
+test('so does a board that was made offline with that code, which is not saved', async () => {
+  const { page: other, line } = await newBrowser(world);
+  await other.evaluate(() => navigator.serviceWorker.ready);
+  await other.reload();
+  line.cut();
+  await signIn(other, 'Ada', code);
+  await button(other, 'New board').click();
+  await other.getByRole('textbox', { name: 'Notes' }).pressSequentially('Mine');
+  await sees(other, 'On this device only');
+  line.mend();
+  await sees(other, /That device code was used already\. This is your last copy/);
+  await sees(other, 'Not saved');
+  await other.close();
+});
+
 test('a revocation waits in plain sight, and the revoked browser is told and can start again', async () => {
   await phone.getByText('Plan').click();
   await phone.getByText('Saved', { exact: true }).waitFor();
@@ -101,7 +116,7 @@ test('a revocation waits in plain sight, and the revoked browser is told and can
     await ada.sees('Not revoked yet');
   });
   await row(page, 'Phone').waitFor({ state: 'detached' });
-  await sees(phone, /This browser was revoked from another of your devices/);
+  await sees(phone, /This browser was revoked\./);
   await phone.getByRole('link', { name: 'Start again' }).click();
   await confirm(phone, 'Start again');
 

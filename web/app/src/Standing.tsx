@@ -32,6 +32,11 @@ export function isShutOut(standing: Standing | undefined): boolean {
   return !!standing && standing in SHUT_OUT;
 }
 
+/** Why this browser is shut out, if it is. */
+export function reasonOf(standing: Standing | undefined): string | undefined {
+  return standing && SHUT_OUT[standing]?.[0];
+}
+
 export function ShutOut({ client, standing }: { client: Tessellate; standing: Standing }) {
   const [title = '', advice] = SHUT_OUT[standing] ?? [];
   const copies = useBoards(client).filter(({ access }) => access !== 'joining');

@@ -7,7 +7,7 @@ import { useAction, useLive } from '../hooks';
 import { Confirm, Problem } from '../parts';
 import { FinishRecovery } from '../RecoveryKey';
 import type { Session } from '../session';
-import { isShutOut, useStanding } from '../Standing';
+import { reasonOf, useStanding } from '../Standing';
 import { titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
@@ -47,9 +47,9 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const writable = useLive(provider, 'writable', () => provider.writable);
   const hasCopy = !useIsEmpty(doc) || hasRefused;
   const { run, error } = useAction();
-  const isRevoked = isShutOut(useStanding(session.client));
-  const ending = isRevoked ? 'This browser was revoked from another of your devices.' : ENDINGS[info.access];
-  const isJoining = info.access === 'joining' && !isRevoked;
+  const shutOut = reasonOf(useStanding(session.client));
+  const ending = shutOut ? `${shutOut}.` : ENDINGS[info.access];
+  const isJoining = info.access === 'joining' && !shutOut;
   const gap =
     GAPS[freshness] ??
     (isJoining && 'This device has yet to be let in, by another member or your recovery key.');
@@ -87,8 +87,8 @@ export function Banners({ session, provider, info, freshness }: Props) {
               onConfirm={() => run(() => board.discardRefused())}
             />
           )}
-          {isRevoked && <a href="#/">Start again</a>}
-          {!isRevoked && (info.access === 'removed' || info.access === 'deleted') && (
+          {shutOut && <a href="#/">Start again</a>}
+          {!shutOut && (info.access === 'removed' || info.access === 'deleted') && (
             <Confirm label="Clear from this device" question="Erase this copy?" onConfirm={clear} />
           )}
         </div>

@@ -4,6 +4,7 @@ import { useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate, TessellateProvider } from 'tessellate-sync';
 
 import { BLIP_MS, useConnection, useLasting, useLingering, useLive } from '../hooks';
+import { isShutOut, useStanding } from '../Standing';
 
 /** Longer than the pause between two keys or strokes, so that steady work is one "Saving…". */
 const SAVING_LINGERS_MS = 1000;
@@ -57,6 +58,7 @@ interface Props {
 export function Indicator({ client, provider, info, freshness, isStoring, lacksImages }: Props) {
   const saveState = useLive(provider, 'save-state', () => (isStoring ? 'saving' : provider.saveState));
   const connection = useConnection(client);
+  const isStranded = isShutOut(useStanding(client)) && saveState !== 'saved';
   const mayEdit = info.role === 'editor' || info.role === 'admin';
   useEffect(() => {
     const warn = (event: Event) => saveState === 'saving' && event.preventDefault();
@@ -68,7 +70,7 @@ export function Indicator({ client, provider, info, freshness, isStoring, lacksI
   const isOnItsWay = saveState === 'saving' || (saveState === 'local' && !isOutOfReach);
   const isSaving = useLingering(isOnItsWay && mayEdit && freshness !== 'loading', SAVING_LINGERS_MS);
   const state = (): keyof typeof STATES => {
-    if (saveState === 'refused') return 'refused';
+    if (saveState === 'refused' || isStranded) return 'refused';
     if (freshness === 'loading') return 'loading';
     if (!mayEdit) return 'viewing';
     if (isSaving) return 'saving';
