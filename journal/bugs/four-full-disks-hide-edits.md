@@ -13,6 +13,10 @@
 **Cost.** Devices leave a full relay even if they only read a quiet board.
 
 **A second cause.** If both devices were idle until that edit, it still took 3.7 s. The reader was refused with `DiskFull`, but its relay's last word was from before the disks filled, so it dialled the three other full relays first, one at a time.
-A session now pings when its last ping is older than such a complaint. That costs at most two pings a second while a relay is being left. The audit's run with four full disks has not been repeated, so its longer waits may have a further cause.
+A session now pings when its last ping is older than such a complaint. That costs at most two pings a second while a relay is being left.
 
-**Tests.** `editors_go_straight_to_the_one_relay_that_has_room` and `idle_devices_find_the_one_relay_that_has_room_as_soon`, in `crates/sim/tests/edits/full_disks.rs`.
+**A third cause.** The audit's next run still showed edits unseen for the whole 12 s. Its list fills one disk just before it fills four, and our scripts had each played one spell.
+A device left a full relay only once a minute, so that it would come to rest if all were full. One that was back at that relay therefore stayed, though the relay itself could name another with room.
+It now asks, and leaves on that advice. In 72 spells in the simulator no edit then took over 3 s, where 3 of 48 had taken 5 s or more.
+
+**Tests.** `editors_go_straight_to_the_one_relay_that_has_room`, `idle_devices_find_the_one_relay_that_has_room_as_soon` and `a_relay_that_is_full_again_is_left_again`, in `crates/sim/tests/edits/full_disks.rs`.

@@ -275,7 +275,8 @@ impl Link {
     }
 
     pub fn report(&mut self, trouble: Trouble, now: Time) {
-        let has_strikes = self.has_strikes(now);
+        let (has_strikes, storing) = (self.has_strikes(now), self.storing_relays());
+        let names_room_elsewhere = self.relay().is_some_and(|own| !storing.contains(own)) && !storing.is_empty();
         // A complaint made before any answer could have come is about the relay before this one.
         let has_had_time = |session: &&mut Session| {
             session.connection.word.is_some() && now - session.began >= session.connection.least_round_trip
@@ -285,8 +286,12 @@ impl Link {
             Trouble::Late if has_strikes => session.note_stuck(now),
             Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
             Trouble::Stuck => session.note_stuck(now),
-            // Each relay is left once, so that the device comes to rest if all are full.
-            Trouble::Full if self.relays.strikes(session.connection.node.relay).is_avoided(now) => {}
+            // So that the device comes to rest if all are full, it leaves a relay twice only on that relay's own advice.
+            Trouble::Full
+                if self.relays.strikes(session.connection.node.relay).is_avoided(now) && !names_room_elsewhere =>
+            {
+                session.wants_ping = true;
+            }
             Trouble::Full | Trouble::Wrong => session.wrong_until = now + GIVE_UP_AFTER,
         }
     }

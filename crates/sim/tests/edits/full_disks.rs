@@ -153,3 +153,18 @@ fn idle_devices_find_the_one_relay_that_has_room_as_soon() {
     let waited = time_to_see_with_four_full(0);
     assert!(waited < Duration::from_secs(3), "the first edit was late: {waited:?}");
 }
+
+#[test]
+fn a_relay_that_is_full_again_is_left_again() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    for (spell, roomy) in [4, 0, 4].into_iter().enumerate() {
+        (0..5).for_each(|seat| set_full(&mut world, seat, group, seat != roomy));
+        let key = format!("spell {spell}");
+        world.set(ann, group, &key, "1");
+        let is_seen = |world: &mut World| world.board(bob, group).contains_key(&key);
+        assert!(world.run_within(Duration::from_secs(4), is_seen), "{key} hid an edit");
+        (0..5).for_each(|seat| set_full(&mut world, seat, group, false));
+        world.run_for(Duration::from_secs(5));
+    }
+}
