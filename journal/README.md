@@ -137,6 +137,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The checks that were loosened](checks-that-were-loosened.md)
 - [Which limits have a proof](which-limits-have-a-proof.md)
 - [Where the documents disagreed](where-the-documents-disagreed.md)
+- [The rig on 0.5.0, beside other work](rig-beside-other-work.md)
 - [A shorter manual, and running its commands](a-shorter-manual.md)
 - [When the lab measured itself](lab-generator-limits.md)
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)

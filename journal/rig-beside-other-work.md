@@ -1,0 +1,18 @@
+# The rig on 0.5.0, beside other work
+
+These runs were played while compilers kept the machine's other 16 processors busy. The lab fell behind in each, so **all are void for time**. Their other rules still count. Each was played once.
+
+| Commit | Run | Besides time |
+|---|---|---|
+| 56be720 | The heals | A removed device read at least 7 edits. |
+| b09d033 | The heals, starved and at full speed | No leak in either. |
+| b09d033 | `--trim --seed 301` | One node never became level after a drain, so `status --wait` failed at it and its four peers. |
+| b09d033 | `--more --fragile --seed 302`, starved and at full speed | Every other rule holds. |
+
+Waits that were the same at both speeds came from the product's own timers, and each could then be scripted:
+
+- An editor stalled for 8.2 to 8.5 s in every fault that left two relays. Its removal had been asked for, and relays suspended it although nothing could commit.
+- [Each further cut](bugs/a-second-cut-stalls-editors.md) made editors wait longer.
+- [Four full disks](bugs/four-full-disks-hide-edits.md) hid edits for as long as they were full.
+
+The last two had been called fixed, or nearly so, on scripts that played one fault in a fresh world. Both need what a device remembers from the fault before.
