@@ -265,6 +265,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`move-in.js` moved only the first update of a file](bugs/client-move-in-drops-trailing-updates.md)
 - [Not reproduced: a removed writer's unsaved edit appears minutes later](bugs/pending-edit-appears-at-a-second-removal.md)
 - [Two healthy relays could not serve a trimmed board](bugs/data-two-relays-one-missed-trim.md)
+- [With one relay, a newcomer could not open a board that had a new snapshot](bugs/newer-snapshot-lacks-endorsements.md)
 
 ### Removal, revocation and consensus
 

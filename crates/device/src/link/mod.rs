@@ -276,7 +276,8 @@ impl Link {
 
     pub fn report(&mut self, trouble: Trouble, now: Time) {
         let (has_strikes, storing) = (self.has_strikes(now), self.storing_relays());
-        let names_room_elsewhere = self.relay().is_some_and(|own| !storing.contains(own)) && !storing.is_empty();
+        let names_room_elsewhere =
+            self.relay().is_some_and(|own| !storing.contains(own)) && !storing.is_empty();
         // A complaint made before any answer could have come is about the relay before this one.
         let has_had_time = |session: &&mut Session| {
             session.connection.word.is_some() && now - session.began >= session.connection.least_round_trip
@@ -288,7 +289,8 @@ impl Link {
             Trouble::Stuck => session.note_stuck(now),
             // So that the device comes to rest if all are full, it leaves a relay twice only on that relay's own advice.
             Trouble::Full
-                if self.relays.strikes(session.connection.node.relay).is_avoided(now) && !names_room_elsewhere =>
+                if self.relays.strikes(session.connection.node.relay).is_avoided(now)
+                    && !names_room_elsewhere =>
             {
                 session.wants_ping = true;
             }

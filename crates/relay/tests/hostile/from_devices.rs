@@ -8,7 +8,7 @@ use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::record::{Endorsement, Kind, Record};
 use tessellate_wire::*;
 
 use crate::arena::{Arena, connect};
@@ -55,7 +55,7 @@ fn a_board_keeps_few_snapshots_and_takes_one_that_includes_them() {
         let mut got = arena.rig.clients[arena.client].got.iter().rev();
         let heads = got
             .find_map(|one| if let ToDevice::Heads { snapshots, .. } = one { Some(snapshots) } else { None });
-        heads.unwrap().iter().count() / 2
+        heads.unwrap().iter().filter(|record| Endorsement::parse(record).is_none()).count() / 2
     };
     for _ in 0..100 {
         all.push(arena.made_up_head());

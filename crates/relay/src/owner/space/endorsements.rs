@@ -13,12 +13,15 @@ use super::snapshot_list::Snapshot;
 use crate::owner::shared::Shared;
 
 impl<S: Store> Shared<S> {
-    /// Call it on trimming, when the peers have had time to confirm the snapshot too.
+    /// Call it on confirming, since readers are then offered no older snapshot, and again on trimming.
     pub(super) fn seek_endorsements(&mut self, group: GroupId, snapshot: &mut Snapshot) {
         let statement = Endorsement { group, snapshot: snapshot.notice.digest() };
-        snapshot.keep_endorsement(self.cx.signer.sign(statement));
+        let own = self.cx.signer.sign(statement);
+        snapshot.keep_endorsement(own.clone());
         for relay in self.cx.id.relay.others().filter(|_| !snapshot.is_endorsed()) {
             let peer = self.cx.federation.owner(relay, group.shard());
+            // A peer that confirmed it first has asked too soon.
+            self.cx.send(peer, Lane::Live, &PeerMessage::Endorsement(own.clone()));
             self.cx.send(peer, Lane::Live, &PeerMessage::AskEndorsement(statement));
         }
     }

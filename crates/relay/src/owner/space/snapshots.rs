@@ -142,6 +142,7 @@ impl<S: Store> Owner<S> {
             self.snapshot_questions.ask_open_boards(&mut self.shared, group, Some(snapshot));
             return self.shared.save_snapshots(group, snapshots);
         }
+        self.shared.seek_endorsements(group, snapshot);
         self.trims.schedule(&mut self.shared, group, blob);
         self.shared.save_snapshots(group, snapshots);
         self.snapshot_questions.handle_confirmed(&mut self.shared, group);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_device::membership::Role;
-use tessellate_sim::relay;
+use tessellate_sim::{Setup, World, relay};
 
 use super::{trimmed_at, world, write};
 use crate::{add_member, await_key, pin, team};
@@ -38,4 +38,25 @@ fn one_relay_is_enough() {
 #[test]
 fn a_relay_that_missed_the_trim_follows_its_only_peer() {
     read_with(2, 1);
+}
+
+#[test]
+fn one_relay_is_enough_while_a_newer_snapshot_awaits_its_trim() {
+    let mut setup = Setup::new(1);
+    (setup.limits.snapshot_after_records, setup.limits.trim_grace_s) = (20, 60);
+    let mut world = World::with(setup);
+    let ([ann], group) = team(&mut world);
+    write(&mut world, ann, group, 40);
+    world.run_for(Duration::from_secs(70));
+    let trimmed = trimmed_at(&mut world, relay(0), group);
+    write(&mut world, ann, group, 80);
+    world.run_for(Duration::from_secs(10));
+    let bob = add_member(&mut world, ann, group, 0, Role::Editor);
+    world.kill(ann);
+    (1..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(Duration::from_secs(3));
+    world.open(bob, group);
+    world.run_within(Duration::from_secs(20), |world| world.board(bob, group).len() == 80);
+    assert!(trimmed > 0 && trimmed == trimmed_at(&mut world, relay(0), group));
+    assert_eq!(world.board(bob, group).len(), 80, "the newcomer lacks saved edits");
 }
