@@ -54,6 +54,8 @@ class Node:
         self.config, self.data = self.folder / "node.toml", self.folder / "data"
         self.federation, self.old_data = self.folder / "federation.toml", self.folder / "old-data"
         self.disk_faults = self.folder / "disk-faults.toml"
+        # The start of a command that runs in the node's network, if the caller is in another.
+        self.within: list[str] = []
         # A folder of its own for the proof that the store is current, so that a reboot can be played.
         self.memory = Path("/dev/shm") / f"audit-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}"
 
@@ -77,7 +79,7 @@ class Node:
     def start(self) -> None:
         self.memory.mkdir(exist_ok=True)
         with (self.folder / "log").open("a") as log:
-            command = [str(self.program), "node", "--config", str(self.config)]
+            command = [*self.within, str(self.program), "node", "--config", str(self.config)]
             node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         (self.folder / "started-pid").write_text(str(node.pid))
 
@@ -136,7 +138,7 @@ class Node:
 
     def has_recovered(self, seconds: int = 60) -> bool:
         command = [str(self.program), "operator", "status", "--config", str(self.config), "--wait", str(seconds)]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        done = subprocess.run([*self.within, *command], capture_output=True, text=True, check=False)
         if done.returncode:
             print(self.folder.name, done.stderr.strip(), file=sys.stderr)
         return done.returncode == 0

@@ -11,11 +11,13 @@ Waits are measured in steps of 0.2 s. The real runs had hundreds to thousands of
 | A cut to one relay | 2.2 to 3.4 s | `when_the_one_relay_in_reach_is_on_another_continent`, expected to fail |
 | A new, empty node is starved | It catches up with 30 s of typing within 4 s, and editors wait 0.4 s. | `a_starved_relay_with_an_empty_disk_catches_up_under_load` |
 | A majority needs starved nodes | [Its own entry](starved-node-saves-slowly.md) | |
-| Every relay's network is full | The overload ends, but a tenfold one of 10 s takes 346 s. | `a_tenfold_overload_clears_as_quickly_for_its_size`, expected to fail |
+| Every relay's network is full | A tenfold overload of 10 s takes 346 s. [Real processes do worse.](full-lines-stay-full.md) | `a_tenfold_overload_clears_as_quickly_for_its_size`, expected to fail |
 | The committer is on 64 kbit/s, adding 60 users | Another admin's removal commits within 1.7 s, in 8 runs. | `a_removal_does_not_wait_for_a_committer_on_a_narrow_line` |
 | A narrow line beside a liar | All 1,365 such seeds from 7,832,000 to 7,852,000 pass. The slowest rests after 41.5 s. | The seeds |
 
-The simulator does not show the peak's load, so the stalls at a relay's failure there, and the device that never caught up, have no script.
+With all five relays on 0.2% of a processor, editors wait 1.2 to 2.4 s with no fault at all. Faults then break the limit of 3 s: ten quick kills gave 5 s, and three paused relays 6.8 s. One silent relay breaks it too.
+Those three scripts are in `starved_majorities.rs`, and are expected to fail. We have not traced them, nor shown that their causes are those of the real runs.
+The device that never caught up, the new node's 64 s and the working day have no script that fails.
 
 ## One relay in reach
 
@@ -24,9 +26,12 @@ No step repeats or waits for a timer. Reaching 3 s there takes fewer round trips
 
 ## Full networks
 
-From 70 to 200 s into the run, long after the load, the relays still sent 786 KB of records and 211 KB of witnesses, and the 40 devices hung up 221 times. We take it that new sessions ask for what is still queued for their old ones, but have not traced that or tried a fix.
+From 70 to 200 s into the run, long after the load, the relays still sent 786 KB of records and 211 KB of witnesses, and the 40 devices hung up 221 times. We take it that new sessions ask for what is still queued for their old ones, and [the bug's own entry](full-lines-stay-full.md) has what we tried.
 
 ## A script that failed once
 
 `with_two_good_relays_and_an_empty_one` is deterministic, so it cannot fail by chance, but its margin is thin. Over 40 seeds the wait after the restart is 1.6 to 3.0 s, and four reach the limit.
 In the one that we traced, the furthest device reached the empty relay 0.8 s after its start, fetched 43 KB and sent 26 KB again. Nothing hung.
+
+On later code the script's own seed waits 1.7 s. The slowest editor's time goes in round trips of 240 ms: the greeting, a second subscription, the fetch, and sending 16 KB again.
+The second subscription is needed because the relay, which has only just started, puts the first off. We changed nothing, and did not repeat the 40 seeds.

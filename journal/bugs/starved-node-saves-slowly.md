@@ -29,5 +29,6 @@ B treats the false deaths, which A removes at their source, and it would notice 
 **Still open.** The unsaved batches of the 1.2 s in which the deaths go unnoticed are small and many, and each costs a check and a signature. Authors send the same edits again after 2 s, on top of them.
 The origin could gather them into one batch. We have not tried that, since it would sign for records a second time without their authors' asking, which needs its own review against removals.
 With all five relays starved, the first saves after an outage of 20 s come after 6 to 8 s, and none of these changes alters that. The backlog does clear.
+In a trace of each of those two stalls, relays sent one another slightly more witnesses than receipts (156 to 138, and 214 to 204), and each costs a signature. Sharing or putting off those has not been tried.
 
 **Tests.** `crates/sim/tests/edits/starved_majorities.rs` has three that pass and two that are expected to fail. So is `a_starved_node_saves_edits_promptly_once_it_is_the_only_other_relay`, in `overload.rs`.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use tessellate_sim::{Message, World, relay};
 use tessellate_wire::Rng;
 use tessellate_wire::peer::PeerMessage;
@@ -93,4 +93,43 @@ fn five_starved_relays_clear_the_backlog_of_an_outage() {
 fn editors_carry_on_as_soon_as_five_starved_relays_return() {
     let (stall, _) = stall_after_an_outage_of_five_starved_relays();
     assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_after_ten_quick_kills_of_starved_relays() {
+    for seed in 0..3 {
+        let ((mut office, mut seats), mut rng) = (office_with_starved(5, seed), Rng::seed_from_u64(seed));
+        for _ in 0..10 {
+            seats.shuffle(&mut rng);
+            office.strike(World::restart, &seats[..rng.random_range(1..=5)]);
+            office.longest_stall(1);
+        }
+        office.carries_on_for(15);
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_while_three_of_five_starved_relays_are_paused_and_when_they_return() {
+    for seed in 0..3 {
+        let (mut office, seats) = office_with_starved(5, seed);
+        office.strike(World::pause, &seats[..3]);
+        office.carries_on_for(12);
+        office.strike(World::resume, &seats[..3]);
+        office.carries_on_for(12);
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_when_one_of_five_starved_relays_goes_silent() {
+    for seed in 0..8 {
+        let (mut office, seats) = office_with_starved(5, seed);
+        office.strike(World::pause, &seats[..1]);
+        office.carries_on_for(10);
+    }
 }
