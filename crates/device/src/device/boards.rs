@@ -133,6 +133,12 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(self.take_edit(group, update.into(), true))
     }
 
+    /// For the simulator's checks: the blob in which an own edit travels, until the edit is settled.
+    #[doc(hidden)]
+    pub fn blob_of_edit(&self, group: GroupId, edit: EditId) -> Option<BlobId> {
+        self.outbox.spending_edits(group).find_map(|(first, blob)| (first == edit).then_some(blob))
+    }
+
     /// Takes an update from a document of the app's own. An open board must have all that it builds on, or
     /// the edit would be saved and shown to nobody.
     pub fn apply_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {

@@ -47,8 +47,6 @@ pub struct Made {
     pub id: EditId,
     pub mark: String,
     pub state: Option<EditState>,
-    /// It travels in a blob.
-    pub is_oversized: bool,
     /// The newest epoch that every honest relay held, and some device had entered, when the edit was made.
     pub enforced_epoch: u64,
     /// By a device that had not reached that epoch.
@@ -62,7 +60,7 @@ impl Edits {
     }
 
     pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, update: Bytes, enforced_epoch: u64) {
-        let (mark, is_oversized) = (self.next_mark(), update.len() > MAX_RECORD_BYTES / 4 * 3);
+        let mark = self.next_mark();
         self.updates.push(update);
         self.made.push(Made {
             device,
@@ -70,7 +68,6 @@ impl Edits {
             id,
             mark,
             state: None,
-            is_oversized,
             enforced_epoch,
             was_merged_unknowingly: false,
         });

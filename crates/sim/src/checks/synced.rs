@@ -11,7 +11,7 @@ use tessellate_wire::limits::{EDIT_MARK, SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::record::Header;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Topic};
+use tessellate_wire::{BlobId, GroupId, Map, RelayId, RelaySet, Set, Topic};
 
 use super::edits::{Made, read_text};
 use crate::{Dev, SimDevice};
@@ -22,8 +22,9 @@ pub struct Synced {
     arrivals: Map<(GroupId, EditId), BTreeMap<RelayId, u64>>,
     /// The relays that are known to have had each edit on disk ever since.
     keepers: Map<(GroupId, EditId), RelaySet>,
-    /// The relays that have synced each chunk of each author's large edits.
-    chunks: Map<(GroupId, DeviceId), Map<(BlobId, u64), RelaySet>>,
+    /// The relays that have synced each chunk of a group's large edits.
+    chunks: Map<GroupId, Map<(BlobId, u64), RelaySet>>,
+    blobs: Map<(GroupId, EditId), BlobId>,
     syncs: BTreeMap<(Dev, GroupId), Sync>,
     /// The epoch in each relay's last witness that a device was sent since it subscribed.
     witnessed: BTreeMap<(Dev, GroupId), BTreeMap<RelayId, u64>>,
@@ -33,13 +34,13 @@ pub struct Synced {
 
 struct Sync {
     saved: Vec<Saved>,
-    /// The authors of large edits with a chunk that no majority held.
-    scarce_blobs: Set<DeviceId>,
+    /// The blobs of large edits with a chunk that no majority held.
+    scarce_blobs: Set<BlobId>,
     /// By the nonce of each question since it began, the relays whose answers have reached the device.
     answers: Map<u64, RelaySet>,
-    /// The device has been told that no fourth relay can answer, about the board or about a blob.
+    /// The device has been told that no fourth relay can answer, about the board or about these blobs.
     were_few: bool,
-    were_few_for_blob: bool,
+    were_few_for: Set<BlobId>,
 }
 
 /// With the honest relays that had synced it when the device asked.
@@ -59,10 +60,14 @@ impl Synced {
         self.keepers.values_mut().for_each(|keepers| keepers.remove(relay));
     }
 
+    pub fn see_large_edit(&mut self, edit: (GroupId, EditId), blob: BlobId) {
+        self.blobs.insert(edit, blob);
+    }
+
     pub fn see_chunks(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
         let Topic::Blob(group, blob) = *topic else { return };
         for header in records.iter().filter_map(Header::of).filter(|it| it.stream.0.starts_with(EDIT_MARK)) {
-            let chunks = self.chunks.entry((group, header.author)).or_default();
+            let chunks = self.chunks.entry(group).or_default();
             chunks.entry((blob, header.sequence)).or_default().insert(relay);
         }
     }
@@ -77,15 +82,14 @@ impl Synced {
                 made: made.clone(),
                 holders: self.holders(made, u64::MAX).filter(honest).collect(),
             });
-            let scarce = self.chunks.iter().filter(|((of, _), chunks)| {
-                *of == group && chunks.values().any(|relays| relays.iter().filter(honest).count() < MAJORITY)
-            });
+            let scarce = self.chunks.get(&group).into_iter().flatten();
+            let scarce = scarce.filter(|(_, relays)| relays.iter().filter(honest).count() < MAJORITY);
             let sync = Sync {
                 saved: saved.collect(),
-                scarce_blobs: scarce.map(|((_, author), _)| *author).collect(),
+                scarce_blobs: scarce.map(|((blob, _), _)| *blob).collect(),
                 answers: Map::default(),
                 were_few: false,
-                were_few_for_blob: false,
+                were_few_for: Set::default(),
             };
             self.syncs.insert((device, group), sync);
         }
@@ -112,7 +116,8 @@ impl Synced {
                 .into_iter()
                 .for_each(|relays| _ = relays.insert(*relay)),
             (_, Topic::Board(_)) => sync.were_few = true,
-            _ => sync.were_few_for_blob = true,
+            (_, Topic::Blob(_, blob)) => _ = sync.were_few_for.insert(*blob),
+            _ => {}
         }
     }
 
@@ -180,7 +185,8 @@ impl Synced {
 
     /// Whether it is a large edit that three relays have the record of, and that they need not have whole.
     fn lacks_chunks(&self, sync: &Sync, made: &Made) -> bool {
-        made.is_oversized && sync.were_few_for_blob && sync.scarce_blobs.contains(&made.id.author)
+        let blob = self.blobs.get(&(made.group, made.id));
+        blob.is_some_and(|blob| sync.were_few_for.contains(blob) && sync.scarce_blobs.contains(blob))
     }
 
     fn holders(&self, made: &Made, before_epoch: u64) -> impl Iterator<Item = RelayId> {

@@ -105,7 +105,7 @@ impl World {
     pub fn try_set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> Result<EditId, Error> {
         self.device(device).check_writable(group)?;
         let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
-        let (edit, update) = self.act(device, |core| {
+        let (edit, blob, update) = self.act(device, |core| {
             let ((), update) = core.document(group).expect("the board is open").edit(|transaction| {
                 transaction.get_or_insert_map(MAP).insert(transaction, key, value);
                 let text = transaction.get_or_insert_text(TEXT);
@@ -113,7 +113,7 @@ impl World {
                 text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
             });
             let update = update.expect("the board changed");
-            core.submit_edit(group, update.clone()).map(|edit| (edit, update))
+            core.submit_edit(group, update.clone()).map(|edit| (edit, core.blob_of_edit(group, edit), update))
         })?;
         self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
@@ -124,6 +124,7 @@ impl World {
             update.into(),
             self.checks.epochs.enforced(group, honest),
         );
+        blob.into_iter().for_each(|blob| self.checks.synced.see_large_edit((group, edit), blob));
         Ok(edit)
     }
 

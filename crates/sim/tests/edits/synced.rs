@@ -348,6 +348,26 @@ fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
     }
 }
 
+/// Release 0.4 deleted a blob when it merged the edit, and kept no row that says it is scarce.
+#[test]
+#[should_panic(expected = "synced without the saved edit")]
+fn an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too() {
+    let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
+    world.destroy(bob);
+    world.act(cat, |core| {
+        let keys = [b"d", b"]"].into_iter().flat_map(|table| core.store().keys(table).unwrap());
+        let deletions = keys.map(|key| (key, None)).collect();
+        core.store_mut().write(deletions).unwrap();
+    });
+    world.restart(cat);
+    let edit = world.set(cat, group, "key", "1");
+    if world.run_within(Duration::from_secs(20), |world| world.is_saved(edit)) {
+        world.destroy(cat);
+        world.open(ann, group);
+        assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
+    }
+}
+
 #[test]
 fn nobody_uploads_a_blob_again_that_two_relays_hold_or_keeps_one_that_three_do() {
     let mut world = World::new(3);
