@@ -238,6 +238,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
+- [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md) (open)
+- [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md) (open)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
 - [A reader stayed at a relay that spoiled every page](bugs/liar-spoils-every-page.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
