@@ -226,7 +226,10 @@ impl Group {
         let info = device.membership().group(self.id);
         match info.map(|info| info.status) {
             Some(Status::Forked) => Err(membership::Error::Forked.into()),
-            Some(Status::Creating) if device.is_uninvited(self.id) => {
+            // Its search for a way in would never end.
+            Some(Status::Creating | Status::Joining | Status::Removed)
+                if !device.membership().is_in_step(self.id) && device.membership().standing().is_turned_down() =>
+            {
                 Err(Error::TurnedDown(device.membership().standing()))
             }
             _ if !device.membership().is_in_step(self.id) => Ok(None),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
+use futures_util::FutureExt;
 use serde_json::json;
 use tessellate_sdk::yrs::{Map, WriteTxn};
 use tessellate_sdk::{BlobId, Board, GroupId};
@@ -11,7 +12,7 @@ use tessellate_sdk::{BlobId, Board, GroupId};
 use super::board::{entries, save};
 use super::output::{self, Format};
 use super::salvage::Wanted;
-use super::session::{Session, print_unless_failed};
+use super::session::{Session, is_outside, print_unless_failed};
 
 const MAP: &str = "attachments";
 
@@ -47,13 +48,23 @@ impl Command {
         match self {
             Command::Add { group, file } => add(session, group, &file).await,
             Command::Get { group, attachment, output } => {
-                let board = session.prepare_to_read(group).await?;
-                let content = session.confirm(board.attachment(attachment)).await?;
-                output::bytes(&content, output.as_deref())
+                output::bytes(&get(session, group, attachment).await?, output.as_deref())
             }
             Command::List { group, format } => session.report(group, |board| list(board, format)).await,
             Command::Remove { group, attachment } => remove(session, group, attachment).await,
         }
+    }
+}
+
+async fn get(session: &Session, group: GroupId, attachment: BlobId) -> anyhow::Result<Vec<u8>> {
+    match session.prepare_to_read(group).await {
+        Ok(board) => session.confirm(board.attachment(attachment)).await,
+        // A refused attachment is nowhere else.
+        Err(error) if is_outside(&error) => {
+            let own_copy = session.client.group(group).open_board()?.attachment(attachment).now_or_never();
+            own_copy.and_then(Result::ok).ok_or(error)
+        }
+        Err(error) => Err(error),
     }
 }
 

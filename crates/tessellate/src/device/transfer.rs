@@ -5,11 +5,11 @@ use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use tessellate_sdk::{Error, GroupId, MAX_IMPORT_BYTES, check_import};
+use tessellate_sdk::{GroupId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
 use super::output;
-use super::session::{Session, print_unless_failed};
+use super::session::{Session, is_outside, print_unless_failed};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -44,8 +44,7 @@ pub async fn export(
     );
     let board = session.client.group(group).open_board()?;
     let mut synced = session.sync_board(&board).await;
-    let is_outside = synced.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::NotMember));
-    if is_outside && board.group().info()?.is_some() {
+    if synced.as_ref().is_err_and(is_outside) && board.group().info()?.is_some() {
         eprintln!("note: this device is no longer a member, so this is its last copy");
         synced = Ok(());
     }

@@ -339,3 +339,25 @@ fn a_group_with_refused_work_is_cleared_only_once_that_is_discarded() {
     bob.ok(&["board", "discard", &group]);
     bob.ok(&["group", "clear", &group]);
 }
+
+#[test]
+fn a_device_whose_code_was_used_gives_its_own_copy_of_its_work() {
+    let mut relays = Relays::start();
+    let (ann, federation) = (relays.user("ann"), relays.federation());
+    let code = ann.ok(&["device", "link"]);
+    let join = ["device", "join", code.trim(), "--federation", &federation];
+    Home::empty(relays.path("first")).ok(&join);
+    relays.kill(0..5);
+    let (late, file) = (Home::empty(relays.path("late")), relays.path("picture"));
+    std::fs::write(&file, "a picture").unwrap();
+    let offline = |arguments: &[&str]| late.run(&[arguments, &["--timeout", "0.3"]].concat()).expect(3);
+    offline(&join);
+    let group = offline(&["group", "create"]);
+    let group = group.trim();
+    offline(&["board", "set", group, "key", "my work"]);
+    let picture = offline(&["attachment", "add", group, file.to_str().unwrap()]);
+    relays.restart(0..5);
+    late.refused(&["sync"], "used by another device");
+    assert!(late.ok(&["board", "export", group, "--yjs", "--with-refused"]).contains("my work"));
+    assert_eq!(late.ok(&["attachment", "get", group, picture.trim()]), "a picture");
+}

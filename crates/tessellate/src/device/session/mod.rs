@@ -274,6 +274,11 @@ pub fn as_unconfirmed(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
+/// Whether the device is not in the group, or can never be. Its own copy is then all that it will get.
+pub fn is_outside(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::NotMember | Error::TurnedDown(_)))
+}
+
 /// What the device has is worth printing after [`NotConfirmed`], but not after a failure.
 pub fn print_unless_failed(
     synced: anyhow::Result<()>,

@@ -164,7 +164,7 @@ impl Session {
             anyhow::Ok(true)
         };
         let is_done = made.await.or_else(|error| match error.downcast_ref() {
-            Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
+            Some(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
                 let due = due(&board, &entries)?;
                 if !due.is_empty() {
                     eprintln!("note: an earlier edit was refused: {cause}");
