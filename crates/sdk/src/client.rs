@@ -234,6 +234,11 @@ impl Client {
         self.with_membership(|membership, host| Ok(membership.resume_recovery(host, key)?))
     }
 
+    /// Fails for a key from a replacement that has not happened. The device can tell only after [`Client::sync`].
+    pub fn check_key_took_over(&self, key: &RecoveryKey) -> Result<()> {
+        self.with_membership(|membership, host| Ok(membership.check_key_took_over(host, key)?))
+    }
+
     fn start(mut core: Core, options: Options) -> Client {
         if options.tokens.is_some() {
             core.renew_tokens();

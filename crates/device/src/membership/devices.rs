@@ -1,6 +1,7 @@
 //! Linking and naming the user's devices, and recovering with its recovery key.
 
 use tessellate_group::{Action, Identity, MAX_SPARED};
+use tessellate_wire::identity::Credential;
 use tessellate_wire::listing::Endorsement;
 use tessellate_wire::{DeviceId, Time, Topic};
 
@@ -37,8 +38,8 @@ impl Membership {
     pub fn resume_recovery(&mut self, host: &mut impl Host, key: &RecoveryKey) -> Result<(), Error> {
         let held = Some((key.0.clone(), host.clock().now));
         let is_active = key.user() == self.identity().user() && self.standing() == DeviceStanding::Active;
-        match self.check_key(key) {
-            Ok(_) => self.shared.account.recovery_key = held,
+        match self.check_key(key).and_then(|_| self.check_key_took_over(host, key)) {
+            Ok(()) => self.shared.account.recovery_key = held,
             Err(_) if is_active && self.groups.any(Group::is_wanting) => self.shared.account.lent_key = held,
             Err(error) => return Err(error),
         }
@@ -174,6 +175,21 @@ impl Membership {
             }
         };
         context.events.extend(context.changes.end_part(context.host, change, part));
+    }
+
+    /// Fails if the directory is up to date, and shows that the key is from a replacement that has not happened.
+    pub fn check_key_took_over(&self, host: &dyn Host, key: &RecoveryKey) -> Result<(), Error> {
+        if self.shared.is_mail_fresh(host) { self.check_took_over(&key.0.credential) } else { Ok(()) }
+    }
+
+    /// Relays endorse nothing that such a key signs. A locked replacement is as good as done.
+    pub(super) fn check_took_over(&self, key: &Credential) -> Result<(), Error> {
+        let directory = &self.shared.account.directory;
+        let is_locked = || directory.locked_steps().any(|step| step.handover.replaces_recovery_key());
+        match directory.is_admitted(key) || is_locked() {
+            true => Ok(()),
+            false => Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string())),
+        }
     }
 
     pub(super) fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {

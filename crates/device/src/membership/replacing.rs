@@ -116,7 +116,10 @@ impl Membership {
         let user = self.identity().user();
         let is_listed = groups.is_empty()
             && asked.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user)).is_answered();
-        is_listed.then(|| asked.finish(&self.shared.account))
+        is_listed.then(|| {
+            self.check_took_over(&asked.handover.signer)?;
+            asked.finish(&self.shared.account)
+        })
     }
 
     pub(super) fn advance_replacing(&mut self, host: &mut dyn Host) {

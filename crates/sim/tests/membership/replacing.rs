@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rand::SeedableRng;
-use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, Host, RecoveryKey};
+use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, Host, RecoveryKey, Revoking};
 use tessellate_group::Mail;
 use tessellate_sim::{Dev, Fate, Message, World, keys_mail, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
@@ -409,4 +409,45 @@ fn a_backup_does_not_revive_a_replacement_that_was_refused() {
     lose(&mut world, laptop, found);
     world.start(backup);
     assert!(world.await_outcome(backup, change).is_err(), "the backup has revived it");
+}
+
+/// Returns a device that the old key has recovered, the lost one, and the key of the replacement that it never sent.
+fn with_a_key_that_never_took_over() -> (World, Dev, Dev, RecoveryKey) {
+    let (mut world, laptop, group, old) = with_a_diary();
+    let (new, _) = replace(&mut world, laptop, &old).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    let found = world.add_device(Enrolment::Recover(old));
+    world.await_key(found, group, "diary");
+    world.await_accounts(&[found]);
+    (world, found, laptop, new)
+}
+
+#[test]
+fn a_key_that_never_took_over_is_refused_and_holds_up_no_sync() {
+    let (mut world, found, laptop, new) = with_a_key_that_never_took_over();
+    assert!(resume_recovery(&mut world, found, &new).is_err());
+    world.isolate(found);
+    let (lost, how) = (world.device_id(laptop), Revoking { keep: Vec::new(), recovery_key: Some(new.clone()) });
+    let revocation = world.act(found, |core| core.with_membership(|membership, host| membership.revoke_device_with(host, lost, &how)));
+    let (_, replacement) = replace(&mut world, found, &new).unwrap();
+    world.heal();
+    for change in [revocation.unwrap(), replacement] {
+        assert!(world.await_outcome(found, change).is_err());
+    }
+    world.await_accounts(&[found]);
+}
+
+/// A known issue: relays take a lock that they have endorsed whenever it comes.
+#[test]
+#[should_panic(expected = "the recovered device is thrown out")]
+fn a_lock_that_is_sent_late_disowns_no_device_that_was_recovered_meanwhile() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, is_lock);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "diary");
+    world.start(laptop);
+    world.run_for(seconds(60));
+    let standing = world.device(found).membership().standing();
+    assert_eq!(standing, DeviceStanding::Active, "the recovered device is thrown out");
 }

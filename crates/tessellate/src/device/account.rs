@@ -237,6 +237,7 @@ impl Service {
             let standing = client.standing()?;
             ensure!(standing != DeviceStanding::Revoked, REVOKED);
             if !standing.is_turned_down() {
+                client.check_key_took_over(key)?;
                 return print_unless_failed(synced, || output::line(client.user()));
             }
             is_of_use = false;
