@@ -228,7 +228,8 @@ impl Group {
             Some(Status::Forked) => Err(membership::Error::Forked.into()),
             // Its search for a way in would never end.
             Some(Status::Creating | Status::Joining | Status::Removed)
-                if !device.membership().is_in_step(self.id) && device.membership().standing().is_turned_down() =>
+                if !device.membership().is_in_step(self.id)
+                    && device.membership().standing().is_turned_down() =>
             {
                 Err(Error::TurnedDown(device.membership().standing()))
             }

@@ -427,8 +427,11 @@ fn a_key_that_never_took_over_is_refused_and_holds_up_no_sync() {
     let (mut world, found, laptop, new) = with_a_key_that_never_took_over();
     assert!(resume_recovery(&mut world, found, &new).is_err());
     world.isolate(found);
-    let (lost, how) = (world.device_id(laptop), Revoking { keep: Vec::new(), recovery_key: Some(new.clone()) });
-    let revocation = world.act(found, |core| core.with_membership(|membership, host| membership.revoke_device_with(host, lost, &how)));
+    let (lost, how) =
+        (world.device_id(laptop), Revoking { keep: Vec::new(), recovery_key: Some(new.clone()) });
+    let revocation = world.act(found, |core| {
+        core.with_membership(|membership, host| membership.revoke_device_with(host, lost, &how))
+    });
     let (_, replacement) = replace(&mut world, found, &new).unwrap();
     world.heal();
     for change in [revocation.unwrap(), replacement] {
