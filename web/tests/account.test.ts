@@ -1,6 +1,7 @@
 // A user's devices and name, as the app shows them. Each test carries on from the one before.
 
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import { after, test } from 'node:test';
 
 import type { Page } from 'playwright-core';
@@ -99,6 +100,11 @@ test('so does a board that was made offline with that code, which is not saved',
   line.mend();
   await sees(other, /That device code was used already\. This is your last copy/);
   await sees(other, 'Not saved');
+  const [download] = await Promise.all([
+    other.waitForEvent('download'),
+    button(other, 'Download my copy').click(),
+  ]);
+  assert.match(readFileSync(await download.path(), 'utf8'), /"notes": "Mine/);
   await other.close();
 });
 
