@@ -338,6 +338,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
+- **Partly open:** [Where only one relay could store, two kinds of edit were not passed on](bugs/one-storing-relay-hides-edits.md)
 - [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)
 - [A change waited 40 s at the second relay that sat on it](bugs/change-waits-at-a-second-relay.md)

@@ -19,3 +19,6 @@ Relays, committers and the author now drop a rejoin that is outdated, and a comm
 Each rotation still costs a rejoin for every other running copy, so copies that keep rotating can spend the allowance, as any other changes can.
 
 **Test.** `five_running_copies_that_all_rotate_come_to_rest_within_a_minute`, in `crates/sim/tests/membership/copies.rs`.
+
+**Copies that await each rotation.** A model tester showed on the command line that five copies still stall if each asks for its next rotation only when the last has ended. We had called this fixed on a script that asks for all at once.
+`five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute` is expected to fail.

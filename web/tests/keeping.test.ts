@@ -138,6 +138,25 @@ test('a dropped drawing’s image that has no file is a placeholder for both', a
   await agree(both);
 });
 
+test('a pasted image that has no file is left out, with a message', async () => {
+  const box = { x: 0, y: 0, width: 90, height: 90 };
+  const elements = [
+    { id: 'image', type: 'image', fileId: 'lost', ...box },
+    { id: 'box', type: 'rectangle', ...box },
+  ];
+  await ada.page.mouse.click(...AT);
+  await ada.page.evaluate(
+    (text) => {
+      const clipboardData = new DataTransfer();
+      clipboardData.setData('text/plain', text);
+      document.activeElement?.dispatchEvent(new ClipboardEvent('paste', { clipboardData, bubbles: true }));
+    },
+    JSON.stringify({ type: 'excalidraw/clipboard', elements }),
+  );
+  await ada.sees(/copied before it had loaded/);
+  await bo.seesShapes(['rectangle']);
+});
+
 test('refused edits stay on offer when their author may edit again, to be saved or discarded', async () => {
   const makeBo = async (label: string) => {
     await ada.click('Share');

@@ -350,7 +350,7 @@ impl Outbox {
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
         let (window, barrier) = (self.window(topic), self.barrier(&core.context.link, topic));
-        let can_save = core.context.link.reachable().len() >= SAVED_RELAYS;
+        let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
         queue.drop_settled(&mut core.context, &mut self.awaited);

@@ -168,3 +168,17 @@ fn a_relay_that_is_full_again_is_left_again() {
         world.run_for(Duration::from_secs(5));
     }
 }
+
+#[test]
+fn a_writer_that_restarts_is_still_seen_at_the_one_relay_that_has_room() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (1..5).for_each(|seat| set_full(&mut world, seat, group, true));
+    for key in ["first", "second"] {
+        world.set(ann, group, key, "1");
+        let is_seen = |world: &mut World| world.board(bob, group).contains_key(key);
+        assert!(world.run_within(Duration::from_secs(8), is_seen), "the {key} edit stayed unseen");
+        world.restart(ann);
+        world.open(ann, group);
+    }
+}

@@ -11,7 +11,7 @@ use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
 
 use crate::office::{ALL, Fault, Office};
-use crate::{cut_from_peers, meter, move_to, relay_of};
+use crate::{cut_from_peers, meter, move_to, relay_of, team};
 
 #[test]
 fn after_all_relays_were_gone() {
@@ -315,4 +315,35 @@ fn nobody_comes_home_to_a_node_that_has_yet_to_recover_its_groups() {
     }
     office.world.stop_tampering();
     office.world.run_until("it is home", |world| relay_of(world, native) == Some(relay(0)));
+}
+
+/// A known issue: the edit waits until its blob is saved.
+#[test]
+#[should_panic(expected = "the later edit stayed unseen")]
+fn one_relay_passes_on_edits_behind_a_large_one() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (1..5).for_each(|seat| world.kill(relay(seat)));
+    world.set(ann, group, "large", &"x".repeat(100_000));
+    world.set(ann, group, "later", "1");
+    let is_seen = |world: &mut World| world.board(bob, group).contains_key("later");
+    assert!(world.run_within(Duration::from_secs(20), is_seen), "the later edit stayed unseen");
+}
+
+/// A known issue: other relays' word queues behind the board's edits, and the typist seals nothing without it.
+#[test]
+#[should_panic(expected = "a key stayed unseen")]
+fn a_typist_whose_downlink_is_full_is_seen_promptly() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.narrow(ann, 256, 256);
+    for key in 0..150_u32 {
+        world.set(ann, group, &key.to_string(), "1");
+        for _ in 0..4 {
+            world.set(bob, group, "flood", &"x".repeat(2_000));
+            world.run_for(ms(50));
+        }
+        let is_seen = |key: u32| world.board(bob, group).contains_key(&key.to_string());
+        assert!(key.checked_sub(15).is_none_or(is_seen), "a key stayed unseen for 3 s");
+    }
 }

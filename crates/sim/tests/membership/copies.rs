@@ -416,3 +416,24 @@ fn five_running_copies_that_all_rotate_come_to_rest_within_a_minute() {
         |world: &mut World| copies.iter().all(|copy| world.device(*copy).membership().is_settled(group));
     assert!(world.run_within(seconds(60), is_at_rest), "the rotations still wait");
 }
+
+/// An open bug. Only rotations that wait in a row share an epoch, so each of these costs the other copies a rejoin.
+#[test]
+#[should_panic(expected = "the rotations still wait")]
+fn five_running_copies_that_await_each_rotation_come_to_rest_within_a_minute() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let mut copies = [(); 5].map(|()| (world.copy_device(bob), Vec::new()));
+    world.destroy(bob);
+    world.run_for(seconds(3));
+    let is_at_rest = world.run_within(seconds(60), |world| {
+        for (copy, asked) in &mut copies {
+            if asked.len() < 3 && asked.iter().all(|change| world.outcome(*copy, *change).is_some()) {
+                asked.push(world.change(*copy, group, Change::Rotate));
+            }
+        }
+        copies.iter().all(|(copy, _)| world.device(*copy).membership().is_settled(group))
+    });
+    assert!(is_at_rest, "the rotations still wait");
+}

@@ -9,7 +9,7 @@ import { newVisit } from '../board/visits';
 import { bindCursors } from './cursors';
 import { handleDrop } from './drop';
 import { bindErasing } from './erasing';
-import { admitImage, bindImages } from './images';
+import { admitImage, bindImages, leaveOutPlaceholders } from './images';
 import { bindPointer } from './pointer';
 import { ShapeBinding } from './shapes';
 import { bindUndo } from './undo';
@@ -67,6 +67,13 @@ export const Whiteboard = memo(function Whiteboard({
     (after, before) => binding.current?.copies.note(after, before),
     [],
   );
+  const checkPaste = useCallback<NonNullable<ExcalidrawProps['onPaste']>>(
+    (pasted) => {
+      if (api) leaveOutPlaceholders(api, provider.doc, pasted);
+      return pasted.elements?.length !== 0;
+    },
+    [api, provider],
+  );
   const drop = (event: DragEvent) => {
     if (!api) return;
     setDrops((count) => count + 1);
@@ -87,6 +94,7 @@ export const Whiteboard = memo(function Whiteboard({
         onChange={noteLoaded}
         onPointerUpdate={showPointer}
         onDuplicate={noteDuplicates}
+        onPaste={checkPaste}
         generateIdForFile={generateIdForFile}
         name={title}
         viewModeEnabled={!writable}

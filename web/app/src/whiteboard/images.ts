@@ -3,6 +3,7 @@
 // may be freed before the new shape arrives.
 
 import { CaptureUpdateAction, getDataURL } from '@excalidraw/excalidraw';
+import type { ClipboardData } from '@excalidraw/excalidraw/clipboard';
 import type { ExcalidrawImageElement } from '@excalidraw/excalidraw/element/types';
 import type { BinaryFileData, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
 import { toHexString } from 'lib0/buffer';
@@ -64,6 +65,17 @@ export function isBeingStored(
   if (doc.getMap('shapes').has(id)) return false;
   const isHeld = () => storedImages(doc).some(([, { file, heldBy }]) => file === fileId && heldBy === visit);
   return !fileId || ((fileId in api.getFiles() || filesEverIn(doc).has(fileId)) && !isHeld());
+}
+
+/** An image that was copied before it had loaded brings no file, and this board may not have it either. */
+export function leaveOutPlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, pasted: ClipboardData): void {
+  const [files, stored] = [{ ...api.getFiles(), ...pasted.files }, imagesIn(doc)];
+  const whole = pasted.elements?.filter(
+    (one) => one.type !== 'image' || !one.fileId || one.fileId in files || stored.has(one.fileId),
+  );
+  if (!whole || whole.length === pasted.elements?.length) return;
+  pasted.elements = whole;
+  api.updateScene({ appState: { errorMessage: 'An image was copied before it had loaded, so it was left out.' } });
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */

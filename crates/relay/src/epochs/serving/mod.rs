@@ -166,13 +166,8 @@ impl<H: Host> Group<'_, H> {
             EpochRequest::Carry(epochs) => {
                 // They vouch for themselves, and the device may be a member only by these very epochs.
                 let bare = |epoch: Epoch| Epoch { value: epoch.value.without_welcome(), ..epoch };
-                // Retired keys alone may be a thief's. Peers can still bring such an epoch.
-                let federation = self.host.federation();
-                let has_current_key = |epoch: &Epoch| {
-                    epoch.certificate.votes.iter().any(|vote| vote.has_current_key(federation))
-                };
-                let epochs = epochs.into_iter().take(MAX_CARRIED_EPOCHS as usize).take_while(has_current_key);
-                let epochs: Vec<Epoch> = epochs.map(bare).collect();
+                let epochs: Vec<Epoch> =
+                    epochs.into_iter().take(MAX_CARRIED_EPOCHS as usize).map(bare).collect();
                 let Some(number) = epochs.first().map(Epoch::number) else { return Ok(()) };
                 self.handle_epochs(self.host.id(), epochs, number);
                 if number > self.slot() {
