@@ -5,7 +5,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 
 | | Entry | State |
 |---|---|---|
-| 1 | Devices end a run without saved edits | [The lab miscounted](bugs/lab-counts-only-events.md). Its seed has not been run again since the lab was mended. |
+| 1 | Devices end a run without saved edits | [The lab miscounted](bugs/lab-counts-only-events.md). Two runs of its seed since were void, so that is unconfirmed. |
 | 2, 3 | Moves destroy a shard, and `--wait` passes too soon | [Fixed](bugs/ops-k2-three-moves.md) |
 | 4 | Two users confirm a wrong snapshot | [Open](bugs/wrong-snapshot-destroys-history.md) |
 | 5 | Work is not sent again after a restore of all five | [Fixed](bugs/ops-k5-restore-all-five.md), but for what only viewers hold |
@@ -17,7 +17,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 11 to 14 | "Synced" without a saved edit | [Fixed](bugs/member-k12-synced-without-edit.md) where four sound relays answer |
 | 15 | A removed writer's edit appears minutes later | [Not reproduced](bugs/pending-edit-appears-at-a-second-removal.md) |
 | 16 | Older wrong answers without a proved cause | Not reproduced. The 2,000 differential histories have not been repeated. |
-| 17, 18, 23 | Overload does not end | Open. They have not been run on real processes again. |
+| 17, 18, 23 | Overload does not end | [Open](bugs/full-lines-stay-full.md). 17 and 18 show on real processes, and 23 has not been run there. |
 | 19 | Single commands never trim | [Fixed](bugs/data-orphan-snapshots.md) |
 | 20 | A member stops changes by proposing twice | [Fixed](bugs/member-proposes-twice.md) |
 | 21 | One relay fills the others | [Open](bugs/one-relay-fills-the-others.md) for disks, and fixed for memory, quotas and the reserve |
@@ -25,8 +25,8 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open. |
 | 25 | Unbounded growth | Partly fixed. Directories and inboxes are [open](bugs/directories-only-grow.md). |
 | 26 | Smaller hangs | [See below](#the-smaller-hangs) |
-| 27 | A removed device reads at a heal | [Fixed](bugs/removal-meets-a-heal.md) in scripts and in three loads on real processes. The audit's rig has not been run. |
-| 28, 29 | Late and lying relays, and the old key | [Narrowed](bugs/late-relay-serves-a-removed-device.md), and open |
+| 27 | A removed device reads at a heal | [Fixed](bugs/removal-meets-a-heal.md) in scripts, in loads on real processes, and in three of the [rig's heals](rig-beside-other-work.md). |
+| 28, 29 | Late and lying relays, and the old key | Fixed for [a relay that is up to 2 s late](bugs/late-relay-serves-a-removed-device.md), and for [a liar](bugs/liar-keeps-a-sender-on-the-old-key.md) but for a few seconds |
 | 30 | A revoked device gets a seat in a race | [Fixed](bugs/liar-seats-a-revoked-device.md) for a liar with a colluder. The race itself, and a liar beside two relays that have not heard, cannot hold. |
 | 31 | A thief's seat from before the upgrade | [Fixed](bugs/restart-in-migration-leaves-a-thiefs-seat.md) |
 | 32 | One lying relay forks a group | [Fixed](bugs/one-liar-can-fork-a-group.md) for a colluding member. The rest cannot hold. |
@@ -34,7 +34,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 34 | A thief's powers | Its refused revocation no longer wins in a group. It can no longer keep a recovered device waiting by spending the allowance. The rest cannot hold. |
 | 35, 36 | Links, and delays by one member or relay | [Open](bugs/limits-of-seats-and-links.md) for members. A relay can no longer hide closed boards. |
 | 37 | Admission and clocks | Tokens that name no user are [open](bugs/one-token-admits-any-number.md). A lone node's date cannot hold. There has still been no outside audit. |
-| 38 to 40, 43, 45 | Stalls past 3 s | Open, some shorter in the simulator |
+| 38 to 40, 43, 45 | Stalls past 3 s | Open. [Two causes](bugs/a-second-cut-stalls-editors.md) of 38 are fixed. |
 | 41 | The whole peak | A gap in the evidence, which remains. The README says what was run. |
 | 42 | A key rotation stalls editors | The node is out for 0.85 s in place of 2.5. The stall itself was not reproduced. |
 | 44 | Four full disks | [Fixed](bugs/four-full-disks-hide-edits.md) in the simulator |

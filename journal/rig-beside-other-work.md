@@ -8,6 +8,7 @@ These runs were played while compilers kept the machine's other 16 processors bu
 | b09d033 | The heals, starved and at full speed | No leak in either. |
 | b09d033 | `--trim --seed 301` | One node never became level after a drain, so `status --wait` failed at it and its four peers. |
 | b09d033 | `--more --fragile --seed 302`, starved and at full speed | Every other rule holds. |
+| 1cdb592 | The heals | No leak. |
 
 Waits that were the same at both speeds came from the product's own timers, and each could then be scripted:
 
@@ -16,3 +17,6 @@ Waits that were the same at both speeds came from the product's own timers, and 
 - [Four full disks](bugs/four-full-disks-hide-edits.md) hid edits for as long as they were full.
 
 The last two had been called fixed, or nearly so, on scripts that played one fault in a fresh world. Both need what a device remembers from the fault before.
+
+At 1cdb592, with those three fixed, editors that were left with two relays stalled for 2.9 to 5.3 s, where b09d033 had 5.5 to 14.8. The machine was also quieter, so that proves little.
+With one relay, edits took 2.2 to 4.3 s to be seen in four cuts, and 10 s in the two others. Those two are untraced.

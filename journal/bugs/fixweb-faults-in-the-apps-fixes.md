@@ -14,7 +14,7 @@ A later model tester showed that the first two fixes were incomplete. Their test
 |---|---|---|
 | The same Undo was made offline, and the page reloaded. The words were erased for everyone once the line returned. | The ids were stored together with the deletions, and so only while all was saved. | Ids are stored at once, and deletions when they are saved. |
 | The original was erased while the duplicate waited. The duplicate was then saved without a picture. | Once the file's entry had gone, the shape looked like a dropped drawing's image that never had one. | The page remembers which files the board has had. It takes the duplicate back, and says so. |
-| A third tester pasted such a placeholder into another board, or after a reload. | That page had never seen the file. | A paste leaves out images that have no file, and says so. A picture that was cut before it had loaded is still gone once its attachment is freed, as a deleted one is. |
+| A third tester pasted such a placeholder into another board, or after a reload. | That page had never seen the file. | A paste of an image that has no file is refused. Leaving out only that image lost the message, which Excalidraw's paste overwrites. A picture that was cut before it had loaded is still gone once its attachment is freed, as a deleted one is. |
 
 The first tester also modelled 18,000 histories of Undo, of which six lost letters. The shortest was the third row, and nobody has read the others or repeated the model since.
 

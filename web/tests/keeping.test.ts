@@ -138,12 +138,8 @@ test('a dropped drawing’s image that has no file is a placeholder for both', a
   await agree(both);
 });
 
-test('a pasted image that has no file is left out, with a message', async () => {
-  const box = { x: 0, y: 0, width: 90, height: 90 };
-  const elements = [
-    { id: 'image', type: 'image', fileId: 'lost', ...box },
-    { id: 'box', type: 'rectangle', ...box },
-  ];
+test('a pasted image that has no file is refused', async () => {
+  const elements = [{ id: 'image', type: 'image', fileId: 'lost', x: 0, y: 0, width: 90, height: 90 }];
   await ada.page.mouse.click(...AT);
   await ada.page.evaluate(
     (text) => {
@@ -154,7 +150,8 @@ test('a pasted image that has no file is left out, with a message', async () => 
     JSON.stringify({ type: 'excalidraw/clipboard', elements }),
   );
   await ada.sees(/copied before it had loaded/);
-  await bo.seesShapes(['rectangle']);
+  await ada.seesShapes([]);
+  await press(ada, 'Escape');
 });
 
 test('refused edits stay on offer when their author may edit again, to be saved or discarded', async () => {

@@ -68,14 +68,11 @@ export function isBeingStored(
 }
 
 /** An image that was copied before it had loaded brings no file, and this board may not have it either. */
-export function leaveOutPlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, pasted: ClipboardData): void {
+export function refusePlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, pasted: ClipboardData): void {
   const [files, stored] = [{ ...api.getFiles(), ...pasted.files }, imagesIn(doc)];
-  const whole = pasted.elements?.filter(
-    (one) => one.type !== 'image' || !one.fileId || one.fileId in files || stored.has(one.fileId),
-  );
-  if (!whole || whole.length === pasted.elements?.length) return;
-  pasted.elements = whole;
-  api.updateScene({ appState: { errorMessage: 'An image was copied before it had loaded, so it was left out.' } });
+  const isLost = (file: string | null) => !!file && !(file in files) && !stored.has(file);
+  if (pasted.elements?.some((one) => one.type === 'image' && isLost(one.fileId)))
+    pasted.errorMessage = 'An image was copied before it had loaded, so it cannot be pasted.';
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
