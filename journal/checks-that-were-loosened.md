@@ -51,3 +51,14 @@ These were read, and not run again.
 | No browser test of truncated updates | The reader is shared, and `an_update_cut_short_anywhere_is_refused_and_changes_nothing` tests it natively. |
 | No bound on viewers at a gateway that is short of time | `overload.rs` holds a starved node's own viewer to 1 s. |
 | No test of a stalled thread that writes to sockets, or of floods on real trunks | Still a gap. `crates/node/tests/trunks.rs` has a long turn and a backlog, and the rest is tested only on cores. |
+
+## Doubts that remain
+
+A second model reviewed the rows of "What cannot hold", and found that these reasons do not cover their whole row.
+
+| Row | What a better design might do |
+|---|---|
+| One signer has lost its disk, and the other passes the edit on late. | The wiped relay could say that it was filled in without the fifth, and the sync could wait for that one. The reason holds for a liar. |
+| An attachment that nobody has made | An id with its author's signature would show that it is made up. |
+| A revocation that two relays hear late | A new group's seats could wait as long as an old group's do. |
+| A thief spends the allowance, and a newly linked device waits. | Allowances could be for each device. |

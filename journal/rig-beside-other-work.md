@@ -9,6 +9,7 @@ These runs were played while compilers kept the machine's other 16 processors bu
 | b09d033 | `--trim --seed 301` | One node never became level after a drain, so `status --wait` failed at it and its four peers. |
 | b09d033 | `--more --fragile --seed 302`, starved and at full speed | Every other rule holds. |
 | 1cdb592 | The heals | No leak. |
+| 1cdb592 | `--trim --seed 301` | It got past the drain. After the last fault, [two starved nodes did not become level](bugs/starved-node-never-level.md), and the machines gave up waiting for each other. |
 
 Waits that were the same at both speeds came from the product's own timers, and each could then be scripted:
 
