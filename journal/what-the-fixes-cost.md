@@ -12,4 +12,18 @@ The workload has 10,371 devices and 21,000 edits a second. No run was void or ha
 
 The first three differ by less than their spread. The longest stall was higher in each pair, which three runs do not settle, and we did not look for a cause. Relays made about 1.5% more signatures and checks.
 
+We timed 860a7dc in the same way, after the fixes that followed. Again no run was void or had a violation.
+
+| | 6dba9c2 | 860a7dc |
+|---|---|---|
+| Saved, p99 beyond the links' delays, ms | 44.5, 41.5, 40.7 | 47.6, 46.9, 51.7 |
+| Seen, p99 beyond the links' delays, ms | 33.8, 30.3, 30.9 | 40.7, 36.9, 42.8 |
+| Relay CPU for each edit, µs | 172, 164, 159 | 177, 170, 185 |
+| A change's outcome, median, ms | 606, 602, 598 | 668, 668, 672 |
+| The same, p99, ms | 864, 877, 864 | 983, 987, 991 |
+| Longest stall, ms | 365, 290, 359 | 355, 327, 381 |
+
+The edits' tails and the changes' waits are now outside the spread, and relay CPU is higher in each pair. The medians of edits differ by under 2 ms.
+A change waits for assents, which is one more round between relays. We did not look for what lengthens the edits' tails.
+
 The workload has no faults and uses the Rust SDK, so it says nothing of the npm package or of the costs under faults that the changelog lists.
