@@ -279,6 +279,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Relays forgot a committed epoch until a member came back](bugs/record-committed-epoch-forgotten-in-crash.md)
 - [A removed writer's edit was shown after the news of the removal](bugs/gathered-edit-shown-after-a-removal.md)
 - [A lying relay kept its devices on the old key](bugs/liar-keeps-a-sender-on-the-old-key.md)
+- [A typist whose downlink was full was not seen for up to 13 s](bugs/full-downlink-holds-keystrokes.md)
 - [A device that had long been offline dialled only its nearest relay](bugs/offline-device-dials-only-the-nearest.md)
 - [A device said late that it was cut off](bugs/cut-off-said-late.md)
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)

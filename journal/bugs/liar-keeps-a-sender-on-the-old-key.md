@@ -38,6 +38,4 @@ A liar can keep back a witness from just before the removal, and so collect the 
 
 **Tests.** `crates/sim/tests/edits/old_keys.rs`.
 
-**Open: the hold stalls a typist whose downlink is full.** A model tester sent a quarter more edits than a line of 256 kbit/s carries. Its user's keys then took up to 13 s to be seen, and 0.1 s before this fix. With every disk taking 3 s a write, they take 4.2 s in place of 0.9.
-Witnesses queue behind live edits, and the long hold assumes that the edits would wait on their way up anyway. We kept the hold, since it costs time where the old bug leaked edits. Letting a witness overtake that queue has not been tried.
-`a_typist_whose_downlink_is_full_is_seen_promptly` is expected to fail.
+The hold then [stalled typists whose downlinks were full](full-downlink-holds-keystrokes.md).

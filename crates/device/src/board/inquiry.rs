@@ -20,6 +20,7 @@ use crate::agenda::doubled;
 use crate::context::Context;
 use crate::membership::Host;
 use crate::reading::cursor::Cursor;
+use crate::reading::feed::Feed;
 
 /// An answer is of use only once the device has read as far, and by then newer ones may have come.
 const MAX_ANSWERS: usize = 32;
@@ -79,6 +80,15 @@ impl Inquiry {
             self.answers.push_front((witness.relay, witness.statement.heads.clone()));
         }
         true
+    }
+
+    /// Whether the own relay's last answer names records that still wait for room on the line.
+    pub fn has_overtaken_records<S: Store>(&self, context: &mut Context<S>, feed: &Feed) -> bool {
+        let own = self.answers.iter().find(|(relay, _)| Some(*relay) == context.relay());
+        own.zip(self.asked_at).is_some_and(|((_, heads), asked_at)| {
+            feed.cursor.distance_to(heads) > 0
+                && !context.is_due(feed.topic, context.allowing_for_bulk(asked_at))
+        })
     }
 
     /// How many of the records that the device has read of the log are shown to be at two relays.

@@ -127,7 +127,8 @@ impl Premises {
             return None;
         };
         // Witnesses would name records that the device has yet to read. Earlier questions may have gone with a session.
-        if !feed.is_caught_up() {
+        let has_overtaken = |inquiry: &Inquiry| inquiry.has_overtaken_records(context, feed);
+        if !feed.is_caught_up() || self.inquiry.as_deref().is_some_and(has_overtaken) {
             (self.delay, self.asked) = (None, self.held);
             return None;
         }

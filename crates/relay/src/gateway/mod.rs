@@ -5,6 +5,7 @@ mod backlogs;
 mod brake;
 mod dates;
 mod fan_out;
+mod line;
 mod lobby;
 mod outlook;
 mod pages;

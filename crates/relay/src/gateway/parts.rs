@@ -36,9 +36,14 @@ impl Parts {
             || parts.as_ref().is_some_and(|parts| parts.sender.has_unsent(topic))
     }
 
+    /// Whether bulk waits, and its parts find the link full of other frames.
+    pub fn is_crowded_out(&self) -> bool {
+        self.sender.is_backed_up() && self.sender.unsent_bytes() > 0
+    }
+
     /// Writes a frame that nothing overtakes.
-    pub fn write(&mut self, cx: &mut Context, id: SessionId, frame: Bytes) -> usize {
-        if self.sender.must_cut(frame.len(), cx.now()) {
+    pub fn write(&mut self, cx: &mut Context, id: SessionId, frame: Bytes, is_probe: bool) -> usize {
+        if is_probe || self.sender.must_cut(frame.len(), cx.now()) {
             return self.sender.cut(frame, cx.now()).into_iter().map(|part| write_part(cx, id, part)).sum();
         }
         output(cx, id, frame)

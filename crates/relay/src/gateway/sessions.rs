@@ -13,10 +13,11 @@ use tessellate_wire::budget::Budget;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
-use tessellate_wire::parts::{Took, WHOLE_BYTES};
+use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::{DeviceId, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
 
+use super::line::Line;
 use super::parts::{Parts, output};
 use super::slab::Slab;
 use super::timers::{LAZY_WAIT, READING_MEMORY};
@@ -62,6 +63,7 @@ pub struct Session {
     /// The last write that had live records. Cursors put no edit off.
     live_written_at: Time,
     has_live: bool,
+    line: Line,
     pub stage: Stage,
     pub heard_at: Time,
     /// At most so much of what it has yet to read is answers.
@@ -127,6 +129,16 @@ impl Session {
 
     pub fn name(&self, id: SessionId) -> u64 {
         id.0 << RESTART_BITS | u64::from(self.restarts)
+    }
+
+    /// Whether live records must wait for room on the line, so that answers can overtake them.
+    fn holds_back(&mut self, topic: Topic, bytes: usize, now: Time) -> bool {
+        (bytes <= ONE_FLIGHT_BYTES && self.line.is_full(self.queued_bytes + bytes, now))
+            || Parts::holds_back(&mut self.parts, topic, bytes, now)
+    }
+
+    fn has_no_room_for_cursors(&self, now: Time) -> bool {
+        self.line.is_full(0, now) || self.parts.as_ref().is_some_and(|parts| parts.is_crowded_out())
     }
 
     fn enqueue(&mut self, message: &Bytes) {
@@ -222,8 +234,11 @@ impl Sessions {
             return false;
         };
         let now = cx.now();
+        if matches!(pace, Pace::Droppable { .. }) && session.has_no_room_for_cursors(now) {
+            return false;
+        }
         self.unsummed_bytes += message.len();
-        let topic = topic.filter(|topic| Parts::holds_back(&mut session.parts, *topic, message.len(), now));
+        let topic = topic.filter(|topic| session.holds_back(*topic, message.len(), now));
         if topic.is_some() || (pace == Pace::Bulk && message.len() > WHOLE_BYTES) {
             if session.unsent_bulk() > max_backlog {
                 return false;
@@ -259,8 +274,9 @@ impl Sessions {
     }
 
     pub fn handle_took(&mut self, cx: &mut Context, id: SessionId, took: Took) {
-        let Some(Session { parts: Some(parts), due, .. }) = self.open.get_mut(id) else { return };
+        let Some(Session { parts: Some(parts), due, line, .. }) = self.open.get_mut(id) else { return };
         parts.sender.handle_took(took, cx.now());
+        line.handle_took(&parts.sender, cx.now());
         if parts.sender.unsent_bytes() > 0 && due.replace(cx.now()) != Some(cx.now()) {
             self.ready.push(id);
         }
@@ -331,8 +347,13 @@ fn write_queued(cx: &mut Context, id: SessionId, session: &mut Session, joined: 
     if std::mem::take(&mut session.has_live) {
         session.live_written_at = cx.now();
     }
-    session.unwritten += match frame.len() {
-        ..=WHOLE_BYTES => output(cx, id, frame),
-        _ => session.parts.get_or_insert_default().write(cx, id, frame),
-    };
+    let is_probe = session.line.note_frame(frame.len(), cx.now());
+    if frame.len() <= WHOLE_BYTES && !is_probe {
+        return session.unwritten += output(cx, id, frame);
+    }
+    let parts = session.parts.get_or_insert_default();
+    session.unwritten += parts.write(cx, id, frame, is_probe);
+    if is_probe {
+        session.line.note_probe(&parts.sender);
+    }
 }

@@ -10,6 +10,10 @@ pub const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 /// A message that nobody waits for is written, if it has found no frame to share.
 pub const LAZY_WAIT: Duration = Duration::from_secs(1);
+/// A device's line needs this long for what is on it: live records wait as bulk, and cursors are dropped.
+pub const LINE_QUEUE: Duration = Duration::from_secs(1);
+/// After a line's rate was last seen: it is taken for a narrow one again.
+pub const LINE_RATE_HOLDS: Duration = Duration::from_secs(3);
 /// What a device has read counts half as much.
 pub const READING_MEMORY: Duration = Duration::from_millis(250);
 /// A quiet session is no longer told when relays come and go. It learns that from its next pong.

@@ -29,6 +29,11 @@ impl WhenSynced {
         self.uncommitted.push((to, lane, message, haste));
     }
 
+    /// For a message that was made together with these, but vouches for nothing on the disk.
+    pub fn pass(&mut self, to: NodeId, lane: Lane, message: PeerMessage, haste: Haste) {
+        self.committed.push_front((self.synced, (to, lane, message, haste)));
+    }
+
     pub fn ask_for_sync(&mut self, haste: Haste) {
         self.haste = self.haste.max(Some(haste));
     }

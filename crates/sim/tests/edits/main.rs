@@ -7,6 +7,7 @@ mod crowds;
 mod evidence;
 mod failing_over;
 mod full_disks;
+mod full_downlinks;
 mod full_networks;
 mod gestures;
 mod guests;

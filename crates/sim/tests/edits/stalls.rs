@@ -329,21 +329,3 @@ fn one_relay_passes_on_edits_behind_a_large_one() {
     let is_seen = |world: &mut World| world.board(bob, group).contains_key("later");
     assert!(world.run_within(Duration::from_secs(20), is_seen), "the later edit stayed unseen");
 }
-
-/// A known issue: other relays' word queues behind the board's edits, and the typist seals nothing without it.
-#[test]
-#[should_panic(expected = "a key stayed unseen")]
-fn a_typist_whose_downlink_is_full_is_seen_promptly() {
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    world.narrow(ann, 256, 256);
-    for key in 0..150_u32 {
-        world.set(ann, group, &key.to_string(), "1");
-        for _ in 0..4 {
-            world.set(bob, group, "flood", &"x".repeat(2_000));
-            world.run_for(ms(50));
-        }
-        let is_seen = |key: u32| world.board(bob, group).contains_key(&key.to_string());
-        assert!(key.checked_sub(15).is_none_or(is_seen), "a key stayed unseen for 3 s");
-    }
-}

@@ -122,6 +122,16 @@ impl Sender {
         self.waiting.iter().chain(&self.begun).map(|bulk| bulk.rest.len()).sum()
     }
 
+    /// Of all parts so far.
+    pub fn sent_bytes(&self) -> u64 {
+        self.window.sent
+    }
+
+    /// Those of them that are acknowledged.
+    pub fn taken_bytes(&self) -> u64 {
+        self.window.taken
+    }
+
     /// Whether a message of the topic has yet to leave whole.
     pub fn has_unsent(&self, topic: Topic) -> bool {
         self.begun.iter().any(|bulk| bulk.topic == Some(topic)) || self.has_waiting(topic)

@@ -38,7 +38,13 @@ impl Unsigned {
             let (askers, statements): (Vec<_>, Vec<_>) =
                 some.map(|(to, asker, holds)| ((to, asker), holds)).unzip();
             for ((to, asker), witness) in askers.into_iter().zip(Witness::sign_together(signer, statements)) {
-                when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
+                // It is asked for only to hear of the epoch, and an editor may be waiting.
+                let needs_no_disk = matches!(witness.statement.topic, Topic::Intents(_));
+                let message = PeerMessage::Witness { asker, witness };
+                match needs_no_disk {
+                    true => when_synced.pass(to, Lane::Live, message, haste),
+                    false => when_synced.push_with(to, Lane::Live, message, haste),
+                }
             }
         }
     }
