@@ -43,7 +43,13 @@ impl Routes {
         &mut self.0[usize::from(shard.0)]
     }
 
-    pub fn review(&mut self, cx: &Context, shown: &impl Conditions) -> Review {
+    /// An owner that `is_quiet` may be about to count as silent.
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        shown: &impl Conditions,
+        is_quiet: impl Fn(NodeId) -> bool,
+    ) -> Review {
         let mut review = Review::default();
         for (shard, route) in (0..).map(Shard).zip(&mut self.0) {
             let Some(owner) = route else { continue };
@@ -53,14 +59,16 @@ impl Routes {
                 review.left.insert(std::mem::replace(owner, best));
             }
             let is_lagging = shown(best) == Some(Condition::Impaired);
-            if is_lagging {
+            // All at once, since trying them in turn would take a timeout for each that is down too.
+            let is_in_doubt = is_quiet(best) || best != home && shown(best).is_none();
+            if is_lagging || is_in_doubt {
                 review.to_probe.extend(RelayId::ALL.map(|relay| cx.federation.owner(relay, shard)));
             } else if best != home {
                 review.to_probe.insert(home);
             }
-            review.looks_abroad |= best != home || shown(best) >= Some(Condition::Impaired);
+            review.looks_abroad |= best != home || is_in_doubt || shown(best) >= Some(Condition::Impaired);
             review.is_put_off |=
-                is_lagging && is_short_of_time(cx) || shown(home) == Some(Condition::Avoided);
+                is_in_doubt || is_lagging && is_short_of_time(cx) || shown(home) == Some(Condition::Avoided);
         }
         review
     }
@@ -74,8 +82,8 @@ pub fn choose(cx: &Context, shard: Shard, in_use: Option<NodeId>, shown: &impl C
     }
     let standing = |owner: NodeId| {
         let condition = match shown(owner) {
-            // An owner at home that answers is not left on a guess.
-            None if owner != home && shown(home) != Some(Condition::Silent) => Condition::Useless,
+            // A guess is better only than silence.
+            None if owner != home => Condition::Useless,
             condition => condition.unwrap_or(Condition::Ready),
         };
         let latency = cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX);

@@ -9,7 +9,7 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard};
 
 use super::routes::{Routes, choose};
-use super::timers::OWNER_SILENCE;
+use super::timers::{OWNER_QUIET, OWNER_SILENCE};
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 
@@ -46,6 +46,12 @@ struct Uplink {
     is_silent: bool,
     /// `None` until the owner has said.
     is_lagging: Option<bool>,
+}
+
+impl Uplink {
+    fn is_quiet(&self, cx: &Context) -> bool {
+        !self.is_silent && cx.now() - self.end.heard_at > OWNER_QUIET
+    }
 }
 
 impl Links {
@@ -87,7 +93,8 @@ impl Uplinks {
         if !std::mem::take(&mut self.has_news) {
             return BTreeSet::new();
         }
-        let mut review = self.routes.review(cx, &|owner| self.links.condition(cx, owner));
+        let is_quiet = |owner| self.links.remote.get(&owner).is_some_and(|link| link.is_quiet(cx));
+        let mut review = self.routes.review(cx, &|owner| self.links.condition(cx, owner), is_quiet);
         self.is_put_off = review.is_put_off;
         review.to_probe.remove(&cx.id);
         review.to_probe.into_iter().for_each(|owner| _ = self.links.open(cx, owner));
@@ -151,6 +158,7 @@ impl Uplinks {
         self.has_news |= self.is_put_off || self.links.is_local_lagging;
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame = true;
+            self.has_news |= link.is_quiet(cx);
             if cx.now() - link.end.heard_at > OWNER_SILENCE {
                 self.has_news |= !std::mem::replace(&mut link.is_silent, true);
                 link.end = open(cx);

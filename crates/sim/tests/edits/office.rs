@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_device::EditId;
-use tessellate_sim::{Dev, Place, World, ms, relay};
+use tessellate_sim::{Dev, Place, Setup, World, ms, relay};
 use tessellate_wire::{GroupId, RelayId, Time};
 
 use crate::team;
@@ -22,7 +22,11 @@ pub struct Office {
 
 impl Office {
     pub fn new(seed: u64) -> Office {
-        let mut world = World::new(seed);
+        Office::with(Setup::new(seed))
+    }
+
+    pub fn with(setup: Setup) -> Office {
+        let mut world = World::with(setup);
         let (devices, group) = team(&mut world);
         let mut office = Office { world, group, editors: devices.map(|device| (device, VecDeque::new())) };
         office.longest_stall(3);

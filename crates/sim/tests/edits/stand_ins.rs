@@ -8,6 +8,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
 use tessellate_wire::peer::PeerMessage;
 
+use crate::office::Office;
 use crate::{cut_from_peers, message_to, meter, pin, relay_of, team};
 
 /// What a node that is short of processor time gets round to last.
@@ -127,4 +128,16 @@ fn but_not_while_all_five_lag() {
         meter(&mut world, move |packet| usize::from(message_to(packet, pair[0]) == Some(&ToDevice::Restart)));
     assert!(type_for(&mut world, pair, group, 10) < 3);
     assert!(restarts.get() == 0 && probes.get() > 0);
+}
+
+#[test]
+fn when_a_boards_owner_is_down_at_several_relays_whose_other_nodes_are_up() {
+    for down in [&[0, 1][..], &[0, 1, 3], &[0, 1, 2, 3]] {
+        let mut office = Office::with(Setup { owners: [2; 5], ..Setup::new(0) });
+        for seat in down {
+            office.world.kill(office.world.federation().owner(relay(*seat), office.group.shard()));
+        }
+        let unseen = office.longest_unseen(8);
+        assert!(unseen <= Duration::from_secs(3), "an edit stayed unseen for {unseen:?} without {down:?}");
+    }
 }
