@@ -336,7 +336,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
 - **Open:** [Once the relays' lines are full, they stay full](bugs/full-lines-stay-full.md)
-- **Open:** [A starved node does not get level with a restarted peer](bugs/starved-node-never-level.md)
+- [A starved node was never level while boards were in use](bugs/starved-node-never-level.md)
+- [Gateways tried stand-ins one by one](bugs/stand-ins-tried-one-by-one.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
 - **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)

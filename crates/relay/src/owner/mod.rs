@@ -143,9 +143,8 @@ impl<S: Store> Owner<S> {
     }
 
     fn is_level(&self) -> bool {
-        self.is_repaired()
-            && self.shared.cx.health.is_caught_up
-            && self.follower.is_level(&self.shared.cx.peers)
+        let cx = &self.shared.cx;
+        self.is_repaired() && self.follower.is_level(&cx.peers, self.vitals.owes_until(cx.now()))
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {

@@ -42,6 +42,8 @@ pub const PROMPT: Duration = Duration::from_millis(400);
 pub const SHORT_RETURN: Duration = Duration::from_secs(2);
 /// A starved node tries live work again, since its share may do by now.
 pub const STARVED_FOR: Duration = Duration::from_secs(30);
+/// A node that takes no batches lacks records of this age: it is not level. A routine listing may be an era old.
+pub const LEVEL_WITHIN: Duration = ERA.saturating_mul(3);
 /// Nothing waits any longer for a repair to end, since a lying peer could make it last for ever.
 pub const LONGEST_REPAIR: Duration = Duration::from_secs(60);
 /// A gateway has sent nothing: its sessions are forgotten.

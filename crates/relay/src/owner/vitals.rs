@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessellate_wire::Time;
 use tessellate_wire::peer::Health;
 
-use super::timers::{LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR};
+use super::timers::{LEVEL_WITHIN, LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR};
 use crate::Boot;
 use crate::timers::{LATE, PAUSE, STARVED_WAIT, WIDEST_SPACING};
 
@@ -25,6 +25,8 @@ pub struct Vitals {
     /// It has yet to catch up, and live records have had to wait for what it missed.
     do_batches_wait: bool,
     is_cut_off: bool,
+    /// When it last stopped being caught up, or could not even pull.
+    interrupted_at: Time,
     wait: Duration,
     /// Of the turns since the last tick. A wait counts only if every one of them had it.
     least_wait: Duration,
@@ -69,6 +71,7 @@ impl Vitals {
             has_gaps: stage != Stage::CaughtUp,
             do_batches_wait: false,
             is_cut_off: false,
+            interrupted_at: now,
             wait: Duration::ZERO,
             least_wait: Duration::ZERO,
             last_wait: Duration::ZERO,
@@ -90,6 +93,12 @@ impl Vitals {
         self.has_gaps || self.is_cut_off || self.do_batches_wait || self.wait >= Health::LONG_WAIT
     }
 
+    /// It is level only with all that its peers held at this time. A node that lives on pulls is always a little behind.
+    pub fn owes_until(&self, now: Time) -> Time {
+        let recently = Time(now.0.saturating_sub(LEVEL_WITHIN.as_micros() as u64));
+        if self.stage == Stage::CaughtUp { Time(0) } else { self.interrupted_at.max(recently) }
+    }
+
     pub fn is_starved(&self) -> bool {
         self.starved_since.is_some()
     }
@@ -107,7 +116,7 @@ impl Vitals {
     pub fn fall_behind(&mut self, now: Time) -> bool {
         let is_news = self.takes_batches();
         if is_news {
-            self.stage = Stage::Behind(now);
+            (self.stage, self.interrupted_at) = (Stage::Behind(now), now);
         }
         self.wait = self.wait.max(LATE);
         is_news
@@ -127,6 +136,9 @@ impl Vitals {
         let is_unfit = signs.is_disk_stuck || self.is_starved();
         let has_pulled = |since| signs.pulled_until >= Some(since);
         let (was_paused, was_behind) = (self.last_wait > PAUSE, !self.takes_batches());
+        if self.stage == Stage::CaughtUp || was_paused || signs.is_disk_stuck || !signs.hears_majority {
+            self.interrupted_at = now;
+        }
         self.stage = match self.stage {
             _ if is_unfit => Stage::Behind(now),
             Stage::Behind(since) => {
@@ -149,7 +161,7 @@ impl Vitals {
         self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || is_unfit);
         self.do_batches_wait =
             self.stage != Stage::CaughtUp && (self.do_batches_wait || !signs.do_batches_fit);
-        was_paused || was_behind && self.takes_batches() || was_starved && !self.is_starved()
+        was_paused || was_behind == self.takes_batches() || was_starved && !self.is_starved()
     }
 }
 

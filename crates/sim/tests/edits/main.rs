@@ -14,6 +14,7 @@ mod guests;
 mod history;
 mod late_relays;
 mod leaving;
+mod level;
 mod liars;
 mod lone_copies;
 mod moves;

@@ -133,29 +133,3 @@ fn editors_carry_on_when_one_of_five_starved_relays_goes_silent() {
         office.carries_on_for(10);
     }
 }
-
-/// A known issue. `operator status --wait` fails meanwhile, at this node and at all its peers.
-#[test]
-#[should_panic(expected = "it is still not level")]
-fn a_starved_node_gets_level_with_a_restarted_peer_while_boards_are_in_use() {
-    let mut world = World::new(1);
-    let [ann] = world.add_users();
-    let groups = [(); 30].map(|()| world.group_of(ann, &[]));
-    let edit_all = |world: &mut World| {
-        for group in groups {
-            world.set(ann, group, "typing", "1");
-            world.run_for(Duration::from_secs(1) / 30);
-        }
-    };
-    world.starve(relay(4), SHARE);
-    (0..5).for_each(|_| edit_all(&mut world));
-    world.kill(relay(3));
-    (0..5).for_each(|_| edit_all(&mut world));
-    world.start(relay(3));
-    (0..60).for_each(|_| edit_all(&mut world));
-    let node = world.federation().owner(relay(4), groups[0].shard());
-    let is_level = |world: &mut World| world.status(node).unwrap().is_level;
-    let was_level = is_level(&mut world);
-    world.run_until("it catches up in the calm", is_level);
-    assert!(was_level, "it is still not level");
-}

@@ -17,6 +17,7 @@ use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
 use crate::owner::timers::{LONGEST_REPAIR, POLL_EVERY, REPAIR_TIMEOUT};
 use crate::peers::{Peer, Peers};
+use crate::timers::STARVED_WAIT;
 
 const MOST_DOUBLINGS: u32 = 2;
 const MOST_OPEN_QUESTIONS: usize = 8;
@@ -53,6 +54,8 @@ struct Source {
     listed: Option<Mark>,
     /// What `caught_up_at` becomes once everything listed has been copied.
     listed_at: Option<Time>,
+    /// When that listing ended.
+    listed_by: Time,
     question: Option<(u64, Time)>,
     /// Earlier questions about the same page. On a slow node the first answer is to one of these.
     superseded: VecDeque<(u64, Time)>,
@@ -147,10 +150,10 @@ impl Follower {
         self.sources.is_empty() || self.caught_up_with(MAJORITY) >= Some(time)
     }
 
-    /// Whether every peer's records are here, as it held them when it last came into touch. Two relays make an edit
-    /// saved, so three of the four may all lack one.
-    pub fn is_level(&self, peers: &Peers) -> bool {
-        peers.iter().all(|(node, peer)| self.caught_up_at(node) >= Some(peer.up_since))
+    /// Whether every peer's records are here, as it held them at `time` and when it last came into touch. Two relays
+    /// make an edit saved, so three of the four may all lack one.
+    pub fn is_level(&self, peers: &Peers, time: Time) -> bool {
+        peers.iter().all(|(node, peer)| self.caught_up_at(node) >= Some(peer.up_since.max(time)))
             && !self.lacks_pledges
             && self.unfinished_keepers(peers).next().is_none()
     }
@@ -247,6 +250,7 @@ impl Follower {
         if let Some(age_us) = changes.complete_age_us {
             source.was_listed_unfilled = std::mem::take(&mut source.is_listing_unfilled);
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
+            source.listed_by = now;
             if source.is_routine {
                 (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
             }
@@ -280,8 +284,9 @@ impl Follower {
             let is_last_page = self
                 .repairing_since
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
-            let is_finishing = (source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4)
-                || (is_last_page && now < source.next_question + LONGEST_REPAIR);
+            let may_refill = is_last_page || cx.health.wait() >= STARVED_WAIT;
+            let is_finishing = source.listed_at > source.caught_up_at
+                && (backlog > MAX_BACKLOG / 4 || may_refill && now < source.listed_by + LONGEST_REPAIR);
             let timeout = REPAIR_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS)) + cx.own_lag();
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
