@@ -65,6 +65,7 @@ pub(crate) enum Errand {
     Post(Topic, Bytes),
     Withdraw(Topic, Hash),
     Follow(Topic),
+    AskWitnesses(Topic),
     Watch(GroupId),
     Unwatch(GroupId),
     /// Fetches a blob that a board is waiting for.
@@ -225,6 +226,10 @@ impl<S: Store> Host for Context<S> {
 
     fn follow(&mut self, topic: Topic) {
         self.errands.push_back(Errand::Follow(topic));
+    }
+
+    fn ask_witnesses(&mut self, topic: Topic) {
+        self.errands.push_back(Errand::AskWitnesses(topic));
     }
 
     fn watch(&mut self, group: GroupId) {

@@ -12,7 +12,7 @@ use tessellate_wire::listing::Endorsement;
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Rng, Topic, UserId, decode, encode};
 
-use crate::handover::Locks;
+use crate::handover::Steps;
 use crate::revocation::{Revoked, chain, recovery_name};
 use crate::trust::{Held, Trust};
 use crate::{Action, HandoverStep, Identity, KeyLink, KeyPackage, PackageKind, Revocation, Role};
@@ -41,7 +41,7 @@ pub enum Mail {
     Label { credential: Credential, revision: u64, name: String, added_unix_s: Option<u64> },
     /// Inbox: from a former member of the group, which holds keys that a reset has skipped.
     SkippedKeys(GroupId, Vec<KeyLink>),
-    /// Keys: a lock or a decision that relays have passed. The decision confirms its handover.
+    /// Keys: a step that relays have passed. The decision confirms its handover.
     Passed(HandoverStep, Vec<Endorsement>),
 }
 
@@ -61,7 +61,7 @@ pub struct Directory {
     user: UserId,
     lists: BTreeMap<DeviceId, List>,
     pub(crate) trust: Trust,
-    locks: Locks,
+    steps: Steps,
 }
 
 #[derive(Debug, Clone)]
@@ -114,7 +114,7 @@ impl Mail {
 
 impl Directory {
     pub fn new(user: UserId) -> Directory {
-        Directory { user, lists: BTreeMap::new(), trust: Trust::default(), locks: Locks::default() }
+        Directory { user, lists: BTreeMap::new(), trust: Trust::default(), steps: Steps::default() }
     }
 
     /// Takes encoded records, and says whether any was news. It ignores those that are forged or superseded,
@@ -141,7 +141,7 @@ impl Directory {
             let disowned =
                 directory.holders().filter(|held| !by_user.trusts(&chain(&held.credential))).count();
             let confirmed = directory.trust.all().filter(|held| held.is_confirmed).count();
-            (trusted, disowned, confirmed, directory.locks.records().count())
+            (trusted, disowned, confirmed, directory.steps.records().count())
         };
         let (before, lists) = (summary(self), self.lists.len());
         self.insert([record], is_genuine);
@@ -158,7 +158,7 @@ impl Directory {
     /// Also those of revoked devices and of revocations that do not stand, for the user's own devices to keep.
     pub fn all_records(&self) -> Vec<Bytes> {
         let lists = self.lists.values().map(|list| &list.record);
-        self.locks.records().chain(self.trust.all().map(|held| &held.record)).chain(lists).cloned().collect()
+        self.steps.records().chain(self.trust.all().map(|held| &held.record)).chain(lists).cloned().collect()
     }
 
     /// What counts here and not in `other`, and the device `own` can publish again.
@@ -222,15 +222,34 @@ impl Directory {
         self.trust.get(hash).map(|held| (&held.revocation, held.is_confirmed))
     }
 
-    /// The next step towards handing over this link code or recovery key. `None` once that is decided.
+    /// The next step towards handing over this link code or recovery key. `None` once that is decided or void.
     pub fn handover_step(&self, key: DeviceId) -> Option<HandoverStep> {
         let attempts = self.handovers_of(key).map(|held| &held.revocation);
-        if self.is_handed_over(key) { None } else { self.locks.next_step(key, attempts) }
+        let step = self.steps.next_step(key, attempts).filter(|_| !self.is_handed_over(key))?;
+        let is_left_out = |(_, list): (DeviceId, &List)| step.handover.disowns(&list.packages[0].credential);
+        let is_objectionable =
+            step.is_first() && step.handover.replaces_recovery_key() && self.device_lists().any(is_left_out);
+        Some(if is_objectionable { step.objection() } else { step })
     }
 
-    /// The next step for each key that is locked, and whose decision may therefore exist unpublished.
-    pub fn locked_steps(&self) -> impl Iterator<Item = HandoverStep> {
-        self.locks.keys().filter_map(|key| self.handover_step(key))
+    /// The next step for each replacement of the recovery key that is locked or must be voided. Until then nobody can
+    /// tell which key is the user's, so every device sees these through.
+    pub fn pressing_steps(&self) -> impl Iterator<Item = HandoverStep> {
+        self.next_steps().filter(|step| step.handover.replaces_recovery_key() && !step.is_first())
+    }
+
+    /// Whether the credential rests on a replacement of the recovery key that is locked, and so about to be decided.
+    pub fn is_about_to_admit(&self, credential: &Credential) -> bool {
+        let names = chain(credential);
+        self.pressing_steps().filter(|step| !step.is_void()).any(|HandoverStep { handover, .. }| {
+            names.windows(2).any(|pair| pair[0] == handover.device && handover.spared.contains(&pair[1]))
+        })
+    }
+
+    fn next_steps(&self) -> impl Iterator<Item = HandoverStep> {
+        let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed && held.revocation.is_handover());
+        let keys: BTreeSet<_> = unconfirmed.map(|held| held.revocation.device).chain(self.steps.keys()).collect();
+        keys.into_iter().filter_map(|key| self.handover_step(key))
     }
 
     pub fn is_handed_over(&self, key: DeviceId) -> bool {
@@ -243,14 +262,15 @@ impl Directory {
             && self.handovers_of(handover.device).any(|later| later.revocation.supersedes(handover))
     }
 
-    /// Whether relays will give it no lock, and hold none on its key. A higher attempt has come, or the old recovery
-    /// key has since started a device that it would disown.
+    /// Whether relays have decided that it will never be confirmed.
+    pub fn has_voided(&self, handover: &Revocation) -> bool {
+        self.steps.have_voided(handover)
+    }
+
+    /// Whether relays have voided it, or will give it no lock and hold none on its key, since a higher attempt has come.
     pub fn is_hopeless(&self, handover: &Revocation) -> bool {
-        let is_left_out = |(_, list): (DeviceId, &List)| handover.disowns(&list.packages[0].credential);
-        self.handover_step(handover.device).filter(HandoverStep::is_first).is_some_and(|step| {
-            step.handover != *handover
-                || handover.replaces_recovery_key() && self.device_lists().any(is_left_out)
-        })
+        self.has_voided(handover)
+            || self.handover_step(handover.device).is_some_and(|step| step.is_first() && step.handover != *handover)
     }
 
     /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.
@@ -270,7 +290,6 @@ impl Directory {
     /// date, and hears nothing from the `silent` relays.
     pub fn endorsable(&self, unix_s: u64, silent: RelaySet) -> Vec<Hash> {
         let is_sound = |HandoverStep { handover, .. }: &HandoverStep| match handover.signer.code() {
-            _ if self.is_hopeless(handover) => false,
             None => self.trusts(&handover.signer),
             Some(code) => {
                 let is_open = |package: &KeyPackage| {
@@ -283,11 +302,9 @@ impl Directory {
             }
         };
         let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
-        let (handovers, plain): (Vec<_>, Vec<_>) = unconfirmed.partition(|known| known.is_handover());
-        let keys: BTreeSet<_> = handovers.iter().map(|known| known.device).chain(self.locks.keys()).collect();
-        let steps = keys.into_iter().filter_map(|key| self.handover_step(key)).filter(is_sound);
+        let steps = self.next_steps().filter(is_sound);
         let steps = steps.flat_map(|step| [step.despite(silent), Some(step)]).flatten();
-        let plain = plain.into_iter().filter(|known| self.trusts(&known.signer));
+        let plain = unconfirmed.filter(|known| !known.is_handover() && self.trusts(&known.signer));
         plain.map(Revocation::hash).chain(steps.map(|step| step.hash())).collect()
     }
 
@@ -411,12 +428,12 @@ impl Directory {
             };
             is_signed() && revocation.is_signed() && is_endorsed()
         };
-        if let Mail::Passed(lock, _) = &mail
-            && !lock.is_decision()
+        if let Mail::Passed(step, _) = &mail
+            && !step.is_decision()
         {
-            let is_news = !self.locks.holds(lock) && !self.is_handed_over(revocation.device) && is_sound();
+            let is_news = !self.steps.holds(step) && !self.is_handed_over(revocation.device) && is_sound();
             if is_news {
-                self.locks.insert(lock.clone(), record);
+                self.steps.insert(step.clone(), record);
             }
             return is_news;
         }

@@ -192,6 +192,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.mailboxes.entry(topic).or_insert_with(|| Mailbox::open(context, topic));
                 self.subscriptions.set_live(context, topic, true);
             }
+            Errand::AskWitnesses(topic) => {
+                self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.witnesses.ask_everyone());
+                context.agenda.touch(topic);
+            }
             Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),
             Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::Board(group), false),
             // It may have arrived since it was asked for.

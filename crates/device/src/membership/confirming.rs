@@ -50,12 +50,22 @@ impl Confirming {
             let step = directory.revocation(hash).and_then(|(own, _)| directory.handover_step(own.device));
             step.and_then(|step| self.endorsements.get(&step.hash())).is_some_and(|by| by.len() >= MAJORITY)
         };
+        // An earlier release sent these. They count only if the key's replacement is finished after all.
+        let awaits_its_key = |hash: &Hash| {
+            directory.revocation(hash).is_some_and(|(own, _)| own.is_by_user() && !directory.is_admitted(&own.signer))
+        };
         !self.has_work(directory)
-            || self.retry.attempts() >= ATTEMPTS_IN_A_SYNC && self.awaited.keys().all(lacks_a_fourth)
+            || self.retry.attempts() >= ATTEMPTS_IN_A_SYNC
+                && self.awaited.keys().all(|hash| lacks_a_fourth(hash) || awaits_its_key(hash))
     }
 
     fn has_work(&self, directory: &Directory) -> bool {
         !self.is_idle() || self.steps(directory).next().is_some()
+    }
+
+    /// Whether the device is voiding a replacement of the recovery key, and that still holds up a sync.
+    pub fn is_voiding(&self, directory: &Directory) -> bool {
+        !self.is_settled(directory) && directory.pressing_steps().any(|step| step.is_void())
     }
 
     pub fn awaits_a_new_key(&self, directory: &Directory) -> bool {
@@ -102,14 +112,13 @@ impl Confirming {
         gathered.iter().map(|known| known.relay).collect()
     }
 
-    /// The steps that this device publishes. A recovery key that is locked is as good as replaced, and its user must
-    /// not go on relying on it, so every device sees that through.
+    /// The steps that this device publishes.
     fn steps(&self, directory: &Directory) -> impl Iterator<Item = HandoverStep> {
         let handovers = self.awaited_in(directory).map(|(own, _)| own).filter(|own| own.is_handover());
         let own = handovers.filter_map(|own| {
             directory.handover_step(own.device).filter(|step| !step.is_first() || step.handover == *own)
         });
-        own.chain(directory.locked_steps().filter(|step| step.handover.replaces_recovery_key()))
+        own.chain(directory.pressing_steps())
     }
 
     fn awaited_in<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = (&'a Revocation, bool)> {

@@ -107,9 +107,7 @@ impl Membership {
         }
         match credential.code() {
             None if self.shared.unread.contains(&account.keys_topic()) => DeviceStanding::Linking,
-            None if is_posting
-                || directory.locked_steps().any(|step| step.handover.replaces_recovery_key()) =>
-            {
+            None if is_posting || directory.pressing_steps().any(|step| !step.is_void()) => {
                 DeviceStanding::Linking
             }
             None => DeviceStanding::KeyReplaced,

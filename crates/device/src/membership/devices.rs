@@ -1,6 +1,6 @@
 //! Linking and naming the user's devices, and recovering with its recovery key.
 
-use tessellate_group::{Action, Identity, MAX_SPARED};
+use tessellate_group::{Action, HandoverStep, Identity, MAX_SPARED};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::listing::Endorsement;
 use tessellate_wire::{DeviceId, Time, Topic};
@@ -53,6 +53,17 @@ impl Membership {
         self.shared.account.recovery_key.is_some()
     }
 
+    /// Whether a replacement of the key that has started this device may yet disown it. Relays that hold its packages
+    /// lock no such replacement, so it can tell once it has read all that a majority of those hold.
+    pub(super) fn is_recovery_in_doubt(&self) -> bool {
+        let account = &self.shared.account;
+        let disowns = |step: HandoverStep| step.handover.disowns(&account.identity().credential);
+        self.is_recovering()
+            && (self.shared.changes.is_posting_to(account.keys_topic())
+                || account.handing_back.awaits_witnesses()
+                || account.directory.pressing_steps().any(disowns))
+    }
+
     pub(super) fn handle_endorsement(&mut self, host: &mut dyn Host, endorsement: Endorsement) {
         let account = &mut self.shared.account;
         if let Some(mail) = account.confirming.handle_endorsement(host, &account.directory, endorsement) {
@@ -90,8 +101,11 @@ impl Membership {
         let (user, is_posting) =
             (self.identity().user(), self.shared.changes.is_posting_to(self.shared.account.keys_topic()));
         let may_ask = !is_posting && self.reported_standing != DeviceStanding::CodeExpired;
-        let account = &mut self.shared.account;
-        may_ask.then(|| account.confirming.ask(host, &account.directory, user))?
+        let wants_witnesses = may_ask && self.is_recovering();
+        let (topic, account) = (self.shared.account.keys_topic(), &mut self.shared.account);
+        let witnesses_at = wants_witnesses.then(|| account.handing_back.ask_witnesses(host, topic));
+        let endorsers_at = may_ask.then(|| account.confirming.ask(host, &account.directory, user));
+        [witnesses_at, endorsers_at].into_iter().flatten().flatten().min()
     }
 
     /// Follows the device from its first start until it needs neither link code nor recovery key.
@@ -105,9 +119,10 @@ impl Membership {
             self.is_following_inbox = true;
             host.follow(inbox);
         }
+        let is_in_doubt = self.is_recovery_in_doubt();
         let is_over = |(_, since): &mut (Identity, Time)| {
             host.clock().now - *since >= LONGEST_RECOVERY
-                || self.shared.unread.is_empty() && !self.groups.any(Group::may_use_secrets)
+                || self.shared.unread.is_empty() && !is_in_doubt && !self.groups.any(Group::may_use_secrets)
         };
         self.shared.account.recovery_key.take_if(is_over);
         let is_lent = !self.replacements.is_empty()
@@ -179,16 +194,17 @@ impl Membership {
 
     /// Fails if the directory is up to date, and shows that the key is from a replacement that has not happened.
     pub fn check_key_took_over(&self, host: &dyn Host, key: &RecoveryKey) -> Result<(), Error> {
-        if self.shared.is_mail_fresh(host) { self.check_took_over(&key.0.credential) } else { Ok(()) }
+        let verdict = self.shared.is_mail_fresh(host).then(|| self.check_took_over(&key.0.credential));
+        verdict.flatten().unwrap_or(Ok(()))
     }
 
-    /// Relays endorse nothing that such a key signs. A locked replacement is as good as done.
-    pub(super) fn check_took_over(&self, key: &Credential) -> Result<(), Error> {
+    /// Relays endorse nothing that such a key signs. `None` while its replacement is locked and undecided.
+    pub(super) fn check_took_over(&self, key: &Credential) -> Option<Result<(), Error>> {
         let directory = &self.shared.account.directory;
-        let is_locked = || directory.locked_steps().any(|step| step.handover.replaces_recovery_key());
-        match directory.is_admitted(key) || is_locked() {
-            true => Ok(()),
-            false => Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string())),
+        match directory.is_admitted(key) {
+            true => Some(Ok(())),
+            false if directory.is_about_to_admit(key) => None,
+            false => Some(Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string()))),
         }
     }
 

@@ -5,27 +5,46 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_wire::Hash;
+use tessellate_wire::{Hash, Time, Topic};
 
 use super::account::sign_mail;
+use super::retry::Retry;
 use super::{Host, Lookup, Membership};
 use crate::rows::Table;
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 #[derive(Default)]
 pub(super) struct HandingBack {
     /// The digests of own records that witnesses have not confirmed, and whether each has come back.
     unconfirmed: BTreeMap<Hash, bool>,
     lookup: Option<Lookup>,
+    retry: Retry,
 }
 
 impl HandingBack {
     pub fn open(host: &dyn Host) -> HandingBack {
         let unconfirmed = host.rows().all::<Hash, ()>(Table::OwnMail).into_iter();
-        HandingBack { unconfirmed: unconfirmed.map(|(digest, ())| (digest, false)).collect(), lookup: None }
+        HandingBack { unconfirmed: unconfirmed.map(|(digest, ())| (digest, false)).collect(), ..HandingBack::default() }
     }
 
     pub fn is_idle(&self) -> bool {
         self.lookup.is_none()
+    }
+
+    pub fn awaits_witnesses(&self) -> bool {
+        self.unconfirmed.values().any(|has_come_back| *has_come_back)
+    }
+
+    /// For a device that cannot wait for the next routine round. Returns when to be called again.
+    pub fn ask_witnesses(&mut self, host: &mut dyn Host, topic: Topic) -> Option<Time> {
+        if !self.awaits_witnesses() {
+            self.retry = Retry::default();
+            return None;
+        }
+        if self.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            host.ask_witnesses(topic);
+        }
+        Some(self.retry.at())
     }
 
     pub fn handle_published(&mut self, host: &mut dyn Host, digest: Hash) {

@@ -51,6 +51,8 @@ pub trait Host {
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.
     fn follow(&mut self, topic: Topic);
+    /// Asks every relay now what it holds of a followed topic.
+    fn ask_witnesses(&mut self, topic: Topic);
     /// Keeps a subscription to the board until `unwatch`, across sessions: live if it is open, else for
     /// hints. A refusal does not end it. Calling this again subscribes again.
     fn watch(&mut self, group: GroupId);

@@ -143,6 +143,7 @@ impl Membership {
             && self.replacements.is_empty()
             && account.codes.unpublished.is_empty()
             && account.confirming.is_settled(&account.directory)
+            && !self.is_recovery_in_doubt()
             && account.handing_back.is_idle()
             && !changes.is_posting_to(account.keys_topic())
             && !self.groups.any(Group::is_returning)

@@ -116,10 +116,10 @@ impl Membership {
         let user = self.identity().user();
         let is_listed = groups.is_empty()
             && asked.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user)).is_answered();
-        is_listed.then(|| {
-            self.check_took_over(&asked.handover.signer)?;
-            asked.finish(&self.shared.account)
-        })
+        // This attempt would hide one that must be voided, and could be lost in its turn.
+        let account = &self.shared.account;
+        (is_listed && !account.confirming.is_voiding(&account.directory)).then_some(())?;
+        Some(self.check_took_over(&asked.handover.signer)?.and_then(|()| asked.finish(account)))
     }
 
     pub(super) fn advance_replacing(&mut self, host: &mut dyn Host) {

@@ -122,7 +122,7 @@ impl Membership {
             let lookup = unsent.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user));
             let is_read = host.relay().is_some() && !self.shared.stale.contains(&account.keys_topic());
             (is_read && (lookup.is_answered() || unsent.is_lookup_refused)).then_some(())?;
-            if let Err(error) = self.check_took_over(&unsent.revocation.signer) {
+            if let Err(error) = self.check_took_over(&unsent.revocation.signer)? {
                 return Some(Err(error));
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng};
-use tessellate_group::{Directory, HandoverStep, Identity, Mail};
+use tessellate_group::{Directory, HandoverStep, Identity, Keyring, Mail, Revocation};
 use tessellate_wire::identity::LinkKind;
 use tessellate_wire::listing::{Endorsement, Endorses};
 use tessellate_wire::{DeviceId, Hash, RelayId, RelaySet, Rng, SecretKey, Signature};
@@ -21,7 +21,10 @@ struct Race {
     records: Vec<Vec<u8>>,
     locks: usize,
     endorsers: BTreeMap<Hash, RelaySet>,
+    attempts: [Revocation; 3],
     decided: BTreeSet<Hash>,
+    /// Holds every step that has passed, even if no relay ever gets it.
+    passed: Directory,
 }
 
 impl Race {
@@ -32,7 +35,7 @@ impl Race {
             empty.replacement(&old, &old.certify(SecretKey::generate(rng), LinkKind::RecoveryKey), Vec::new())
         });
         let key = attempts[0].device;
-        let records = attempts.map(|attempt| post(&old, old.user(), &Mail::Revocation(attempt))).into();
+        let records = attempts.clone().map(|attempt| post(&old, old.user(), &Mail::Revocation(attempt))).into();
         let directories = [(); 4].map(|()| empty.clone());
         Race {
             old,
@@ -41,7 +44,9 @@ impl Race {
             records,
             locks: 0,
             endorsers: BTreeMap::new(),
+            attempts,
             decided: BTreeSet::new(),
+            passed: empty,
         }
     }
 
@@ -49,11 +54,35 @@ impl Race {
         self.directories[relay].insert([&self.records[record]], |_| true);
     }
 
+    /// Mostly to all relays but one, or few steps would pass.
+    fn spread(&mut self, rng: &mut Rng, record: usize) {
+        for relay in (0..4).filter(|_| rng.random_ratio(2, 3)) {
+            self.deliver(record, relay);
+            self.ask(relay);
+        }
+    }
+
+    /// Delivers records at random, and then all of them everywhere.
+    fn run(&mut self, rng: &mut Rng, deliveries: usize, rounds: usize) {
+        for _ in 0..deliveries {
+            let record = rng.random_range(0..self.records.len());
+            self.spread(rng, record);
+        }
+        for _ in 0..rounds {
+            for relay in 0..4 {
+                (0..self.records.len()).for_each(|record| self.deliver(record, relay));
+            }
+            (0..4).for_each(|relay| self.ask(relay));
+        }
+    }
+
     /// No decision is published, since a relay that holds one endorses nothing more.
     fn ask(&mut self, relay: usize) {
         let directory = &self.directories[relay];
         let Some(step) = directory.handover_step(self.key) else { return };
-        assert_eq!(directory.endorsable(0, RelaySet::default()), [step.hash()]);
+        let mut endorsable = directory.endorsable(0, RelaySet::default());
+        endorsable.retain(|hash| directory.revocation(hash).is_none_or(|(known, _)| known.is_handover()));
+        assert_eq!(endorsable, [step.hash()]);
         let endorsers = self.endorsers.entry(step.hash()).or_insert(RelaySet::from_iter([LIAR]));
         if endorsers.insert(RelayId::ALL[relay]) && step.is_passed_by(*endorsers) {
             let endorsements = endorsers.iter().map(|relay| endorsement(relay, &step)).collect();
@@ -61,6 +90,7 @@ impl Race {
                 self.decided.insert(step.handover.hash());
             } else {
                 self.records.push(post(&self.old, self.old.user(), &Mail::Passed(step, endorsements)));
+                self.passed.insert(self.records.last(), |_| true);
                 self.locks += 1;
             }
         }
@@ -77,22 +107,39 @@ fn just_one_of_three_attempts_is_decided_in_any_order_beside_a_liar() {
     for seed in 0..400 {
         let rng = &mut Rng::seed_from_u64(seed);
         let mut race = Race::new(rng);
-        for _ in 0..24 {
-            // Mostly to all relays but one, or few steps would pass.
-            let record = rng.random_range(0..race.records.len());
-            for relay in (0..4).filter(|_| rng.random_ratio(2, 3)) {
-                race.deliver(record, relay);
-                race.ask(relay);
-            }
-        }
-        for _ in 0..4 {
-            for relay in 0..4 {
-                (0..race.records.len()).for_each(|record| race.deliver(record, relay));
-            }
-            (0..4).for_each(|relay| race.ask(relay));
-        }
+        race.run(rng, 24, 4);
         assert_eq!(race.decided.len(), 1, "seed {seed}");
         contested += usize::from(race.locks > 2);
     }
     assert!(contested > 50, "only {contested} races had several locks");
+}
+
+/// The device is the ground for objections until it is revoked, and relays hear of both in any order.
+#[test]
+fn no_attempt_is_both_decided_and_voided_when_the_old_key_has_started_a_device() {
+    let mut endings = BTreeMap::new();
+    for seed in 0..400 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let mut race = Race::new(rng);
+        let (user, device) = (race.old.user(), race.old.certify(SecretKey::generate(rng), LinkKind::Device));
+        let revocation = Revocation::sign(&race.old, device.device(), Vec::new());
+        let mut later = race.records.split_off(1);
+        later.insert(0, post(&device, user, &Keyring::new(&device, rng).mail()));
+        later.insert(rng.random_range(1..4), post(&race.old, user, &Mail::Revocation(revocation)));
+        for record in later {
+            for _ in 0..rng.random_range(1..16) {
+                // Mostly one of the latest, or few steps would follow each other.
+                let among = rng.random_range(1..=race.records.len());
+                let record = race.records.len() - rng.random_range(1..=among);
+                race.spread(rng, record);
+            }
+            race.records.push(record);
+        }
+        race.run(rng, 12, 5);
+        let (voided, left): (Vec<_>, Vec<_>) = race.attempts.iter().partition(|it| race.passed.has_voided(it));
+        assert!(voided.iter().all(|attempt| !race.decided.contains(&attempt.hash())), "seed {seed}");
+        assert_eq!(race.decided.len(), usize::from(!left.is_empty()), "seed {seed}");
+        *endings.entry(voided.len()).or_insert(0) += 1;
+    }
+    assert_eq!(endings.len(), 4, "too few kinds of race: {endings:?}");
 }

@@ -1,6 +1,7 @@
 //! Whatever happens while the recovery key is replaced, the user keeps a key that opens its boards.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use rand::SeedableRng;
@@ -9,7 +10,7 @@ use tessellate_group::Mail;
 use tessellate_sim::{Dev, Fate, Message, World, keys_mail, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::listing::Endorses;
-use tessellate_wire::{GroupId, Refusal, Rng};
+use tessellate_wire::{GroupId, Refusal, Rng, Topic};
 
 use crate::recovery_keys::{replace, replaced, resume_recovery};
 use crate::revoking::{linked, lose};
@@ -393,9 +394,7 @@ fn a_superseded_confirmation_that_an_earlier_release_left_unsent_is_refused() {
     world.run_until("it is refused", |_| is_refused.get());
 }
 
-/// A known issue: once the device that stood in its way is revoked, nothing shows that the replacement was given up.
 #[test]
-#[should_panic(expected = "the backup has revived it")]
 fn a_backup_does_not_revive_a_replacement_that_was_refused() {
     let (mut world, laptop, _, key) = with_a_diary();
     let (_, change) = replace(&mut world, laptop, &key).unwrap();
@@ -440,17 +439,129 @@ fn a_key_that_never_took_over_is_refused_and_holds_up_no_sync() {
     world.await_accounts(&[found]);
 }
 
-/// A known issue: relays take a lock that they have endorsed whenever it comes.
-#[test]
-#[should_panic(expected = "the recovered device is thrown out")]
-fn a_lock_that_is_sent_late_disowns_no_device_that_was_recovered_meanwhile() {
-    let (mut world, laptop, group, key) = with_a_diary();
-    replace(&mut world, laptop, &key).unwrap();
+/// The laptop has its lock's endorsements, and has not sent them. The keys are the old and the new.
+fn with_an_unsent_lock() -> (World, Dev, GroupId, [RecoveryKey; 2], ChangeId) {
+    let (mut world, laptop, group, old) = with_a_diary();
+    let (new, change) = replace(&mut world, laptop, &old).unwrap();
     kill_at(&mut world, laptop, is_lock);
-    let found = world.add_device(Enrolment::Recover(key));
-    world.await_key(found, group, "diary");
+    (world, laptop, group, [old, new], change)
+}
+
+/// The recovered device exits as soon as it has synced, and the laptop goes on. Returns whether that device was told
+/// that it is in, which must then be the end of the replacement.
+fn assert_one_wins(world: &mut World, found: Dev, laptop: Dev, change: ChangeId) -> bool {
+    let standing = |world: &World| world.device(found).membership().standing();
+    world.run_until("it is turned down or settled", |world| {
+        standing(world).is_turned_down() || world.device(found).membership().is_account_settled()
+    });
+    let is_in = standing(world) == DeviceStanding::Active;
+    world.kill(found);
+    world.stop_tampering();
     world.start(laptop);
-    world.run_for(seconds(60));
-    let standing = world.device(found).membership().standing();
-    assert_eq!(standing, DeviceStanding::Active, "the recovered device is thrown out");
+    assert_eq!(world.await_outcome(laptop, change).is_err(), is_in, "the replacement's outcome");
+    world.start(found);
+    world.run_for(seconds(20));
+    assert_eq!(standing(world) == DeviceStanding::Active, is_in, "the recovered device's standing");
+    is_in
+}
+
+#[test]
+fn a_lock_that_is_sent_late_disowns_no_device_that_was_recovered_meanwhile() {
+    for down in [5..5, 4..5, 3..5] {
+        let (mut world, laptop, group, [old, _], change) = with_an_unsent_lock();
+        down.for_each(|seat| world.kill(relay(seat)));
+        let found = world.add_device(Enrolment::Recover(old.clone()));
+        assert!(assert_one_wins(&mut world, found, laptop, change));
+        world.await_key(found, group, "diary");
+        let next = replaced(&mut world, laptop, &old);
+        assert_opens(&mut world, next, group);
+    }
+}
+
+#[test]
+fn a_lock_that_is_sent_during_a_recovery_ends_that_or_the_replacement() {
+    let mut winners = BTreeSet::new();
+    for head_start in (0..2400).step_by(150) {
+        let (mut world, laptop, group, [old, new], change) = with_an_unsent_lock();
+        let found = world.add_device(Enrolment::Recover(old.clone()));
+        world.run_for(ms(head_start));
+        world.start(laptop);
+        let is_in = assert_one_wins(&mut world, found, laptop, change);
+        winners.insert(is_in);
+        assert_opens(&mut world, if is_in { old } else { new }, group);
+    }
+    assert_eq!(winners.len(), 2);
+}
+
+/// The device reads a directory without the replacement, and gets no news of it unasked.
+#[test]
+fn a_recovery_does_not_miss_a_replacement_that_overtakes_its_packages() {
+    let (mut world, laptop, _, old) = with_a_diary();
+    let found = world.add_device(Enrolment::Recover(old.clone()));
+    let (has_lock, keys) = (Rc::new(Cell::new(false)), Topic::Keys(old.user()));
+    let seen = has_lock.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(request))
+            if packet.from == laptop.into() && (seen.get() || is_lock(request)) =>
+        {
+            seen.set(true);
+            Fate::Drop
+        }
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic, .. }))
+            if packet.from == found.into() && *topic == keys && !seen.get() =>
+        {
+            Fate::Drop
+        }
+        Message::ToDevice(ToDevice::Run { run, .. })
+            if packet.to == found.into()
+                && run.records.iter().any(|record| matches!(Mail::in_record(record), Some(Mail::Revocation(_)))) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.run_for(seconds(1));
+    let (_, change) = replace(&mut world, laptop, &old).unwrap();
+    world.run_until("the laptop has its lock", |_| has_lock.get());
+    world.kill(laptop);
+    assert!(assert_one_wins(&mut world, found, laptop, change));
+}
+
+#[test]
+fn a_replacement_commits_wherever_the_voiding_of_an_earlier_one_was_cut_short() {
+    for steps_sent in 0..3 {
+        let (mut world, laptop, group, [old, _], first) = with_an_unsent_lock();
+        let (found, seen) = (world.add_device(Enrolment::Recover(old.clone())), Cell::new(0));
+        kill_at(&mut world, found, move |request| {
+            submits(request, |mail| matches!(mail, Mail::Passed(..))) && seen.replace(seen.get() + 1) == steps_sent
+        });
+        let other = world.add_device(Enrolment::Recover(old.clone()));
+        let new = replaced(&mut world, other, &old);
+        [laptop, found].into_iter().for_each(|device| world.start(device));
+        assert!(world.await_outcome(laptop, first).is_err());
+        world.settle();
+        assert_eq!(world.device(found).membership().standing(), DeviceStanding::Active);
+        assert_opens(&mut world, new, group);
+    }
+}
+
+#[test]
+fn a_key_that_never_took_over_is_refused_while_another_replacement_is_locked() {
+    let (mut world, laptop, _, old) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    let (never, _) = replace(&mut world, laptop, &old).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    replace(&mut world, phone, &old).unwrap();
+    let has_lock = Rc::new(Cell::new(false));
+    let seen = has_lock.clone();
+    world.tamper(move |packet| {
+        match &mut packet.message {
+            Message::ToRelay(ToRelay::Request(request)) if is_lock(request) => seen.set(true),
+            Message::ToDevice(ToDevice::Directory(listing)) if seen.get() => listing.endorsements.clear(),
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.run_until("it is locked", |_| has_lock.get());
+    assert!(resume_recovery(&mut world, phone, &never).is_err());
 }
