@@ -170,7 +170,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`recover` in a used home called the right key wrong](bugs/manual-recover-calls-right-key-wrong.md)
 - [A device that was turned down waited for ever to save its own board](bugs/turned-down-device-keeps-saving.md)
 - [A device accepted a recovery key whose replacement never happened](bugs/unconfirmed-key-is-accepted.md)
-- **Open:** [A lock that is sent late throws out a recovered device](bugs/late-lock-throws-out-recovered-device.md)
+- [A lock that is sent late throws out a recovered device](bugs/late-lock-throws-out-recovered-device.md)
 - [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)
 - [After a deployment, signing out erased nothing](bugs/browser-sign-out-after-deploy.md)
@@ -312,7 +312,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
 - [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)
 - [A member that was added again was told that it was none, when a cut healed](bugs/record-readded-told-no-member-at-heal.md)
-- **Partly open:** [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
+- [Two replacements of the recovery key left the user with no key](bugs/member-k8-two-replacements.md)
 - [A backup showed an old title as up to date](bugs/member-old-title-exits-0.md)
 - [A change behind a waiting leave made every sync time out](bugs/record-change-behind-leave-blocks-sync.md)
 - [A dead invite link shut a member out of its group](bugs/member-dead-link-blocks-member.md)

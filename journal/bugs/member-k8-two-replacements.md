@@ -68,10 +68,7 @@ The bars, the need for five and the relay's second look at its logs are gone. Li
 
 **Cost.** One more record and one more round of endorsements for each link and each replacement. With two relays down, a replacement waits out their silence. While one is down and another answers heartbeats but no lookups, it waits for either.
 
-## Still open: a backup revives a refused replacement
+## A backup revived a refused replacement
 
-A model tester found this by reading, and it is as old as that refusal. A replacement is given up if the old key has started a device that it would disown. Once that device is revoked, relays endorse the replacement again, and a backup that still awaits it finishes it.
-`a_backup_does_not_revive_a_replacement_that_was_refused` is expected to fail.
-
-Counting revoked devices as obstacles would block every replacement after a theft, since a handover does not say which revocations it knew of. Naming them in it fails for stores that kept only a revoked device's id.
-A published withdrawal would work, but any device could sign one for a replacement that is about to be locked, so it needs a place in the rounds. Neither was built.
+A model tester found this by reading. A replacement was given up if the old key had started a device that it would disown. Once that device was revoked, relays endorsed the replacement again, and a backup that still awaited it finished it.
+It is now refused only once relays have [voided it](late-lock-throws-out-recovered-device.md). `a_backup_does_not_revive_a_replacement_that_was_refused` shows it.

@@ -8,7 +8,9 @@
 
 **Fix.** Revocations and replacements already wait for a majority's view of the directory before they are sent. They are now refused at that point if their key is not admitted and no replacement is locked. `recover` asks the same after its sync. It costs no message.
 
-Ending a revocation that is already published was not chosen, because it could still be confirmed if [the replacement finished late](late-lock-throws-out-recovered-device.md). So one that an earlier build has sent still waits.
-The check also passes any such key in the short time for which some replacement is locked and undecided.
+That left two gaps.
 
-**Test.** `a_key_that_never_took_over_is_refused_and_holds_up_no_sync`, in `crates/sim/tests/membership/replacing.rs`.
+- Any such key passed while some replacement was locked and undecided. Now only the locked replacement's own key does, and what it signs waits for the decision.
+- A revocation that an earlier build had already published held up every sync. It still waits, since it counts if the replacement finishes after all, and it is refused once the key is replaced by another. A sync now waits for it only for a few seconds.
+
+**Tests.** `a_key_that_never_took_over_is_refused_and_holds_up_no_sync` and `a_key_that_never_took_over_is_refused_while_another_replacement_is_locked`, in `crates/sim/tests/membership/replacing.rs`.
