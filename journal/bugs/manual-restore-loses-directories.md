@@ -13,6 +13,9 @@ It doubts when witnesses hold less than they once confirmed, or when a saved rec
 
 **Test.** `revocations_recovery_keys_and_new_users_are_published_again`, for devices that keep running and for those that exit at once.
 
+**Link codes** were left out at first, so a code that was made after the backups started no device. A model tester suspected it, and the real programs showed it.
+Its maker now publishes it again, with the same expiry. `an_unused_link_code_is_published_again` shows it.
+
 **Limit.** Devices hand epochs back without their Welcomes. A recovery key that was seated after the backups is therefore accepted again, but its device waits for a member. Replacing it once more gives it a new seat, as the manual now says.
 
 **Cost.** One small row for each own record, until witnesses have confirmed it. Devices' names are not published again, and nor are the packages of a device that stays offline.

@@ -13,4 +13,4 @@ That left two gaps.
 - Any such key passed while some replacement was locked and undecided. Now only the locked replacement's own key does, and what it signs waits for the decision.
 - A revocation that an earlier build had already published held up every sync. It still waits, since it counts if the replacement finishes after all, and it is refused once the key is replaced by another. A sync now waits for it only for a few seconds.
 
-**Tests.** `a_key_that_never_took_over_is_refused_and_holds_up_no_sync` and `a_key_that_never_took_over_is_refused_while_another_replacement_is_locked`, in `crates/sim/tests/membership/replacing.rs`.
+**Tests.** `a_key_that_never_took_over_is_refused_and_holds_up_no_sync`, `a_key_that_never_took_over_is_refused_while_another_replacement_is_locked` and `a_revocation_that_an_earlier_release_sent_with_such_a_key_holds_up_no_sync`, in `crates/sim/tests/membership/replacing.rs`.

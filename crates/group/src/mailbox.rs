@@ -168,7 +168,9 @@ impl Directory {
             theirs.is_none_or(|(_, is_confirmed)| held.is_confirmed && !is_confirmed)
         });
         let lists = self.trusted_lists().filter(|(holder, list)| {
-            (*holder == own || list.packages[0].kind == PackageKind::Recovery)
+            let KeyPackage { kind, credential, .. } = &list.packages[0];
+            let is_own_code = *kind == PackageKind::Code && credential.certifier().claimed_device() == Some(own);
+            (*holder == own || is_own_code || *kind == PackageKind::Recovery)
                 && other.lists.get(holder).is_none_or(|theirs| theirs.generation < list.generation)
         });
         let records = revocations.map(|held| &held.record).chain(lists.map(|(_, list)| &list.record));

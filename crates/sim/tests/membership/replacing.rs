@@ -6,11 +6,12 @@ use std::rc::Rc;
 
 use rand::SeedableRng;
 use tessellate_device::membership::{ChangeId, DeviceStanding, Enrolment, Host, RecoveryKey, Revoking};
-use tessellate_group::Mail;
+use tessellate_group::{Identity, Mail, Revocation};
 use tessellate_sim::{Dev, Fate, Message, World, keys_mail, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
+use tessellate_wire::identity::LinkKind;
 use tessellate_wire::listing::Endorses;
-use tessellate_wire::{GroupId, Refusal, Rng, Topic};
+use tessellate_wire::{DeviceId, GroupId, Refusal, Rng, SecretKey, Topic, encode};
 
 use crate::recovery_keys::{replace, replaced, resume_recovery};
 use crate::revoking::{linked, lose};
@@ -564,4 +565,25 @@ fn a_key_that_never_took_over_is_refused_while_another_replacement_is_locked() {
     });
     world.run_until("it is locked", |_| has_lock.get());
     assert!(resume_recovery(&mut world, phone, &never).is_err());
+}
+
+#[test]
+fn a_revocation_that_an_earlier_release_sent_with_such_a_key_holds_up_no_sync() {
+    let (mut world, rng) = (World::new(1), &mut Rng::seed_from_u64(1));
+    let first = Identity::of_user(SecretKey::generate(&mut rng.clone()));
+    let laptop = world.add_device(Enrolment::NewUser(RecoveryKey::generate(rng)));
+    world.await_accounts(&[laptop]);
+    let never = first.certify(SecretKey::generate(rng), LinkKind::RecoveryKey);
+    let revocation = Revocation::sign(&never, DeviceId([1; 32]), Vec::new());
+    let (awaited, author) = (revocation.hash(), world.device(laptop).membership().identity().clone());
+    let (topic, record) = keys_mail(&author, &Mail::Revocation(revocation), rng);
+    world.act(laptop, |core| {
+        core.with_membership(|_, host| {
+            host.rows_mut().put([b"B", &encode(&awaited)[..]].concat(), &None::<ChangeId>);
+            host.post(topic, record.into());
+        })
+    });
+    world.run_for(seconds(2));
+    world.restart(laptop);
+    world.await_accounts(&[laptop]);
 }

@@ -8,6 +8,17 @@ use crate::recovery_keys::replaced;
 use crate::revoking::{is_seated, linked, lose};
 use crate::support::{Membership, seconds};
 
+/// Returns what stops every device and restores the relays.
+fn back_up(world: &mut World) -> impl FnOnce(&mut World) + use<> {
+    let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    |world| {
+        world.devices().into_iter().for_each(|device| world.kill(device));
+        RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+        backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+        RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    }
+}
+
 #[test]
 fn revocations_recovery_keys_and_new_users_are_published_again() {
     // With no time, the devices exit before any witness has confirmed their records.
@@ -16,15 +27,12 @@ fn revocations_recovery_keys_and_new_users_are_published_again() {
         let ((ann, old), [bob]) = (world.add_user(), world.add_users());
         let stolen = linked(&mut world, ann);
         world.settle();
-        let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+        let restore = back_up(&mut world);
         lose(&mut world, ann, stolen);
         let new = replaced(&mut world, ann, &old);
         let [newcomer] = world.add_users();
         world.run_for(lingering);
-        world.devices().into_iter().for_each(|device| world.kill(device));
-        RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
-        backups.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
-        RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+        restore(&mut world);
         for device in [ann, newcomer] {
             world.start(device);
             world.await_accounts(&[device]);
@@ -43,4 +51,21 @@ fn revocations_recovery_keys_and_new_users_are_published_again() {
             [DeviceStanding::KeyReplaced, DeviceStanding::Active]
         );
     }
+}
+
+#[test]
+fn an_unused_link_code_is_published_again() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.settle();
+    let restore = back_up(&mut world);
+    let code = world.act(ann, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+    // The outbox would send it again until a third relay has it.
+    world.run_for(seconds(3));
+    restore(&mut world);
+    world.start(ann);
+    world.await_accounts(&[ann]);
+    let phone = world.add_device(Enrolment::Link(code));
+    world.await_accounts(&[phone]);
+    assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Active);
 }
