@@ -170,6 +170,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [`recover` in a used home called the right key wrong](bugs/manual-recover-calls-right-key-wrong.md)
 - [A device that was turned down waited for ever to save its own board](bugs/turned-down-device-keeps-saving.md)
 - [A device accepted a recovery key whose replacement never happened](bugs/unconfirmed-key-is-accepted.md)
+- [A backup that was copied over a killed device's folder was ruined](bugs/backup-over-a-killed-home.md)
 - [A lock that is sent late throws out a recovered device](bugs/late-lock-throws-out-recovered-device.md)
 - [An import that shared a client id with the board changed another key](bugs/import-shared-client-id.md)
 - [A browser that its own unsent work had filled never sent it](bugs/browser-full-storage-never-drains.md)

@@ -8,4 +8,7 @@
 
 **Fix.** A device that was turned down and has no group or postponed edit is erased, and the given key starts a new one. If it holds anything, the error names the home. A revoked home fails.
 
+A model tester later saw a killed `recover` with a replaced key leave a home that refused the right one. Forty kills at rising times did not show that. One way to it was a group that the device had only heard of, which counted as something that it held.
+Only a group that it has entered or made, or unsaved work, counts now.
+
 **Test.** `recover_in_a_used_home_judges_the_key_that_it_is_given`, in `crates/tessellate/tests/end_to_end/repeated_commands.rs`.

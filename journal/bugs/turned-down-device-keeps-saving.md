@@ -18,4 +18,4 @@ Both commands now treat the two errors alike, and so do postponed edits.
 
 The test then showed a second cause. If the code was used by another device, the group is given up, and the device's search for a way back in never ends. That wait now fails with `TurnedDown` too.
 
-**Test.** `a_device_whose_code_was_used_gives_its_own_copy_of_its_work`, in `crates/tessellate/tests/end_to_end/unsaved_work.rs`.
+**Tests.** `a_device_whose_code_was_used_gives_its_own_copy_of_its_work`, in `crates/tessellate/tests/end_to_end/unsaved_work.rs`, and the two in `outsiders.rs` beside it.

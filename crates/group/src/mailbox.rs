@@ -169,7 +169,8 @@ impl Directory {
         });
         let lists = self.trusted_lists().filter(|(holder, list)| {
             let KeyPackage { kind, credential, .. } = &list.packages[0];
-            let is_own_code = *kind == PackageKind::Code && credential.certifier().claimed_device() == Some(own);
+            let is_own_code =
+                *kind == PackageKind::Code && credential.certifier().claimed_device() == Some(own);
             (*holder == own || is_own_code || *kind == PackageKind::Recovery)
                 && other.lists.get(holder).is_none_or(|theirs| theirs.generation < list.generation)
         });
@@ -250,7 +251,8 @@ impl Directory {
 
     fn next_steps(&self) -> impl Iterator<Item = HandoverStep> {
         let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed && held.revocation.is_handover());
-        let keys: BTreeSet<_> = unconfirmed.map(|held| held.revocation.device).chain(self.steps.keys()).collect();
+        let keys: BTreeSet<_> =
+            unconfirmed.map(|held| held.revocation.device).chain(self.steps.keys()).collect();
         keys.into_iter().filter_map(|key| self.handover_step(key))
     }
 
@@ -272,7 +274,9 @@ impl Directory {
     /// Whether relays have voided it, or will give it no lock and hold none on its key, since a higher attempt has come.
     pub fn is_hopeless(&self, handover: &Revocation) -> bool {
         self.has_voided(handover)
-            || self.handover_step(handover.device).is_some_and(|step| step.is_first() && step.handover != *handover)
+            || self
+                .handover_step(handover.device)
+                .is_some_and(|step| step.is_first() && step.handover != *handover)
     }
 
     /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.

@@ -110,6 +110,11 @@ impl Client {
         self.shared.read(|state| Ok(state.device.groups_with_refused_work().collect()))
     }
 
+    /// Whether erasing the device would lose an edit, an attachment or a change.
+    pub fn has_unsaved_work(&self) -> Result<bool> {
+        self.shared.read(|state| Ok(state.device.has_unsaved_work()))
+    }
+
     pub fn connectivity(&self) -> Result<Connectivity> {
         self.shared.read(|state| Ok(state.device.connectivity()))
     }

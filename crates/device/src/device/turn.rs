@@ -193,7 +193,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.subscriptions.set_live(context, topic, true);
             }
             Errand::AskWitnesses(topic) => {
-                self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.witnesses.ask_everyone());
+                self.mailboxes
+                    .get_mut(&topic)
+                    .into_iter()
+                    .for_each(|mailbox| mailbox.witnesses.ask_everyone());
                 context.agenda.touch(topic);
             }
             Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),

@@ -52,7 +52,9 @@ impl Confirming {
         };
         // An earlier release sent these. They count only if the key's replacement is finished after all.
         let awaits_its_key = |hash: &Hash| {
-            directory.revocation(hash).is_some_and(|(own, _)| own.is_by_user() && !directory.is_admitted(&own.signer))
+            directory
+                .revocation(hash)
+                .is_some_and(|(own, _)| own.is_by_user() && !directory.is_admitted(&own.signer))
         };
         !self.has_work(directory)
             || self.retry.attempts() >= ATTEMPTS_IN_A_SYNC

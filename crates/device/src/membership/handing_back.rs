@@ -24,7 +24,10 @@ pub(super) struct HandingBack {
 impl HandingBack {
     pub fn open(host: &dyn Host) -> HandingBack {
         let unconfirmed = host.rows().all::<Hash, ()>(Table::OwnMail).into_iter();
-        HandingBack { unconfirmed: unconfirmed.map(|(digest, ())| (digest, false)).collect(), ..HandingBack::default() }
+        HandingBack {
+            unconfirmed: unconfirmed.map(|(digest, ())| (digest, false)).collect(),
+            ..HandingBack::default()
+        }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -35,7 +35,8 @@ impl Race {
             empty.replacement(&old, &old.certify(SecretKey::generate(rng), LinkKind::RecoveryKey), Vec::new())
         });
         let key = attempts[0].device;
-        let records = attempts.clone().map(|attempt| post(&old, old.user(), &Mail::Revocation(attempt))).into();
+        let records =
+            attempts.clone().map(|attempt| post(&old, old.user(), &Mail::Revocation(attempt))).into();
         let directories = [(); 4].map(|()| empty.clone());
         Race {
             old,
@@ -136,7 +137,8 @@ fn no_attempt_is_both_decided_and_voided_when_the_old_key_has_started_a_device()
             race.records.push(record);
         }
         race.run(rng, 12, 5);
-        let (voided, left): (Vec<_>, Vec<_>) = race.attempts.iter().partition(|it| race.passed.has_voided(it));
+        let (voided, left): (Vec<_>, Vec<_>) =
+            race.attempts.iter().partition(|it| race.passed.has_voided(it));
         assert!(voided.iter().all(|attempt| !race.decided.contains(&attempt.hash())), "seed {seed}");
         assert_eq!(race.decided.len(), usize::from(!left.is_empty()), "seed {seed}");
         *endings.entry(voided.len()).or_insert(0) += 1;

@@ -1,6 +1,7 @@
 //! Where a client keeps its keys, boards and outbox.
 
 mod sqlite;
+mod stray_log;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;

@@ -20,6 +20,7 @@ use rusqlite::{Connection, OptionalExtension};
 use tessellate_device::{Batch, Store, StoreError};
 
 use super::Storage;
+use super::stray_log::syncs_behind_log;
 use crate::{Error, Result};
 
 /// Of the table alone. The device versions what it keeps there.
@@ -70,9 +71,26 @@ impl SqliteStorage {
     }
 
     fn open_locked(directory: &Path, lock: Lock) -> Result<SqliteStorage, Box<dyn std::error::Error>> {
+        let path = directory.join(SYNC_COUNT);
+        let sync_count =
+            OpenOptions::new().create(true).truncate(false).read(true).write(true).mode(0o600).open(&path)?;
+        let check_count = |syncs: i32| {
+            let mut count = [0; 4];
+            match sync_count.read_exact_at(&mut count, 0) {
+                Ok(()) if i32::from_le_bytes(count).wrapping_sub(syncs) > 0 => Err(format!(
+                    "the store is damaged: its latest writes are missing; to go on without them, delete {}",
+                    path.display()
+                )),
+                _ => Ok(()),
+            }
+        };
+        let (path, log_path) = (directory.join(DATABASE), directory.join(format!("{DATABASE}-wal")));
         // SQLite gives its log the database's permissions.
-        let path = directory.join(DATABASE);
         private_file(&path)?;
+        if let Some(syncs) = syncs_behind_log(&path, &log_path)? {
+            check_count(syncs)?;
+            std::fs::remove_file(&log_path)?;
+        }
         let database = Connection::open(&path)?;
         database.execute_batch(
             "PRAGMA locking_mode = EXCLUSIVE;
@@ -92,21 +110,12 @@ impl SqliteStorage {
                 Err(format!("the store has format {found}, and this release reads format {SCHEMA_VERSION}"))?
             }
         }
-        let log = File::open(directory.join(format!("{DATABASE}-wal")))?;
+        let log = File::open(log_path)?;
         let syncs: i32 = database.pragma_query_value(None, "application_id", |row| row.get(0))?;
-        let path = directory.join(SYNC_COUNT);
-        let sync_count =
-            OpenOptions::new().create(true).truncate(false).read(true).write(true).mode(0o600).open(&path)?;
-        let mut count = [0; 4];
-        if sync_count.read_exact_at(&mut count, 0).is_ok()
-            && i32::from_le_bytes(count).wrapping_sub(syncs) > 0
-        {
+        if let Err(damage) = check_count(syncs) {
             // What follows the damage in the log is the only copy.
             database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-            Err(format!(
-                "the store is damaged: its latest writes are missing; to go on without them, delete {}",
-                path.display()
-            ))?
+            Err(damage)?
         }
         File::open(directory)?.sync_all()?;
         Ok(SqliteStorage {
@@ -173,12 +182,13 @@ impl Store for SqliteStorage {
 
 impl Storage for SqliteStorage {
     fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
-        self.syncs.update(|syncs| syncs.wrapping_add(1));
-        let (log, sync_count, syncs) = (self.log.clone(), self.sync_count.0.clone(), self.syncs.get());
+        let (log, sync_count) = (self.log.clone(), self.sync_count.0.clone());
+        let syncs = self.syncs.get().wrapping_add(1);
         // The one number in the database's header that is free for an application.
         if let Err(error) = self.database.pragma_update(None, "application_id", syncs) {
             return std::future::ready(Err(failed(error))).boxed();
         }
+        self.syncs.set(syncs);
         // The count needs no sync of its own: an older one only notices less.
         let syncing = tokio::task::spawn_blocking(move || {
             log.sync_data().and_then(|()| sync_count.write_all_at(&syncs.to_le_bytes(), 0))
@@ -198,6 +208,8 @@ fn failed(error: impl ToString) -> StoreError {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
+
+    use tempfile::TempDir;
 
     use super::*;
 
@@ -241,6 +253,49 @@ mod tests {
         assert!(error.contains("is damaged"), "{error}");
         std::fs::remove_file(copy.path().join(SYNC_COUNT)).unwrap();
         assert_eq!(SqliteStorage::open(&copy).unwrap().keys(b"").unwrap(), [b"first"]);
+    }
+
+    fn copy_files(from: &TempDir, to: &TempDir) {
+        for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), to.path().join(file.file_name())).unwrap();
+        }
+    }
+
+    async fn open_and_add(home: &TempDir, key: u8, bytes: usize) -> SqliteStorage {
+        let mut store = SqliteStorage::open(home).unwrap();
+        store.write(Batch::from([(vec![key], Some(vec![key; bytes]))])).unwrap();
+        store.sync().await.unwrap();
+        store
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_is_copied_over_the_files_of_a_killed_process_opens_whole() {
+        let [home, backup, killed] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        drop(open_and_add(&home, 1, 10).await);
+        copy_files(&home, &backup);
+        drop(open_and_add(&home, 2, 50_000).await);
+        let _running = open_and_add(&home, 3, 10).await;
+        copy_files(&home, &killed);
+        copy_files(&backup, &killed);
+        assert_eq!(SqliteStorage::open(&killed).unwrap().scan(b"").unwrap(), [(vec![1], vec![1; 10])]);
+    }
+
+    /// The large rows make SQLite copy its log to the database, and begin it again.
+    #[tokio::test]
+    async fn the_log_of_a_killed_process_is_kept_whenever_it_began() {
+        let home = tempfile::tempdir().unwrap();
+        let mut store = SqliteStorage::open(&home).unwrap();
+        for key in 0..24 {
+            store
+                .write(Batch::from([(vec![key], Some(vec![key; if key % 5 == 1 { 3 << 20 } else { 10 }]))]))
+                .unwrap();
+            if key % 3 > 0 {
+                store.sync().await.unwrap();
+            }
+            let killed = tempfile::tempdir().unwrap();
+            copy_files(&home, &killed);
+            assert_eq!(SqliteStorage::open(&killed).unwrap().keys(b"").unwrap().len(), usize::from(key) + 1);
+        }
     }
 
     #[test]

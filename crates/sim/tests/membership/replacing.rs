@@ -515,7 +515,10 @@ fn a_recovery_does_not_miss_a_replacement_that_overtakes_its_packages() {
         }
         Message::ToDevice(ToDevice::Run { run, .. })
             if packet.to == found.into()
-                && run.records.iter().any(|record| matches!(Mail::in_record(record), Some(Mail::Revocation(_)))) =>
+                && run
+                    .records
+                    .iter()
+                    .any(|record| matches!(Mail::in_record(record), Some(Mail::Revocation(_)))) =>
         {
             Fate::Drop
         }
@@ -534,7 +537,8 @@ fn a_replacement_commits_wherever_the_voiding_of_an_earlier_one_was_cut_short() 
         let (mut world, laptop, group, [old, _], first) = with_an_unsent_lock();
         let (found, seen) = (world.add_device(Enrolment::Recover(old.clone())), Cell::new(0));
         kill_at(&mut world, found, move |request| {
-            submits(request, |mail| matches!(mail, Mail::Passed(..))) && seen.replace(seen.get() + 1) == steps_sent
+            submits(request, |mail| matches!(mail, Mail::Passed(..)))
+                && seen.replace(seen.get() + 1) == steps_sent
         });
         let other = world.add_device(Enrolment::Recover(old.clone()));
         let new = replaced(&mut world, other, &old);

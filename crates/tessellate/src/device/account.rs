@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
-use tessellate_sdk::{DeviceStanding, check_device_name, generate_recovery_key, next_recovery_key};
+use tessellate_sdk::{DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -241,7 +241,9 @@ impl Service {
                 return print_unless_failed(synced, || output::line(client.user()));
             }
             is_of_use = false;
-            let is_empty = client.groups()?.is_empty() && session.postponed.groups()?.is_empty();
+            let is_empty = client.groups()?.iter().all(|info| info.status == Status::Joining)
+                && !client.has_unsaved_work()?
+                && session.postponed.groups()?.is_empty();
             ensure!(
                 is_empty,
                 "the device in {} was set up with a key or code that is of no use; recover in a new home",

@@ -22,6 +22,7 @@ mod moves;
 mod node_folders;
 mod old_stores;
 mod operations;
+mod outsiders;
 mod packaging;
 mod presence;
 mod repeated_commands;

@@ -102,6 +102,8 @@ fn recover_in_a_used_home_judges_the_key_that_it_is_given() {
         [&alice.recovery_key[..], new.trim()].map(|key| ["recover", "--federation", &federation, key]);
     relays.kill(0..5);
     laptop.unconfirmed(&with_old);
+    // It knows of the group from now on, and holds nothing of it.
+    laptop.run(&["board", "show", &group, "--timeout", "0.3"]).expect(3);
     relays.restart(0..5);
     assert_eq!(laptop.ok(&with_new), alice.user);
     assert_eq!(laptop.board(&group), json!({}));

@@ -1,0 +1,21 @@
+# A backup that was copied over a killed device's folder was ruined
+
+**Found by** a model tester, as a lead. The real programs then showed it in 4 of the 12 homes that a kill had left with a log.
+
+**How it showed.** A command was killed, and a backup was copied over its home. Every later command failed with "database disk image is malformed" or "a row is damaged".
+
+**Cause.** A store that has closed has no write-ahead log, so the backup brought none, and the killed process's log stayed. SQLite checks a log only against itself, and applied its pages to the older database.
+
+**Fix.** The store already counts its syncs in the database's header. A log begins only when the database has all earlier writes, so its first count is at most one ahead of the database's. A log that is further ahead is deleted before SQLite sees it (`crates/sdk/src/storage/stray_log.rs`).
+If the file `synced` is ahead too, only the database was put back, and the store reports its missing writes as before.
+
+| Other way | What was wrong |
+|---|---|
+| Take an empty `synced` for a sign that no log is wanted | That file is never synced, so a power cut can leave it empty beside a log that holds saved work. |
+| Mark the database as closed | A crash in the last checkpoint could write the mark and not the rest. A safe order takes two more checkpoints for each command. |
+
+**Limit.** A backup from another copy of the device, which has synced as often as the killed one, is not noticed. Nor is a log in which the killed process had yet to sync. So the manual says to restore into an empty folder.
+
+**Tests.** `a_backup_that_is_copied_over_the_files_of_a_killed_process_opens_whole` and `the_log_of_a_killed_process_is_kept_whenever_it_began`, in `crates/sdk/src/storage/sqlite.rs`.
+
+**Cost.** After a kill, the start of the log is read once more.
