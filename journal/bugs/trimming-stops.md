@@ -18,7 +18,7 @@ So once its author may not write and all five relays have signed that they lack 
 
 - Four relays would not do, since the fifth and a liar may be the two that saved it.
 - Letting readers skip the record would split the board if the blob then appeared.
-- A lying relay could keep the blob for the author, and bring it out while two snapshots race. Newcomers might then lack that edit, which was never saved. To exclude that, notices would have to name the blobs that they await, and relays keep those. That changes a signed and stored format, and was not built.
+- A lying relay could keep the blob for the author, and bring it out while two snapshots race. That was [fixed later](withheld-blob-between-two-snapshots.md).
 
 **The second writer never connects.** This [cannot hold](../../docs/guarantees.md#what-cannot-hold). Making that user a viewer resumes trimming.
 

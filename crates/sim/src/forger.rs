@@ -42,12 +42,21 @@ impl World {
 
     /// Puts these on the writer's socket, past its outbox and the checks of what honest devices send.
     pub fn submit_forged(&mut self, writer: Dev, topic: Topic, records: &[Unsealed], rng: &mut Rng) {
-        let group = topic.group().expect("only groups have sealed records");
         let (Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. }) =
             self.device(writer).connectivity()
         else {
             return;
         };
+        for record in self.forge(writer, topic, records, rng) {
+            let request = Request::Submit { topic, records: Records::one(&record), resend: false };
+            let message = Message::ToRelay(ToRelay::Request(request));
+            self.inject(Packet { from: writer.into(), to: node.into(), message });
+        }
+    }
+
+    /// Seals and signs them with the device's keys.
+    pub fn forge(&mut self, writer: Dev, topic: Topic, records: &[Unsealed], rng: &mut Rng) -> Vec<Vec<u8>> {
+        let group = topic.group().expect("only groups have sealed records");
         let signed: Vec<Vec<u8>> = self.act(writer, |core| {
             core.with_membership(|groups, host| {
                 let sign = |Unsealed { header, count, plaintext }: &Unsealed| {
@@ -59,12 +68,8 @@ impl World {
                 records.iter().filter_map(sign).collect()
             })
         });
-        for record in signed {
-            self.checks.secrecy.see_forged(group, topic, &record);
-            let request = Request::Submit { topic, records: Records::one(&record), resend: false };
-            let message = Message::ToRelay(ToRelay::Request(request));
-            self.inject(Packet { from: writer.into(), to: node.into(), message });
-        }
+        signed.iter().for_each(|record| self.checks.secrecy.see_forged(group, topic, record));
+        signed
     }
 
     /// Signs the update as the first edit of this stream, whatever else has been signed as that.

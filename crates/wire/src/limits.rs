@@ -16,6 +16,8 @@ pub const MAX_BATCH_RECORDS: usize = 1024;
 pub const MAX_RECALLED_CHUNKS: usize = 64;
 /// Blobs that a snapshot frees, which keeps its notice well within one record.
 pub const MAX_RELEASES: usize = 1024;
+/// Records that a snapshot carries without their blobs, for the same reason.
+pub const MAX_AWAITED: usize = 512;
 /// Epochs that a device may carry to a relay at once.
 pub const MAX_CARRIED_EPOCHS: u64 = 256;
 /// One page of backfill, unless a single record is larger.

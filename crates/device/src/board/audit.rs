@@ -107,7 +107,8 @@ impl Audit {
                     let (mut replica, evidence) =
                         (Replica::new(own.group), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
-                    if own.replica.awaits_blob(core, &replica, cursor, witnesses) {
+                    if replica.awaited_places(core) != self.notice.awaits
+ || own.replica.awaits_blob(core, &replica, cursor, witnesses) {
                         return Finding::Unsound;
                     }
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));

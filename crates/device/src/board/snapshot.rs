@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::limits::MAX_RELEASES;
+use tessellate_wire::limits::{MAX_AWAITED, MAX_RELEASES};
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, SnapshotNotice};
 use tessellate_wire::{BlobId, GroupId, Map, Set, Topic, decode, encode};
@@ -71,9 +71,9 @@ impl Snapshot {
         let streams = content.replica.streams.clone().into_iter().collect();
         let snapshot = Snapshot { covers, streams, pending, state: content.state.encode().into() };
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
-        let blob =
-            (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_snapshot(core, content.group, &bytes))?;
-        Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases })
+        let awaits = content.replica.awaited_places(core);
+        let blob = (bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED).then(|| outbox.push_snapshot(core, content.group, &bytes))?;
+        Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases, awaits })
     }
 
     pub fn fetch<S: Store>(

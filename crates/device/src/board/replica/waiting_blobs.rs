@@ -1,7 +1,10 @@
 //! Waiting records whose updates may be in blobs, and whether a snapshot may carry them.
 //!
-//! A snapshot that has merged such a record frees its blob. If one that has not were to replace it, the edit would be
-//! lost. So only a removed writer's record is carried, and only once no confirmed snapshot can have merged it.
+//! A snapshot that has merged such a record frees its blob, so relays keep it beside any whose notice awaits that record.
+//! A board has room for few of those. So only a removed writer's record is carried, and only once no confirmed snapshot
+//! can have merged it.
+
+use std::collections::BTreeSet;
 
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{BlobId, Hash, RelaySet, Topic};
@@ -9,7 +12,7 @@ use tessellate_wire::{BlobId, Hash, RelaySet, Topic};
 use super::{Replica, Waiting, WaitingKey, parse_edit};
 use crate::context::Core;
 use crate::membership::Authority;
-use crate::reading::cursor::Cursor;
+use crate::reading::cursor::{Cursor, Place};
 use crate::reading::witnesses::Witnesses;
 use crate::sealing::{Payload, parse_authored};
 use crate::{Store, blob};
@@ -24,9 +27,19 @@ impl Replica {
         witnesses: &Witnesses,
     ) -> bool {
         carrier.pending.waiting.iter().any(|(key, waiting)| {
-            parse_authored(&waiting.record).is_some_and(|record| self.open_inline(core, &record).is_none())
+            self.needs_blob(core, waiting)
                 && !self.is_merged_nowhere(core, key, cursor, witnesses)
         })
+    }
+
+    /// The places of the waiting records whose updates are not in the records themselves.
+    pub fn awaited_places<S: Store>(&self, core: &mut Core<S>) -> BTreeSet<Place> {
+        let awaited = self.pending.waiting.values().filter(|waiting| self.needs_blob(core, waiting));
+        awaited.flat_map(|waiting| waiting.places.iter().copied()).collect()
+    }
+
+    fn needs_blob<S: Store>(&self, core: &mut Core<S>, waiting: &Waiting) -> bool {
+        parse_authored(&waiting.record).is_some_and(|record| self.open_inline(core, &record).is_none())
     }
 
     /// Whether a removed writer's record is among them, which only every relay's word may clear.

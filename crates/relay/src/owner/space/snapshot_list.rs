@@ -139,11 +139,15 @@ impl Snapshot {
             && (self.notice.blob > other.notice.blob || !other.includes(self))
     }
 
+    /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.
     fn includes(&self, inner: &Snapshot) -> bool {
-        inner.notice.covers.iter().all(|(log, head)| {
+        let is_covered = |(log, head): &(LogId, Head)| {
             let outer = self.head_of(*log);
             outer.position > head.position || outer == *head
-        })
+        };
+        let mut newly_awaited = self.notice.awaits.difference(&inner.notice.awaits);
+        inner.notice.covers.iter().all(is_covered)
+            && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
     fn head_of(&self, log: LogId) -> Head {

@@ -8,6 +8,7 @@ mod reading;
 mod removals;
 mod seconding;
 mod taking;
+mod withheld_blobs;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
