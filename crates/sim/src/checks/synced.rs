@@ -34,8 +34,10 @@ pub struct Synced {
 
 struct Sync {
     saved: Vec<Saved>,
-    /// The blobs of large edits with a chunk that no majority held.
-    scarce_blobs: Set<BlobId>,
+    /// For each chunk of a large edit that no majority held, the honest relays that did.
+    scarce_chunks: Vec<(BlobId, RelaySet)>,
+    /// By the nonce of each question about a blob, the relays whose answers have reached the device.
+    blob_answers: Map<(BlobId, u64), RelaySet>,
     /// By the nonce of each question since it began, the relays whose answers have reached the device.
     answers: Map<u64, RelaySet>,
     /// The device has been told that no fourth relay can answer, about the board or about these blobs.
@@ -86,7 +88,8 @@ impl Synced {
             let scarce = scarce.filter(|(_, relays)| relays.iter().filter(honest).count() < MAJORITY);
             let sync = Sync {
                 saved: saved.collect(),
-                scarce_blobs: scarce.map(|((blob, _), _)| *blob).collect(),
+                scarce_chunks: scarce.map(|((blob, _), relays)| (*blob, relays.iter().filter(honest).collect())).collect(),
+blob_answers: Map::default(),
                 answers: Map::default(),
                 were_few: false,
                 were_few_for: Set::default(),
@@ -110,6 +113,9 @@ impl Synced {
         };
         let Some(sync) = topic.group().and_then(|group| self.syncs.get_mut(&(device, group))) else { return };
         match (message, topic) {
+            (ToDevice::Witness(Witness { relay, statement, .. }), Topic::Blob(_, blob)) => {
+                sync.blob_answers.entry((*blob, statement.nonce)).or_default().insert(*relay);
+            }
             (ToDevice::Witness(Witness { relay, statement, .. }), _) => sync
                 .answers
                 .get_mut(&statement.nonce)
@@ -183,10 +189,14 @@ impl Synced {
         holders.len() >= MAJORITY || sound.len() + needed > RELAYS || sync.answers.values().any(has_answered)
     }
 
-    /// Whether it is a large edit that three relays have the record of, and that they need not have whole.
+    /// Whether it is a large edit with a chunk that three relays which answered need not have, when no fourth could.
     fn lacks_chunks(&self, sync: &Sync, made: &Made) -> bool {
-        let blob = self.blobs.get(&(made.group, made.id));
-        blob.is_some_and(|blob| sync.were_few_for.contains(blob) && sync.scarce_blobs.contains(blob))
+        let blob = self.blobs.get(&(made.group, made.id)).filter(|blob| sync.were_few_for.contains(*blob));
+        sync.scarce_chunks.iter().filter(|(of, _)| Some(of) == blob).any(|(_, holders)| {
+            let may_lack = |relay: &RelayId| !holders.contains(*relay) || self.forgetful.contains(*relay);
+            let mut answers = sync.blob_answers.iter().filter(|((of, _), _)| Some(of) == blob);
+            answers.any(|(_, relays)| relays.iter().filter(may_lack).count() >= MAJORITY)
+        })
     }
 
     fn holders(&self, made: &Made, before_epoch: u64) -> impl Iterator<Item = RelayId> {

@@ -315,6 +315,26 @@ fn a_large_edit_whose_chunks_are_at_two_missing_relays_holds_up_no_sync() {
     assert!(world.run_within(Duration::from_secs(20), |world| world.board(ann, group).contains_key("key")));
 }
 
+/// The one relay that has them passes on nothing.
+#[test]
+fn a_sync_waits_for_a_large_edit_whose_chunks_one_of_three_witnesses_has() {
+    let (mut world, [ann, ..], group) = leave_three_with_only_the_record(1);
+    move_to(&mut world, ann, relay(2));
+    pin(&mut world, ann, relay(2));
+    world.tamper(|packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pull { cursors, .. })) if cursors.iter().any(|(topic, _)| matches!(topic, Topic::Blob(..))) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(relay(0));
+    world.run_for(Duration::from_secs(10));
+    world.kill(relay(4));
+    world.run_for(Duration::from_secs(5));
+    world.open(ann, group);
+    assert_eq!(has_when_synced(&mut world, ann, group, 60), None);
+    world.stop_tampering();
+    assert_eq!(has_when_synced(&mut world, ann, group, 60), Some(true));
+}
+
 #[test]
 fn a_sync_asks_again_for_a_removed_writers_blob_that_three_relays_have_denied() {
     let (mut world, [ann, bob, _], group) = leave_three_with_only_the_record(2);
