@@ -12,6 +12,7 @@ mod journal;
 mod kept;
 #[cfg(feature = "light")]
 mod light;
+mod old_blobs;
 mod premises;
 mod presence;
 mod quickest;
@@ -32,6 +33,7 @@ use self::content::Content;
 use self::full::Full;
 pub(crate) use self::journal::Row as JournalRow;
 use self::kept::Kept;
+pub(crate) use self::old_blobs::{first_behind_old_blobs, note_old_blobs};
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 use self::snapshot::Offers;
@@ -158,7 +160,8 @@ impl<D: Document> Board<D> {
         is_shown: bool,
     ) {
         if let Some(full) = &mut self.full {
-            full.content.premises.note_own(&full.content.kept, edits.first, &update);
+            let content = &mut full.content;
+content.premises.note_own(&content.kept, edits.first, &update, content.old_blobs.is_some());
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
@@ -352,9 +355,10 @@ impl<D: Document> Board<D> {
             if !was_synced {
                 blob::doubt_absences(&mut core.context, self.group, Some(self.witnesses.heard));
             }
-            self.full
-                .iter_mut()
-                .for_each(|full| full.content.handle_confirmed(core, outbox, &self.feed.cursor));
+            if let Some(full) = &mut self.full {
+                full.content.review_old_blobs(core, &self.witnesses);
+                full.content.handle_confirmed(core, outbox, &self.feed.cursor);
+            }
             if !was_synced && self.full.as_ref().is_some_and(|full| !full.content.is_complete()) {
                 // An edit that has just turned out to count lacks its key or blob.
                 self.witnesses.resync();

@@ -208,7 +208,7 @@ fn assert_published_again(world: &mut World, [holder, viewer]: [Dev; 2], group: 
     world.open(viewer, group);
     assert_eq!(has_when_synced(world, viewer, group, 60), Some(true));
     world.run_for(Duration::from_secs(60));
-    assert_eq!(count_events(world, holder, |event| matches!(event, Event::Republished { .. })), 1);
+    assert_eq!(count_republished(world, holder), 1);
 }
 
 #[test]
@@ -368,23 +368,65 @@ fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
     }
 }
 
-/// Release 0.4 deleted a blob when it merged the edit, and kept no row that says it is scarce.
-#[test]
-#[should_panic(expected = "synced without the saved edit")]
-fn an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too() {
-    let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
-    world.destroy(bob);
-    world.act(cat, |core| {
+/// Release 0.4 wrote stores of format 3. It deleted a blob when it merged the edit, and kept no row that says it is scarce.
+fn upgrade(world: &mut World, device: Dev) {
+    world.act(device, |core| {
         let keys = [b"d", b"]"].into_iter().flat_map(|table| core.store().keys(table).unwrap());
-        let deletions = keys.map(|key| (key, None)).collect();
-        core.store_mut().write(deletions).unwrap();
+        let rows = keys.map(|key| (key, None)).chain([(b"v".into(), Some(vec![3]))]).collect();
+        core.store_mut().write(rows).unwrap();
     });
-    world.restart(cat);
-    let edit = world.set(cat, group, "key", "1");
-    if world.run_within(Duration::from_secs(20), |world| world.is_saved(edit)) {
+    world.restart(device);
+}
+
+fn count_republished(world: &World, device: Dev) -> usize {
+    count_events(world, device, |event| matches!(event, Event::Republished { .. }))
+}
+
+#[test]
+fn an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too() {
+    // After a wait, three relays have the large edit's record.
+    for (wait_s, closes, restarts_after_ms) in
+        [(0, false, None), (40, false, None), (40, true, None), (40, false, Some(1_000)), (40, false, Some(3_000))]
+    {
+        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
+        world.destroy(bob);
+        world.run_for(Duration::from_secs(wait_s));
+        upgrade(&mut world, cat);
+        world.narrow(cat, 1_000, 1_000);
+        world.set(cat, group, "other", &"y".repeat(100_000));
+        let edit = world.set(cat, group, "key", "1");
+        if closes {
+            world.close(cat, group);
+        }
+        if let Some(after_ms) = restarts_after_ms {
+            world.run_for(ms(after_ms));
+            world.restart(cat);
+        }
+        world.run_until("it is saved", |world| world.is_saved(edit));
         world.destroy(cat);
         world.open(ann, group);
         assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
+    }
+}
+
+#[test]
+fn an_upgraded_board_is_published_again_only_without_a_fourth_relay_and_only_once() {
+    for (down, times) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+        let mut world = World::new(2);
+        let ([ann, bob], group) = team(&mut world);
+        world.set(bob, group, "large", &"x".repeat(200_000));
+        world.settle();
+        (5 - down..5).for_each(|seat| world.kill(relay(seat)));
+        upgrade(&mut world, ann);
+        for times in [times, 0] {
+            let before = count_republished(&world, ann);
+            let edit = world.set(ann, group, "key", "1");
+            world.run_until("it is saved", |world| world.is_saved(edit));
+            world.run_for(Duration::from_secs(10));
+            assert_eq!(count_republished(&world, ann) - before, times, "with {down} down");
+            world.restart(ann);
+        }
+        world.settle();
     }
 }
 
