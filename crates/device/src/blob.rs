@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
-use tessellate_wire::log::{Heads, Run};
+use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
@@ -66,10 +66,21 @@ pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Na
     Some((count, name?))
 }
 
-/// Whether a witness names as many records as the stored blob has chunks.
-pub(crate) fn is_held<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
+/// Whether a witness names as many records as the stored blob has chunks. Some may be repeats.
+pub(crate) fn may_be_held<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
     let held = witness.statement.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
     name_of(rows, witness.statement.topic).is_none_or(|(chunks, _)| held >= chunks)
+}
+
+/// Whether a witness names all the records from which the stored blob was downloaded. An own one has no such records.
+pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
+    let Some(stored): Option<StoredDownload> = rows.get(&Table::Cursor.of_topic(witness.statement.topic)) else {
+        return false;
+    };
+    stored.sources().iter().all(|(log, source)| {
+        let held = head_of(&witness.statement.heads, *log);
+        held == *source || held.position > source.position
+    })
 }
 
 /// Keeps a large edit that has been merged, until a majority of relays hold it.
@@ -187,6 +198,8 @@ pub(crate) struct Download {
     count: Option<u64>,
     is_bound: bool,
     name: Option<Name>,
+    /// How far each log had been read when it last gave a chunk. The cursor may since have started again.
+    sources: Heads,
     failures: u32,
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
@@ -210,6 +223,15 @@ struct StoredDownload {
     is_bound: bool,
     #[serde(deserialize_with = "or_default")]
     name: Option<Name>,
+    #[serde(deserialize_with = "or_default")]
+    sources: Heads,
+}
+
+impl StoredDownload {
+    /// Earlier releases kept only the cursor.
+    fn sources(&self) -> &Heads {
+        if self.sources.is_empty() && !self.held.is_empty() { &self.heads } else { &self.sources }
+    }
 }
 
 struct Page {
@@ -227,8 +249,8 @@ pub(crate) enum Progress {
 
 impl Download {
     pub fn resume<S: Store>(context: &Context<S>, topic: Topic) -> Download {
-        let StoredDownload { heads, held, count, is_bound, name } =
-            context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
+        let stored: StoredDownload = context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
+        let (sources, StoredDownload { heads, held, count, is_bound, name, .. }) = (stored.sources().clone(), stored);
         Download {
             is_attachment: false,
             feed: Feed::new(topic, Cursor::at(heads, false)),
@@ -237,6 +259,7 @@ impl Download {
             count,
             is_bound,
             name,
+            sources,
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
@@ -343,8 +366,17 @@ impl Download {
             return false;
         }
         let held_before = self.held.len();
-        let opened = page.arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
-        let has_keys = opened.filter(|has_key| !has_key).count() == 0;
+        let (read, mut has_keys) = (self.feed.cursor.heads(), true);
+        for Arrival { record, place: (log, position), .. } in &page.arrivals {
+            let held = self.held.len();
+            has_keys &= self.take_chunk(core, group, record);
+            if self.held.len() > held && head_of(&self.sources, *log).position < *position {
+                // The rest of the page may have contradicted it, and then no witness bears it out.
+                let head = Some(head_of(&read, *log)).filter(|head| head.position >= *position);
+                self.sources.retain(|(known, _)| known != log);
+                self.sources.push((*log, head.unwrap_or(Head { position: *position, ..Head::START })));
+            }
+        }
         if !has_keys {
             self.feed.cursor = Cursor::at(page.after, false);
         }
@@ -362,7 +394,7 @@ impl Download {
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
         let progress =
-            StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name };
+            StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name, sources: self.sources.clone() };
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
         has_helped
     }

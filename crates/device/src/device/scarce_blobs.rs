@@ -54,7 +54,7 @@ topics.filter(|topic| matches!(topic, Topic::Blob(..))).for_each(|topic| blobs.a
             && witness.is_current(context.federation())
         {
             question.answered.insert(witness.relay);
-            if blob::is_held(&context.rows, witness) {
+            if blob::has_sources(&context.rows, witness) {
                 question.holders.insert(witness.relay);
                 topic.group().into_iter().for_each(|group| context.agenda.touch(Topic::Board(group)));
             }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, Store, is_chunk_key};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::record::Header;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
@@ -366,6 +367,44 @@ fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
         assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true), "seed {seed}");
         assert!(world.board(ann, group)["key"] == "1");
     }
+}
+
+/// Relays 2 and 3 each take the same first chunks, which add up to as many records as the blob has chunks.
+#[test]
+fn repeated_chunks_do_not_pass_for_a_whole_blob() {
+    let mut world = World::new(1);
+    let ([ann, bob, cat], group) = team(&mut world);
+    world.close(ann, group);
+    RelayId::ALL.into_iter().for_each(|relay| world.kill(relay));
+    let edit = world.set(bob, group, "key", &"x".repeat(200_000));
+    world.run_for(Duration::from_secs(1));
+    world.tamper(move |packet| {
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Blob(..), records, .. })) =
+            &mut packet.message
+        {
+            *records = records.iter().filter(|it| Header::of(it).is_some_and(|it| it.sequence < 11)).collect();
+        }
+        Fate::Deliver
+    });
+    for seat in [2, 3] {
+        world.start(relay(seat));
+        world.restart(bob);
+        world.run_for(Duration::from_secs(20));
+        world.kill(relay(seat));
+    }
+    world.stop_tampering();
+    (0..2).for_each(|seat| world.start(relay(seat)));
+    world.run_until("Cat has it", |world| world.is_saved(edit) && world.board(cat, group).contains_key("key"));
+    world.destroy(bob);
+    (0..2).for_each(|seat| world.kill(relay(seat)));
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(30));
+
+    let edit = world.set(cat, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(cat);
+    world.open(ann, group);
+    assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
 }
 
 /// Release 0.4 wrote stores of format 3. It deleted a blob when it merged the edit, and kept no row that says it is scarce.
