@@ -65,35 +65,43 @@ test('a provider has the usual events, and sends what its document already held'
   });
 });
 
-test(
-  'a loaded document shows undone text in the order of every member, or is reset',
-  { todo: true },
-  async () => {
-    const ada = await newUser(world, root);
-    const loaded = await ada.page.evaluate(async () => {
-      const [author, doc, text] = [new lib.Y.Doc(), new lib.Y.Doc(), new lib.Y.Text('abc')];
-      author.getMap('board').set('text', text);
-      const history = new lib.Y.UndoManager(author.getMap('board'), { captureTimeout: 0 });
-      // The last undo names `b` as both neighbours of `c`.
-      text.delete(1, 2);
-      history.undo();
-      text.delete(2, 1);
-      history.undo();
-      author.getMap('board').delete('text');
-      history.undo();
-      lib.Y.applyUpdate(doc, lib.Y.encodeStateAsUpdate(author));
-      let wasReset = false;
-      lib.open(await client.createBoard(), doc);
-      provider.on('reset', () => (wasReset = true));
+test('a loaded document shows undone text in the order of every member, or is reset', async () => {
+  const ada = await newUser(world, root);
+  const visits = await ada.page.evaluate(async () => {
+    const [author, text, board] = [new lib.Y.Doc(), new lib.Y.Text('abc'), await client.createBoard()];
+    author.getMap('board').set('text', text);
+    const history = new lib.Y.UndoManager(author.getMap('board'), { captureTimeout: 0 });
+    // The last undo names `b` as both neighbours of `c`.
+    text.delete(1, 2);
+    history.undo();
+    text.delete(2, 1);
+    history.undo();
+    author.getMap('board').delete('text');
+    history.undo();
+    const [stored, visits] = [lib.Y.encodeStateAsUpdate(author), [] as unknown[]];
+    for (const filling of ['before', 'after', 'by its author', 'never']) {
+      const [doc, events] = [filling === 'by its author' ? author : new lib.Y.Doc(), [] as string[]];
+      if (filling === 'before') lib.Y.applyUpdate(doc, stored);
+      lib.open(board, doc);
+      if (filling === 'after') lib.Y.applyUpdate(doc, stored);
+      provider.on('reset', () => events.push('reset'));
+      provider.on('error', () => events.push('error'));
       await new Promise((resolve) => provider.once('sync', resolve));
       await provider.whenSaved();
-      return { wasReset, board: map.toJSON() };
-    });
-    const bo = await newUser(world, root);
-    await invite(ada, bo, 'viewer');
-    if (!loaded.wasReset) assert.deepEqual(loaded.board, await bo.page.evaluate(() => map.toJSON()));
-  },
-);
+      // Calls are answered in order.
+      await client.board(board).members();
+      visits.push([map.toJSON().text, ...events]);
+      provider.destroy();
+    }
+    lib.open(board, new lib.Y.Doc());
+    return visits;
+  });
+  // An app that loads the same again is not reset without end.
+  assert.deepEqual(visits, [['acb', 'reset'], ['acb', 'error'], ['abc'], ['abc']]);
+  const bo = await newUser(world, root);
+  await invite(ada, bo, 'viewer');
+  assert.deepEqual(await bo.page.evaluate(() => map.toJSON()), { text: 'abc' });
+});
 
 test('awareness reaches those who come later, names its signer, and ends with its provider', async () => {
   const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);

@@ -10,8 +10,13 @@ import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { Subdocuments } from './subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
+import { UndoneOrder } from './undone-order.js';
 
 const UNSENT = 'the provider was destroyed, and its document has edits that were never sent';
+const MISPLACED = 'the document was filled from elsewhere, and shows undone text in another order than the board';
+
+/** The misplaced items that have caused a reset. An app that loads one again would be reset without end. */
+const resetFor = new Set<string>();
 
 /** `connecting` also covers being offline, since the device keeps trying. */
 export type Status = 'connected' | 'connecting' | 'disconnected';
@@ -26,7 +31,7 @@ export interface ProviderEvents {
   'cut-off': (cutOff: boolean) => void;
   access: (access: Access) => void;
   writable: (writable: boolean) => void;
-  /** The document holds edits that turned out not to count. To shed them, start again with a new one. */
+  /** The document holds edits that turned out not to count, or shows some in a wrong order. Start again with a new one. */
   reset: () => void;
   error: (error: Error) => void;
 }
@@ -48,6 +53,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private readonly presence: Presence;
   private readonly subdocuments: Subdocuments;
+  private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
   private readonly courier: Courier;
@@ -67,6 +73,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.board = client.board(board);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
+    this.undoneOrder = new UndoneOrder(doc, this);
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
       receive: (message, before) => this.receive(message, before),
       leave: () => this.presence.leave(),
@@ -137,6 +144,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
     this.subdocuments.destroy();
+    this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
@@ -158,6 +166,15 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     } else if (message.type === 'error') {
       this.emit('error', [new Error(message.reason)]);
     }
+  }
+
+  private async checkOrder(): Promise<void> {
+    const id = await this.undoneOrder.findMisplaced((update) => this.client.tab.call('mendDocument', update));
+    if (!id || this.isDestroyed) return;
+    const key = [this.client.device, this.board.id, id.client, id.clock].join();
+    if (resetFor.has(key)) return this.emit('error', [new Error(MISPLACED)]);
+    resetFor.add(key);
+    this.emit('reset', []);
   }
 
   private endWaits(): void {
@@ -195,6 +212,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.toldSaveState = this.saveState;
     this.writable = state?.writable ?? writable;
     this.endWaits();
+    // A document that cannot be encoded, or a client that has closed, is reported elsewhere.
+    if (this.synced && this.undoneOrder.isDue) this.checkOrder().catch(() => undefined);
 
     if (this.status !== status) this.emit('status', [{ status: this.status }]);
     if (this.cutOff !== cutOff) this.emit('cut-off', [this.cutOff]);

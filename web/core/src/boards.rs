@@ -85,6 +85,12 @@ impl Core {
         Ok(self.state(group)?.encode_since(state_vector)?)
     }
 
+    /// A whole document as a board would give it to a new one.
+    #[wasm_bindgen(js_name = mendDocument)]
+    pub fn mend_document(&self, update: Vec<u8>) -> Result<Vec<u8>> {
+        Ok(BoardState::default().showable_of(update)?.into())
+    }
+
     #[wasm_bindgen(js_name = keepHistory)]
     pub fn keep_history(&mut self, group: &str) -> Result<()> {
         Ok(self.device.keep_history(group.parse()?).map(drop)?)

@@ -102,6 +102,7 @@ export function makeCalls(
     storeDocument: (board: BoardId, update: Uint8Array, keepsHistory: boolean) =>
       openBoard(board).storeDocument(update, keepsHistory),
     holdsDocument: (board: BoardId, update: Uint8Array) => openBoard(board).holdsDocument(update),
+    mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
     discardRefused: (board: BoardId) => openBoard(board).discardRefused(),
 
     addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
