@@ -241,8 +241,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
-- [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md) (open)
-- [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md) (open)
+- [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md)
+- [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
+- [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
 - [A reader stayed at a relay that spoiled every page](bugs/liar-spoils-every-page.md)
 - **Open:** [A viewer can wait for a writer behind a late fence](bugs/viewer-waits-behind-a-late-fence.md)
@@ -377,6 +378,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - [Trimming stopped for good](bugs/trimming-stops.md)
+- [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
 - **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)

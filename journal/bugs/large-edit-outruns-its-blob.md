@@ -25,9 +25,11 @@
 **Wrong guesses.** Forgetting every absence with each session made a removed device move from relay to relay for ever, since giving up a download also starts a move.
 Asking only that some relay in reach had signed for the chunks was not enough, because a node that has just started calls all five in reach.
 
-**Limit.** It does not cover [large edits that were read before the upgrade](upgraded-reader-builds-on-lost-blob.md).
+**Later finds.** It did not cover [large edits that were read before the upgrade](upgraded-reader-builds-on-lost-blob.md), and [repeated chunks passed for a whole blob](repeated-chunks-pass-for-a-blob.md).
 
 **Tests.** The last ones in `crates/sim/tests/edits/synced.rs`. The simulator's check of syncs at first excused all of an author's large edits if any of its blobs was scarce, and a reviewer found that too wide.
 It now excuses only the edit whose own blob no majority held, and those behind it in its stream, once the device has been told that no fourth relay can answer for that blob.
+A second reviewer found that this still excused a blob which one of the three witnesses had whole. Three relays that answered one question must now each lack the same chunk, or have lost data.
+The device already waited in that case, as `a_sync_waits_for_a_large_edit_whose_chunks_one_of_three_witnesses_has` shows.
 
 **Cost.** A reader asks five witnesses about each large edit, and its own edits wait for two of the answers. An author that moves while only two relays have its blob waits until the new one has it.

@@ -1,7 +1,5 @@
 # A loaded document shows undone text in another order
 
-This bug is open.
-
 **Found by** a model tester, who tried to break the [fix for orders of items](crafted-orders.md) with the npm package and real relays.
 
 **How it showed.** An app filled a document from a persistence of its own, and then gave it to a provider. Once synced it showed `cb`, and every other member showed `bc`. There was no `reset`.
@@ -12,13 +10,16 @@ Of 7,690 random histories of 30 steps, 136 had an item with one neighbour on bot
 We reduced it to six steps in a nested text `abc`: delete `bc`, undo, delete `c`, undo, delete the text, undo. With plain Yjs alone, the author then has `abc`, and a document that merges its updates has `acb`.
 Members get the author's order, so it is the loaded document that is wrong. The stored board is right.
 
-**Why it is not fixed.** We meant to send a `reset` when the app's document holds the unmended form, and gave that up after reading the path that it would take. We did not build it.
+**Fix** (`undone-order.ts`). The provider looks for such items in what its document held at the start, and in updates from other sources. If there is one, it has the core mend the whole document once the board is synced,
+and builds a second document from that. It sends `reset` only if the two show that item's sequence in different orders. An app that loads the same item again gets `error`, since another reset would never end.
 
-- The core never sees that form when a board is opened again. A page sends only what lies beyond the board's state vector, so it would have to send its whole document each time, or be asked about each mended id.
-- The form does not tell a wrong order from a right one. The author's own document has it too, as do 125 of those 136 histories that agree. Each of those resets would cost the user its undo history.
-- An app with its own persistence would fill the new document with the same item, and be reset again without end.
+We had first given up, because we meant the core to find the item. It never sees the app's copy of an id that the board has, and the form alone does not tell a wrong order from a right one: 125 of those 136 histories agree.
 
-A fix must compare the item's place in the page's document with its place on the board, and reset only once. A fix in Yjs's undo would end new cases.
-Apps that [drop their own persistence](../../docs/moving-in.md#3-change-the-app) meet it only in the one document that they move in with.
+| Other option | Why not |
+|---|---|
+| Move the item inside the app's document | Yjs has no event for that, so an editor that is bound to the text would go on with the old order. |
+| Mend the update in the page | The rule would be written twice. |
 
-**Test.** "a loaded document shows undone text in the order of every member, or is reset" in `web/tests/provider.test.ts` is marked `todo`.
+**Cost.** One pass over a filled document's items when it gets its provider. Only a document with such an item is encoded and built once more.
+
+**Test.** "a loaded document shows undone text in the order of every member, or is reset" in `web/tests/provider.test.ts`.

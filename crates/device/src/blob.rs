@@ -74,7 +74,8 @@ pub(crate) fn may_be_held<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
 
 /// Whether a witness names all the records from which the stored blob was downloaded. An own one has no such records.
 pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
-    let Some(stored): Option<StoredDownload> = rows.get(&Table::Cursor.of_topic(witness.statement.topic)) else {
+    let Some(stored): Option<StoredDownload> = rows.get(&Table::Cursor.of_topic(witness.statement.topic))
+    else {
         return false;
     };
     stored.sources().iter().all(|(log, source)| {
@@ -250,7 +251,8 @@ pub(crate) enum Progress {
 impl Download {
     pub fn resume<S: Store>(context: &Context<S>, topic: Topic) -> Download {
         let stored: StoredDownload = context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
-        let (sources, StoredDownload { heads, held, count, is_bound, name, .. }) = (stored.sources().clone(), stored);
+        let (sources, StoredDownload { heads, held, count, is_bound, name, .. }) =
+            (stored.sources().clone(), stored);
         Download {
             is_attachment: false,
             feed: Feed::new(topic, Cursor::at(heads, false)),
@@ -393,8 +395,14 @@ impl Download {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
-        let progress =
-            StoredDownload { heads, held, count: self.count, is_bound: self.is_bound, name: self.name, sources: self.sources.clone() };
+        let progress = StoredDownload {
+            heads,
+            held,
+            count: self.count,
+            is_bound: self.is_bound,
+            name: self.name,
+            sources: self.sources.clone(),
+        };
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
         has_helped
     }

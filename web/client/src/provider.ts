@@ -13,7 +13,8 @@ import type { Access, BoardId, SaveState, UserId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
 const UNSENT = 'the provider was destroyed, and its document has edits that were never sent';
-const MISPLACED = 'the document was filled from elsewhere, and shows undone text in another order than the board';
+const MISPLACED =
+  'the document was filled from elsewhere, and shows undone text in another order than the board';
 
 /** The misplaced items that have caused a reset. An app that loads one again would be reset without end. */
 const resetFor = new Set<string>();

@@ -108,7 +108,8 @@ impl Audit {
                         (Replica::new(own.group), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
                     if replica.awaited_places(core) != self.notice.awaits
- || own.replica.awaits_blob(core, &replica, cursor, witnesses) {
+                        || own.replica.awaits_blob(core, &replica, cursor, witnesses)
+                    {
                         return Finding::Unsound;
                     }
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));

@@ -93,7 +93,7 @@ impl<D: Document> Content<D> {
             document,
             replica,
             premises: Premises::new(&kept, waiting),
-old_blobs: OldBlobs::load(&core.context.rows, group),
+            old_blobs: OldBlobs::load(&core.context.rows, group),
             kept,
             echoes: Echoes::load(&core.context.rows, core.id, group),
             dispute: core.context.rows.get(&Table::Dispute.of_group(group)),

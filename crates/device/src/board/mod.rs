@@ -161,7 +161,7 @@ impl<D: Document> Board<D> {
     ) {
         if let Some(full) = &mut self.full {
             let content = &mut full.content;
-content.premises.note_own(&content.kept, edits.first, &update, content.old_blobs.is_some());
+            content.premises.note_own(&content.kept, edits.first, &update, content.old_blobs.is_some());
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }

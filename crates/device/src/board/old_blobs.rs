@@ -48,7 +48,11 @@ pub(crate) fn note_old_blobs<S: Store>(rows: &mut Rows<S>) {
 }
 
 /// The first own edit that must wait, if the board may hold such an edit.
-pub(crate) fn first_behind_old_blobs<S: Store>(rows: &Rows<S>, outbox: &Outbox, group: GroupId) -> Option<EditId> {
+pub(crate) fn first_behind_old_blobs<S: Store>(
+    rows: &Rows<S>,
+    outbox: &Outbox,
+    group: GroupId,
+) -> Option<EditId> {
     let (edits, ..) = outbox.own_edits(group).find(|(.., is_saved)| !is_saved)?;
     OldBlobs::load(rows, group).map(|_| edits.first)
 }
@@ -61,7 +65,12 @@ impl<D: Document> Content<D> {
         }
     }
 
-    pub fn advance_old_blobs<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, witnesses: &mut Witnesses) {
+    pub fn advance_old_blobs<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        witnesses: &mut Witnesses,
+    ) {
         let (Some(old), group) = (&mut self.old_blobs, self.group) else { return };
         if let Some(edit) = old.published {
             if outbox.has_receipts_through(group, edit) {

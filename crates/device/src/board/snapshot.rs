@@ -72,7 +72,8 @@ impl Snapshot {
         let snapshot = Snapshot { covers, streams, pending, state: content.state.encode().into() };
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
         let awaits = content.replica.awaited_places(core);
-        let blob = (bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED).then(|| outbox.push_snapshot(core, content.group, &bytes))?;
+        let blob = (bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED)
+            .then(|| outbox.push_snapshot(core, content.group, &bytes))?;
         Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases, awaits })
     }
 

@@ -69,13 +69,14 @@ impl<S: Store, D: Document> Device<S, D> {
             return;
         }
         // Logs that an interrupted upload has left may repeat each other, so after a loss they are not added up.
-        let is_held = match blob::name_of(&context.rows, topic).filter(|_| self.checks.doubted.contains(&topic)) {
-            Some((chunks, _)) => {
-                witness.statement.heads.iter().any(|(_, head)| head.position >= chunks)
-                    || blob::has_sources(&context.rows, witness)
-            }
-            None => blob::may_be_held(&context.rows, witness),
-        };
+        let is_held =
+            match blob::name_of(&context.rows, topic).filter(|_| self.checks.doubted.contains(&topic)) {
+                Some((chunks, _)) => {
+                    witness.statement.heads.iter().any(|(_, head)| head.position >= chunks)
+                        || blob::has_sources(&context.rows, witness)
+                }
+                None => blob::may_be_held(&context.rows, witness),
+            };
         if is_held {
             check.is_held = true;
         } else if check.lacking.insert(witness.relay) && check.questions == 1 {

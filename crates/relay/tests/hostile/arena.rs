@@ -120,7 +120,13 @@ impl Arena {
     pub fn notices(&mut self, covers: Heads, releases: usize) -> [Vec<u8>; 2] {
         let rng = &mut self.rig.rng;
         let releases = (0..releases).map(|_| BlobId(rng.random())).collect();
-        let body = encode(&SnapshotNotice { blob: BlobId(rng.random()), bytes: 1000, covers, releases, awaits: Default::default() });
+        let body = encode(&SnapshotNotice {
+            blob: BlobId(rng.random()),
+            bytes: 1000,
+            covers,
+            releases,
+            awaits: Default::default(),
+        });
         [0, 1].map(|sequence| self.record(self.board(), Kind::Snapshot, sequence, &body))
     }
 

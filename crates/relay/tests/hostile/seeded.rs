@@ -139,8 +139,13 @@ impl Attacker {
             Topic::Board(_) if self.pick(&[true, true, false]) => {
                 let releases = vec![BlobId([1; 16]); self.count(1_000)];
                 let (blob, bytes) = (BlobId(self.arena.rig.rng.random()), self.number());
-                let notice =
-                    encode(&SnapshotNotice { blob, bytes, covers: self.heads(topic, 900), releases, awaits: Default::default() });
+                let notice = encode(&SnapshotNotice {
+                    blob,
+                    bytes,
+                    covers: self.heads(topic, 900),
+                    releases,
+                    awaits: Default::default(),
+                });
                 (0..self.pick(&[1, 2, 2])).map(|sequence| signed(Kind::Snapshot, sequence, &notice)).collect()
             }
             Topic::Board(_) => vec![signed(Kind::Edit, sequence, &self.body())],

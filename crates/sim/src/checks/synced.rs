@@ -88,8 +88,10 @@ impl Synced {
             let scarce = scarce.filter(|(_, relays)| relays.iter().filter(honest).count() < MAJORITY);
             let sync = Sync {
                 saved: saved.collect(),
-                scarce_chunks: scarce.map(|((blob, _), relays)| (*blob, relays.iter().filter(honest).collect())).collect(),
-blob_answers: Map::default(),
+                scarce_chunks: scarce
+                    .map(|((blob, _), relays)| (*blob, relays.iter().filter(honest).collect()))
+                    .collect(),
+                blob_answers: Map::default(),
                 answers: Map::default(),
                 were_few: false,
                 were_few_for: Set::default(),

@@ -8,8 +8,8 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, Store, is_chunk_key};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::record::Header;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
@@ -323,7 +323,11 @@ fn a_sync_waits_for_a_large_edit_whose_chunks_one_of_three_witnesses_has() {
     move_to(&mut world, ann, relay(2));
     pin(&mut world, ann, relay(2));
     world.tamper(|packet| match &packet.message {
-        Message::Peer(PeerMessage::Repair(RepairMessage::Pull { cursors, .. })) if cursors.iter().any(|(topic, _)| matches!(topic, Topic::Blob(..))) => Fate::Drop,
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pull { cursors, .. }))
+            if cursors.iter().any(|(topic, _)| matches!(topic, Topic::Blob(..))) =>
+        {
+            Fate::Drop
+        }
         _ => Fate::Deliver,
     });
     world.start(relay(0));
@@ -379,10 +383,12 @@ fn repeated_chunks_do_not_pass_for_a_whole_blob() {
     let edit = world.set(bob, group, "key", &"x".repeat(200_000));
     world.run_for(Duration::from_secs(1));
     world.tamper(move |packet| {
-        if let Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Blob(..), records, .. })) =
-            &mut packet.message
+        if let Message::ToRelay(ToRelay::Request(Request::Submit {
+            topic: Topic::Blob(..), records, ..
+        })) = &mut packet.message
         {
-            *records = records.iter().filter(|it| Header::of(it).is_some_and(|it| it.sequence < 11)).collect();
+            *records =
+                records.iter().filter(|it| Header::of(it).is_some_and(|it| it.sequence < 11)).collect();
         }
         Fate::Deliver
     });
@@ -394,7 +400,8 @@ fn repeated_chunks_do_not_pass_for_a_whole_blob() {
     }
     world.stop_tampering();
     (0..2).for_each(|seat| world.start(relay(seat)));
-    world.run_until("Cat has it", |world| world.is_saved(edit) && world.board(cat, group).contains_key("key"));
+    world
+        .run_until("Cat has it", |world| world.is_saved(edit) && world.board(cat, group).contains_key("key"));
     world.destroy(bob);
     (0..2).for_each(|seat| world.kill(relay(seat)));
     (2..5).for_each(|seat| world.start(relay(seat)));
@@ -424,9 +431,13 @@ fn count_republished(world: &World, device: Dev) -> usize {
 #[test]
 fn an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too() {
     // After a wait, three relays have the large edit's record.
-    for (wait_s, closes, restarts_after_ms) in
-        [(0, false, None), (40, false, None), (40, true, None), (40, false, Some(1_000)), (40, false, Some(3_000))]
-    {
+    for (wait_s, closes, restarts_after_ms) in [
+        (0, false, None),
+        (40, false, None),
+        (40, true, None),
+        (40, false, Some(1_000)),
+        (40, false, Some(3_000)),
+    ] {
         let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
         world.destroy(bob);
         world.run_for(Duration::from_secs(wait_s));

@@ -310,9 +310,9 @@ impl Replica {
             match (Topic::Blob(self.group, blob), update.is_empty()) {
                 (topic, true) => blob::delete(&mut core.context.rows, topic),
                 (topic, false) => {
-self.has_taken_old_blob |= blob::name_of(&core.context.rows, topic).is_none();
-blob::keep_while_scarce(&mut core.context, topic)
-}
+                    self.has_taken_old_blob |= blob::name_of(&core.context.rows, topic).is_none();
+                    blob::keep_while_scarce(&mut core.context, topic)
+                }
             }
             self.spend(blob);
         }

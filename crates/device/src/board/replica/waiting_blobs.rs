@@ -27,8 +27,7 @@ impl Replica {
         witnesses: &Witnesses,
     ) -> bool {
         carrier.pending.waiting.iter().any(|(key, waiting)| {
-            self.needs_blob(core, waiting)
-                && !self.is_merged_nowhere(core, key, cursor, witnesses)
+            self.needs_blob(core, waiting) && !self.is_merged_nowhere(core, key, cursor, witnesses)
         })
     }
 

@@ -70,7 +70,9 @@ fn a_snapshot_that_awaits_a_blob_does_not_displace_one_that_has_merged_it() {
         }
         let is_favoured = [cat.into(), dan.into()].contains(&packet.to);
         match &mut packet.message {
-            Message::ToDevice(ToDevice::SnapshotWanted { .. }) if is_still_scripted.get() => return Fate::Drop,
+            Message::ToDevice(ToDevice::SnapshotWanted { .. }) if is_still_scripted.get() => {
+                return Fate::Drop;
+            }
             Message::ToDevice(ToDevice::Page { topic, runs, .. }) if *topic == blob && is_favoured => {
                 let log = LogId { relay: relay(LIAR), run: 1 };
                 *runs = vec![Run { log, after: Head::START, records: Records::one(&chunk) }];
