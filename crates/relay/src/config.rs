@@ -32,6 +32,12 @@ pub enum Boot {
     Lost,
 }
 
+impl Boot {
+    pub fn may_have_lost_data(self) -> bool {
+        matches!(self, Boot::Founding | Boot::Unproven | Boot::Lost)
+    }
+}
+
 /// What protects an operator. The defaults are above real use.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -80,8 +80,19 @@ pub struct Changes {
     pub next: Mark,
     /// Set on the last page: every change older than this has been listed.
     pub complete_age_us: Option<u64>,
-    /// Some of the shards have moved to the node, and what their last owner held has yet to follow.
-    pub is_unfilled: bool,
+    /// The worst of the shards that were asked about.
+    pub fill: Fill,
+}
+
+/// Whether a node has all that its relay ever held of some shards. From the best to the worst.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fill {
+    #[default]
+    Filled,
+    /// Its disk is empty or old, or may be, and its repair has not ended.
+    Doubted,
+    /// They have moved to it, and what their last owner held has yet to follow.
+    Unfilled,
 }
 
 /// A place in a node's feed of changed topics.

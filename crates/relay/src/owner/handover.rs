@@ -27,7 +27,7 @@ impl<S: Store> Owner<S> {
     pub fn vouch(&mut self, shards: &Range<u16>) {
         for shards in runs(|shard| shards.contains(&shard) && !self.shedding.is_released(shard)) {
             self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
-            self.follower.note_filled(&mut self.shared.store, &shards);
+            self.follower.filling.note_filled(&mut self.shared.store, &shards);
         }
     }
 
@@ -82,7 +82,7 @@ impl<S: Store> Owner<S> {
         bequest
             .votes
             .iter()
-            .for_each(|(shards, _)| self.follower.note_filled(&mut self.shared.store, shards));
+            .for_each(|(shards, _)| self.follower.filling.note_filled(&mut self.shared.store, shards));
         let has_its_welcomes = self.pulls.unwelcomed.is_searched() && self.pulls.backlog(keeper) == 0;
         if self.shared.epochs.is_recovered() && has_its_welcomes {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));

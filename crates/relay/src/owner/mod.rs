@@ -25,6 +25,7 @@ use std::time::Duration;
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
 use repair::feed::Feed;
+use repair::filling::Filling;
 use repair::follower::Follower;
 use repair::notes;
 use repair::peer_reads::PeerReads;
@@ -99,13 +100,14 @@ impl<S: Store> Owner<S> {
         let feed = Feed::open(&mut store, cx.random(), now);
         let shedding = Shedding::open(&mut store, &cx.shards);
         let mut shared = Shared::new(cx, store, boot);
+        let arrived = shared.epochs.arrived_shards(&shared.cx.federation);
+        let filling = Filling::open(&mut shared.store, boot, &arrived);
         // The disk has none of a gained shard's records, not even those that this node once logged there.
         let boot = if shared.epochs.has_gained_shards() { Boot::Lost } else { boot };
         if boot == Boot::Lost && continued.is_some() {
             log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
         }
-        let arrived = shared.epochs.arrived_shards(&shared.cx.federation);
-        let follower = Follower::open(&mut shared.store, boot, arrived, now);
+        let follower = Follower::open(&mut shared.store, boot, filling, now);
         let mut owner = Owner {
             cuts: CutQueue::default(),
             trims: Trims::open(&shared.store, now),
@@ -478,8 +480,8 @@ impl<S: Store> Owner<S> {
     fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {
         match message {
             RepairMessage::AskChanges(ask) => {
-                let is_unfilled = self.follower.is_unfilled(&ask.shards);
-                self.peer_reads.queue_changes(from, ask, is_unfilled)
+                let fill = self.follower.filling.of(&ask.shards);
+                self.peer_reads.queue_changes(from, ask, fill)
             }
             RepairMessage::Pull { id, is_urgent, cursors } => {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);

@@ -284,7 +284,7 @@ impl Arena {
                     holdings: vec![],
                     next,
                     complete_age_us: Some(0),
-                    is_unfilled: false,
+                    fill: Default::default(),
                 };
                 PeerMessage::Repair(RepairMessage::Changes(changes))
             }

@@ -190,3 +190,39 @@ fn an_heir_ends_up_with_each_of_its_keepers_rows() {
     // The seatings of past members, and an estimate of the board's size, need not be the same.
     assert_eq!(lost.replace(['G', 'u'], ""), "", "the heir lacks rows of these tables");
 }
+
+#[test]
+fn an_empty_heir_and_a_node_that_has_lost_data_do_not_fill_each_other_in() {
+    for (is_wiped, has_rebooted) in [(true, false), (false, false), (false, true)] {
+        let mut world = World::new(7);
+        let ([ann, bob], group) = team(&mut world);
+        world.settle();
+        let old = world.copy_disk(node(0, 0));
+        world.kill(bob);
+        [3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+        world.set(ann, group, "saved", "ann");
+        world.run_for(Duration::from_secs(5));
+        world.destroy(ann);
+        [1, 2].into_iter().for_each(|seat| world.kill(relay(seat)));
+        if has_rebooted {
+            world.power_off(relay(0));
+        }
+        if is_wiped {
+            world.wipe(relay(0))
+        } else {
+            world.restore_disk(node(0, 0), old)
+        }
+        world.move_shards(relay(1), &[1]);
+        tell_all(&mut world);
+        [0, 3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+        world.run_for(Duration::from_secs(10));
+        world.start(bob);
+        world.open(bob, group);
+        let is_synced = |world: &mut World| world.device(bob).board_status(group).is_synced;
+        assert!(!world.run_within(Duration::from_secs(10), is_synced));
+        world.start(relay(2));
+        world.run_until("it is synced", is_synced);
+        assert!(world.board(bob, group).contains_key("saved"));
+        world.settle();
+    }
+}

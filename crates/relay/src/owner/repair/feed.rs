@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
+use tessellate_wire::repair::{AskChanges, Changes, Fill, Mark, RepairMessage};
 use tessellate_wire::{NodeId, Set, Shard, Time, Topic};
 
 use crate::owner::Shared;
@@ -124,7 +124,7 @@ impl Feed {
         now: Time,
         from: NodeId,
         ask: AskChanges,
-        is_unfilled: bool,
+        fill: Fill,
     ) -> Listing {
         if ask.up_to_now {
             self.end_era(store, now);
@@ -144,7 +144,7 @@ impl Feed {
             holdings: Vec::new(),
             next: Mark { boot: self.rows.boot, sequence, listing_from },
             complete_age_us: Some((now - told.ended_at).as_micros() as u64),
-            is_unfilled,
+            fill,
         };
         Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
     }

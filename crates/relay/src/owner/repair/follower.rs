@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tessellate_storage::Store;
-use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards, runs};
+use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
 use tessellate_wire::{NodeId, RelayId, Shard, Time, encode};
 
+use super::filling::Filling;
 use super::notes::Reading;
 use super::pulls::Pulls;
 use crate::Boot;
@@ -24,7 +25,6 @@ const MOST_OPEN_QUESTIONS: usize = 8;
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
 const PLEDGES_ROW: &[u8] = b"pledges";
-const UNFILLED_ROW: &[u8] = b"unfilled";
 
 pub struct Follower {
     sources: BTreeMap<NodeId, Source>,
@@ -32,8 +32,7 @@ pub struct Follower {
     repairing_since: Option<Time>,
     /// Set after such a start until every peer's pledges have been copied.
     lacks_pledges: bool,
-    /// Shards that another node has owned, until their keeper or three other relays have filled this one in.
-    unfilled: Vec<Range<u16>>,
+    pub filling: Filling,
 }
 
 /// A peer, as a source of what this node lacks.
@@ -43,7 +42,7 @@ struct Source {
     /// It is a node of this relay that keeps moved shards, and no other relay.
     is_keeper: bool,
     caught_up_at: Option<Time>,
-    /// The same, by a listing that the peer made when it was filled. Empty heirs must not fill each other in.
+    /// The same, by a listing that [counts](Filling::counts).
     filled_at: Option<Time>,
     /// At any page of the last whole listing, and of the one under way.
     was_listed_unfilled: bool,
@@ -79,18 +78,15 @@ impl Source {
 }
 
 impl Follower {
-    /// `arrived` are the shards that have moved to this disk since it last ran.
-    pub fn open(store: &mut impl Store, boot: Boot, arrived: Vec<Range<u16>>, now: Time) -> Follower {
-        let unfilled = [Table::Repairing.get(store, UNFILLED_ROW).unwrap_or_default(), arrived].concat();
-        Table::Repairing.put(store, UNFILLED_ROW, &unfilled);
-        if matches!(boot, Boot::Founding | Boot::Unproven | Boot::Lost) {
+    pub fn open(store: &mut impl Store, boot: Boot, filling: Filling, now: Time) -> Follower {
+        if boot.may_have_lost_data() {
             [&[], PLEDGES_ROW].into_iter().for_each(|id| Table::Repairing.put(store, id, &()));
         }
         Follower {
             sources: BTreeMap::new(),
             repairing_since: Table::Repairing.get(store, &[]).map(|()| now),
             lacks_pledges: Table::Repairing.get::<()>(store, PLEDGES_ROW).is_some(),
-            unfilled,
+            filling,
         }
     }
 
@@ -103,18 +99,6 @@ impl Follower {
     /// Whether the keeper's records and notes are here.
     pub fn has_all_of(&self, keeper: NodeId) -> bool {
         self.sources.get(&keeper).is_some_and(|source| source.notes.has_ended())
-    }
-
-    pub fn is_unfilled(&self, shards: &Range<u16>) -> bool {
-        self.unfilled.iter().any(|unfilled| !common_shards(unfilled, shards).is_empty())
-    }
-
-    /// The disk has all that this relay had of these shards.
-    pub fn note_filled(&mut self, store: &mut impl Store, shards: &Range<u16>) {
-        if self.is_unfilled(shards) {
-            self.unfilled = runs(|shard| !shards.contains(&shard) && self.is_unfilled(&(shard..shard + 1)));
-            Table::Repairing.put(store, UNFILLED_ROW, &self.unfilled);
-        }
     }
 
     /// The sources whose notes are wanted now. Those come after the records that they are about.
@@ -246,7 +230,7 @@ impl Follower {
         pulls.want_listed(from, in_shards);
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
-        source.is_listing_unfilled |= changes.is_unfilled;
+        source.is_listing_unfilled |= !self.filling.counts(changes.fill, &source.shards);
         if let Some(age_us) = changes.complete_age_us {
             source.was_listed_unfilled = std::mem::take(&mut source.is_listing_unfilled);
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
@@ -316,7 +300,7 @@ impl Follower {
                 || self.latest_for(MAJORITY, |source| source.filled_at) >= Some(since))
             && self.unfinished_keepers(&cx.peers).next().is_none()
         {
-            self.note_filled(store, &(0..SHARDS));
+            self.filling.note_filled(store, &(0..SHARDS));
             self.repairing_since = None;
             Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");

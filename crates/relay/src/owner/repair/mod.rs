@@ -2,6 +2,7 @@
 
 mod claims;
 pub mod feed;
+pub mod filling;
 pub mod follower;
 pub mod notes;
 pub mod peer_reads;

@@ -6,7 +6,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
+use tessellate_wire::repair::{AskChanges, Fill, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::{Feed, Listing};
@@ -30,7 +30,7 @@ pub struct PeerReads {
 
 enum Read {
     Pull(Pull),
-    Changes { ask: AskChanges, is_unfilled: bool },
+    Changes { ask: AskChanges, fill: Fill },
     Listing(Box<Listing>),
     Notes(notes::Question),
 }
@@ -57,9 +57,9 @@ impl PeerReads {
     }
 
     /// A peer waits only for the answer to its last question.
-    pub fn queue_changes(&mut self, from: NodeId, ask: AskChanges, is_unfilled: bool) {
+    pub fn queue_changes(&mut self, from: NodeId, ask: AskChanges, fill: Fill) {
         self.queues[2].retain(|(peer, _)| *peer != from);
-        self.queues[2].push_back((from, Read::Changes { ask, is_unfilled }));
+        self.queues[2].push_back((from, Read::Changes { ask, fill }));
     }
 
     pub fn queue_notes(&mut self, from: NodeId, question: notes::Question) {
@@ -77,20 +77,23 @@ impl PeerReads {
             let mut spent = 0;
             for queue in 0..self.queues.len() {
                 let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
-                let rest =
-                    match read {
-                        Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
-                        Read::Changes { ask, is_unfilled } => Some(Read::Listing(Box::new(
-                            feed.begin_listing(&mut shared.store, now, peer, ask, is_unfilled),
-                        ))),
-                        Read::Listing(listing) => {
-                            feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
-                        }
-                        Read::Notes(question) => {
-                            spent += notes::answer(shared, peer, question);
-                            None
-                        }
-                    };
+                let rest = match read {
+                    Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
+                    Read::Changes { ask, fill } => Some(Read::Listing(Box::new(feed.begin_listing(
+                        &mut shared.store,
+                        now,
+                        peer,
+                        ask,
+                        fill,
+                    )))),
+                    Read::Listing(listing) => {
+                        feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
+                    }
+                    Read::Notes(question) => {
+                        spent += notes::answer(shared, peer, question);
+                        None
+                    }
+                };
                 rest.into_iter().for_each(|rest| self.queues[queue].push_front((peer, rest)));
             }
             shared.cx.scheduler.charge(Class::Answering, spent);

@@ -1,0 +1,76 @@
+//! Which shards this node may lack its relay's records of, and whose listings can make up for that.
+
+use std::ops::Range;
+
+use tessellate_storage::Store;
+use tessellate_wire::ids::{SHARDS, common_shards, runs};
+use tessellate_wire::repair::Fill;
+
+use crate::Boot;
+use crate::owner::rows::Table;
+
+pub struct Filling {
+    /// Shards that another node has owned, until their keeper or three other relays have filled this one in.
+    unfilled: StoredShards,
+    /// The same for all shards, after a start on a disk that may have lost something.
+    doubted: StoredShards,
+}
+
+struct StoredShards {
+    row: &'static [u8],
+    ranges: Vec<Range<u16>>,
+}
+
+impl Filling {
+    /// `boot` is about the disk alone. `arrived` are the shards that have moved to it since it last ran.
+    pub fn open(store: &mut impl Store, boot: Boot, arrived: &[Range<u16>]) -> Filling {
+        let doubted = 0..if boot.may_have_lost_data() { SHARDS } else { 0 };
+        Filling {
+            unfilled: StoredShards::open(store, b"unfilled", arrived),
+            doubted: StoredShards::open(store, b"doubted", &[doubted]),
+        }
+    }
+
+    pub fn of(&self, shards: &Range<u16>) -> Fill {
+        if overlaps(&self.unfilled.ranges, shards) {
+            Fill::Unfilled
+        } else if overlaps(&self.doubted.ranges, shards) {
+            Fill::Doubted
+        } else {
+            Fill::Filled
+        }
+    }
+
+    /// Whether a peer's listing counts towards the end of a repair. Doubted nodes count each other, since all five may
+    /// reboot at once. An empty heir must not count one: that one would count the heir in turn.
+    pub fn counts(&self, peers_fill: Fill, shards: &Range<u16>) -> bool {
+        peers_fill == Fill::Filled || peers_fill.max(self.of(shards)) == Fill::Doubted
+    }
+
+    /// The disk has all that this relay had of these shards.
+    pub fn note_filled(&mut self, store: &mut impl Store, shards: &Range<u16>) {
+        self.unfilled.remove(store, shards);
+        self.doubted.remove(store, shards);
+    }
+}
+
+impl StoredShards {
+    fn open(store: &mut impl Store, row: &'static [u8], added: &[Range<u16>]) -> StoredShards {
+        let all = [&Table::Repairing.get::<Vec<_>>(store, row).unwrap_or_default(), added].concat();
+        let ranges = runs(|shard| overlaps(&all, &(shard..shard + 1)));
+        Table::Repairing.put(store, row, &ranges);
+        StoredShards { row, ranges }
+    }
+
+    fn remove(&mut self, store: &mut impl Store, shards: &Range<u16>) {
+        if overlaps(&self.ranges, shards) {
+            self.ranges =
+                runs(|shard| !shards.contains(&shard) && overlaps(&self.ranges, &(shard..shard + 1)));
+            Table::Repairing.put(store, self.row, &self.ranges);
+        }
+    }
+}
+
+fn overlaps(ranges: &[Range<u16>], shards: &Range<u16>) -> bool {
+    ranges.iter().any(|range| !common_shards(range, shards).is_empty())
+}
