@@ -340,6 +340,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Open:** [Once the relays' lines are full, they stay full](bugs/full-lines-stay-full.md)
 - [A starved node was never level while boards were in use](bugs/starved-node-never-level.md)
 - [A wiped node and an empty heir filled each other in](bugs/wiped-node-fills-heir.md)
+- [Full relays that had rebooted blocked every revocation](bugs/full-relays-never-end-a-repair.md)
 - [Gateways tried stand-ins one by one](bugs/stand-ins-tried-one-by-one.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)

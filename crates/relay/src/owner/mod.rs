@@ -236,6 +236,7 @@ impl<S: Store> Owner<S> {
         self.reserve_share.set_reached(is_nearly_full);
         // Peers would otherwise list what was turned away only once their eras end.
         if self.reserve.set_reached(is_nearly_full) {
+            self.follower.list_skipped_again(&mut self.pulls);
             self.follower.ask_up_to_now();
         }
     }
@@ -278,8 +279,9 @@ impl<S: Store> Owner<S> {
             self.want_now(peer, holding);
         }
         self.copies.expire(&mut self.shared);
-        let (now, has_room) = (self.shared.cx.now(), self.has_room_for_repair());
-        if self.pulls.start(&mut self.shared, |peer| has_room && self.follower.is_backlog_due(peer, now)) {
+        let now = self.shared.cx.now();
+        let is_due = |peer| self.disk_behind_since.is_none() && self.follower.is_backlog_due(peer, now);
+        if self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
             self.act_on_epochs();
         }
         self.serve_fetches();
@@ -468,7 +470,7 @@ impl<S: Store> Owner<S> {
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 
-    fn has_room_for_repair(&self) -> bool {
+    fn has_room_for_notes(&self) -> bool {
         self.disk_behind_since.is_none() && !self.reserve.is_reached()
     }
 
@@ -488,7 +490,6 @@ impl<S: Store> Owner<S> {
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));
-                self.reserve.turn_away_listed(&mut self.shared, from.relay, &changes.holdings);
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),

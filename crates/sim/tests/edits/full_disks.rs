@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{GroupId, Topic};
@@ -181,4 +181,32 @@ fn a_writer_that_restarts_is_still_seen_at_the_one_relay_that_has_room() {
         world.restart(ann);
         world.open(ann, group);
     }
+}
+
+#[test]
+fn three_full_relays_that_have_rebooted_serve_all_but_the_boards_that_they_lack() {
+    let mut world = World::new(4);
+    let ([ann, bob], edited) = team(&mut world);
+    let quiet = world.group_of(ann, &[bob]);
+    (0..3).for_each(|seat| set_full(&mut world, seat, edited, true));
+    let edit = world.set(ann, edited, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    for seat in 0..3 {
+        world.power_off(relay(seat));
+        world.start(relay(seat));
+        set_full(&mut world, seat, edited, true);
+        world.run_for(Duration::from_secs(3));
+    }
+    let [cat] = world.add_users();
+    world.commit(ann, quiet, Change::Add { users: vec![world.user(cat)], role: Role::Editor });
+    [quiet, edited].into_iter().for_each(|group| world.act(bob, |core| core.sync_board(group)));
+    world.run_for(Duration::from_secs(10));
+    assert_eq!([quiet, edited].map(|group| world.device(bob).board_status(group).is_synced), [true, false]);
+
+    world.destroy(ann);
+    (0..3).for_each(|seat| set_full(&mut world, seat, edited, false));
+    let owner = world.federation().owner(relay(0), edited.shard());
+    world.run_until("it is repaired", |world| world.status(owner).unwrap().is_repaired);
+    assert!(!world.store(owner).logs(&Topic::Board(edited)).is_empty());
+    world.settle();
 }

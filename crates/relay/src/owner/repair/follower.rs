@@ -44,6 +44,8 @@ struct Source {
     caught_up_at: Option<Time>,
     /// The same, by a listing that [counts](Filling::counts).
     filled_at: Option<Time>,
+    /// The same, but for the topics that a full disk has turned away.
+    compared_at: Option<Time>,
     /// At any page of the last whole listing, and of the one under way.
     was_listed_unfilled: bool,
     is_listing_unfilled: bool,
@@ -90,10 +92,17 @@ impl Follower {
         }
     }
 
-    /// Whether this relay may have held something of the shard that this node lacks.
+    /// Whether this relay may have held something of the shard that this node lacks, and has not turned away.
     pub fn may_lack(&self, peers: &Peers, shard: Shard) -> bool {
         let has_it = |keeper: &Peer| keeper.can_vote && keeper.shards.contains(&shard.0);
-        self.is_repairing() || self.unfinished_keepers(peers).any(has_it)
+        self.repairing_since.is_some_and(|since| !self.has_reached(peers, since, |source| source.compared_at))
+            || self.unfinished_keepers(peers).any(has_it)
+    }
+
+    /// Whether three other relays have reached `since`, and no keeper has more to hand over.
+    fn has_reached(&self, peers: &Peers, since: Time, time_of: impl Fn(&Source) -> Option<Time>) -> bool {
+        (self.sources.is_empty() || self.latest_for(MAJORITY, time_of) >= Some(since))
+            && self.unfinished_keepers(peers).next().is_none()
     }
 
     /// Whether the keeper's records and notes are here.
@@ -184,6 +193,14 @@ impl Follower {
         }
     }
 
+    /// The disk has room again. No mark has been stored since the first topic was skipped.
+    pub fn list_skipped_again(&mut self, pulls: &mut Pulls) {
+        for (_, source) in self.sources.iter_mut().filter(|(node, _)| pulls.take_skipped(**node)) {
+            (source.listed, source.listed_at) = (source.stored.clone(), None);
+            (source.question, source.superseded) = Default::default();
+        }
+    }
+
     pub fn update_sources(&mut self, Shared { cx, store, .. }: &Shared<impl Store>, pulls: &mut Pulls) {
         let mut earlier = std::mem::take(&mut self.sources);
         for (node, peer) in cx.peers.iter().chain(cx.peers.keepers()) {
@@ -246,10 +263,12 @@ impl Follower {
         let now = cx.now();
         for (node, source) in &mut self.sources {
             let backlog = pulls.backlog(*node);
-            if backlog == 0 && !pulls.has_backlog_in_flight(*node) {
+            let is_dry = backlog == 0 && !pulls.has_backlog_in_flight(*node);
+            let counted_at = source.listed_at.filter(|_| is_dry && !source.was_listed_unfilled);
+            source.compared_at = source.compared_at.max(counted_at);
+            if is_dry && !pulls.has_skipped(*node) {
                 source.caught_up_at = source.caught_up_at.max(source.listed_at);
-                source.filled_at =
-                    source.filled_at.max(source.listed_at.filter(|_| !source.was_listed_unfilled));
+                source.filled_at = source.filled_at.max(counted_at);
                 if source.stored != source.listed {
                     source.stored.clone_from(&source.listed);
                     let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
@@ -269,7 +288,8 @@ impl Follower {
                 .repairing_since
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
             let may_refill = is_last_page || cx.health.wait() >= STARVED_WAIT;
-            let is_finishing = source.listed_at > source.caught_up_at
+            let is_finishing = !is_dry
+                && source.listed_at > source.caught_up_at
                 && (backlog > MAX_BACKLOG / 4 || may_refill && now < source.listed_by + LONGEST_REPAIR);
             let timeout = REPAIR_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS)) + cx.own_lag();
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
@@ -296,9 +316,7 @@ impl Follower {
             Table::Repairing.delete(store, PLEDGES_ROW);
         }
         if let Some(since) = self.repairing_since
-            && (self.sources.is_empty()
-                || self.latest_for(MAJORITY, |source| source.filled_at) >= Some(since))
-            && self.unfinished_keepers(&cx.peers).next().is_none()
+            && self.has_reached(&cx.peers, since, |source| source.filled_at)
         {
             self.filling.note_filled(store, &(0..SHARDS));
             self.repairing_since = None;

@@ -70,7 +70,7 @@ impl<S: Store> Owner<S> {
         if self.follower.unread_notes().next().is_none() {
             return self.pledges.end_copying();
         }
-        if !self.has_room_for_repair() || !self.pledges.is_ready_to_copy(&self.shared) {
+        if !self.has_room_for_notes() || !self.pledges.is_ready_to_copy(&self.shared) {
             return;
         }
         let cx = &mut self.shared.cx;

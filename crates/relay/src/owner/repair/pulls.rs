@@ -17,6 +17,7 @@ use super::welcomes::Unwelcomed;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
+use crate::owner::space::reserve::Reserve;
 use crate::owner::timers::{LONGEST_PULL, REPAIR_TIMEOUT};
 use crate::owner::topics::TopicState;
 use crate::peers::Peers;
@@ -57,6 +58,8 @@ struct Backlog {
     /// Held back while the peer may add no log, with when each is due. They do not keep this node from having caught
     /// up: no other relay offers those logs, and a liar could give some to each.
     put_off: BTreeMap<Topic, (Holding, Time)>,
+    /// Some were dropped, since the disk had no room for their records.
+    has_skipped: bool,
 }
 
 /// A pull whose pages are being stored.
@@ -113,6 +116,14 @@ impl Pulls {
         self.under_way(peer, false).next().is_some()
     }
 
+    pub fn has_skipped(&self, peer: NodeId) -> bool {
+        self.backlogs.get(&peer).is_some_and(|backlog| backlog.has_skipped)
+    }
+
+    pub fn take_skipped(&mut self, peer: NodeId) -> bool {
+        std::mem::take(&mut self.backlog_of(peer).has_skipped)
+    }
+
     /// Pulls start only from peers that have been added.
     pub fn add_peer(&mut self, peer: NodeId) {
         self.backlogs
@@ -142,6 +153,7 @@ impl Pulls {
     pub fn start(
         &mut self,
         shared: &mut Shared<impl Store>,
+        reserve: &mut Reserve,
         is_backlog_due: impl Fn(NodeId) -> bool,
     ) -> bool {
         if !std::mem::take(&mut self.has_work) {
@@ -158,7 +170,7 @@ impl Pulls {
             let mut allowed = granted;
             for &peer in &peers {
                 if self.has_room(peer, is_urgent) && (is_urgent || is_backlog_due(peer)) {
-                    has_asked |= self.start_pull(shared, peer, is_urgent, &mut allowed);
+                    has_asked |= self.start_pull(shared, reserve, peer, is_urgent, &mut allowed);
                 }
             }
             shared.cx.scheduler.charge(Class::Asking, granted - allowed);
@@ -242,6 +254,7 @@ impl Pulls {
     fn start_pull(
         &mut self,
         shared: &mut Shared<impl Store>,
+        reserve: &mut Reserve,
         peer: NodeId,
         is_urgent: bool,
         allowed: &mut usize,
@@ -268,7 +281,9 @@ impl Pulls {
                 (state.epoch(), lacks(state, store, &holding).then(plan))
             };
             let (epoch, plan) = shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
-            if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
+            if !is_urgent && plan.is_some() && reserve.turns_away(shared, peer.relay, topic) {
+                self.backlog_of(peer).has_skipped = true;
+            } else if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal, and no
                 // page is thrown away for want of one.
                 self.backlog_of(peer).awaiting_epochs.push((holding, now));

@@ -129,7 +129,7 @@ impl<S: Store> Owner<S> {
         let topic = page.holding.topic;
         let Some(had) = answer.take_had(&topic) else { return };
         if !page.runs.is_empty() && self.reserve.turns_away(&mut self.shared, from.relay, topic) {
-            // Its claim goes back to the backlog, which waits for room.
+            // Its claim goes back to the backlog, which skips it.
             return;
         }
         let mut out_of_reach = Set::default();

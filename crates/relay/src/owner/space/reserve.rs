@@ -6,12 +6,10 @@ use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::Run;
-use tessellate_wire::repair::Holding;
 use tessellate_wire::{Refusal, RelayId, Set, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
-use crate::owner::repair::pulls::is_lacking;
 use crate::owner::rows::Table;
 
 const MAX_LISTED: usize = 65_536;
@@ -26,7 +24,7 @@ pub struct Reserve {
     taken: [usize; RELAYS],
     /// When records were last turned away, until the node has caught up with them.
     short_at: Option<Time>,
-    /// The topics of those records. A full list stands for every topic.
+    /// The topics of those records. A list that has no [room](room_for) for a topic stands for it.
     short_of: Set<Topic>,
     /// Boards whose readers have been told in this tick.
     told: Set<Topic>,
@@ -49,7 +47,7 @@ impl Reserve {
     }
 
     pub fn has_gap_in(&self, topic: &Topic) -> bool {
-        self.short_of.contains(topic) || self.short_of.len() == MAX_LISTED
+        self.short_of.contains(topic) || self.short_of.len() >= room_for(topic)
     }
 
     pub fn is_reached(&self) -> bool {
@@ -75,7 +73,7 @@ impl Reserve {
             return false;
         }
         self.short_at = Some(shared.cx.now());
-        if self.short_of.len() < MAX_LISTED && self.short_of.insert(topic) {
+        if self.short_of.len() < room_for(&topic) && self.short_of.insert(topic) {
             Table::TurnedAway.put(&mut shared.store, &topic.key(), &topic);
         }
         if self.told.insert(topic) {
@@ -86,29 +84,21 @@ impl Reserve {
         true
     }
 
-    /// What a peer lists was missed in an outage, and is not pulled while the disk is full.
-    pub fn turn_away_listed<S: Store>(
-        &mut self,
-        shared: &mut Shared<S>,
-        teller: RelayId,
-        listed: &[Holding],
-    ) {
-        for holding in listed {
-            if self.is_reached && shared.cx.owns(holding.topic.shard()) && is_lacking(shared, holding) {
-                self.turns_away(shared, teller, holding.topic);
-            }
-        }
-    }
-
     pub fn tick(&mut self, store: &mut impl Store, follower: &Follower) {
         self.told = Set::default();
-        if self.short_at.is_some_and(|at| follower.has_caught_up_since(at)) {
+        // During a repair the list is all that keeps the node from vouching for those topics.
+        if self.short_at.is_some_and(|at| follower.has_caught_up_since(at)) && !follower.is_repairing() {
             self.short_at = None;
             std::mem::take(&mut self.short_of)
                 .iter()
                 .for_each(|topic| Table::TurnedAway.delete(store, &topic.key()));
         }
     }
+}
+
+/// Boards alone must not fill the list, which would stop every lookup.
+fn room_for(topic: &Topic) -> usize {
+    if is_bulky(topic) { MAX_LISTED } else { 2 * MAX_LISTED }
 }
 
 fn is_bulky(topic: &Topic) -> bool {
