@@ -243,6 +243,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
 - [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md)
 - [Repeated chunks passed for a whole blob](bugs/repeated-chunks-pass-for-a-blob.md)
+- [A synced board lacked an edit behind a blob that two missing relays held](bugs/majority-edit-behind-scarce-blob.md)
 - [A loaded document shows undone text in another order](bugs/loaded-undo-shows-other-order.md)
 - [One relay could make a device drop a blob and call it saved](bugs/record-one-liar-fakes-saved-blob.md)
 - [A reader stayed at a relay that spoiled every page](bugs/liar-spoils-every-page.md)

@@ -25,7 +25,7 @@
 **Wrong guesses.** Forgetting every absence with each session made a removed device move from relay to relay for ever, since giving up a download also starts a move.
 Asking only that some relay in reach had signed for the chunks was not enough, because a node that has just started calls all five in reach.
 
-**Later finds.** It did not cover [large edits that were read before the upgrade](upgraded-reader-builds-on-lost-blob.md), and [repeated chunks passed for a whole blob](repeated-chunks-pass-for-a-blob.md).
+**Later finds.** Passing over an absent blob [hid edits that a majority held](majority-edit-behind-scarce-blob.md). The fix did not cover [large edits that were read before the upgrade](upgraded-reader-builds-on-lost-blob.md), and [repeated chunks passed for a whole blob](repeated-chunks-pass-for-a-blob.md).
 
 **Tests.** The last ones in `crates/sim/tests/edits/synced.rs`. The simulator's check of syncs at first excused all of an author's large edits if any of its blobs was scarce, and a reviewer found that too wide.
 It now excuses only the edit whose own blob no majority held, and those behind it in its stream, once the device has been told that no fourth relay can answer for that blob.

@@ -133,6 +133,11 @@ impl Absence {
     pub fn is_witnessed(&self) -> bool {
         !self.witnesses.is_empty()
     }
+
+    /// Whether two relays that have not been heard may have saved it.
+    pub fn may_be_saved(&self) -> bool {
+        self.witnesses.len() < WITH_ONE_SIGNER
+    }
 }
 
 /// Whether all five relays have lately signed that they lack the blob. One that has freed it would not.

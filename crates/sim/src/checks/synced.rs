@@ -167,9 +167,8 @@ impl Synced {
                     && other.id.sequence <= made.id.sequence
                     && other.state == Some(EditState::Saved)
             };
-            let mut earlier = sync.saved.iter().filter(|it| is_missing(&&it.made) && is_no_later(&&it.made));
             let is_excused = !self.is_owed(&sync, made)
-                || earlier.any(|earlier| self.lacks_chunks(&sync, &earlier.made))
+                || self.lacks_chunks(&sync, made)
                 || all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
             assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
         }

@@ -316,6 +316,47 @@ fn a_large_edit_whose_chunks_are_at_two_missing_relays_holds_up_no_sync() {
     assert!(world.run_within(Duration::from_secs(20), |world| world.board(ann, group).contains_key("key")));
 }
 
+#[test]
+fn a_sync_waits_for_a_blob_that_hides_an_edit_which_a_majority_holds() {
+    for is_by_its_author in [false, true] {
+        let mut world = World::new(1);
+        let ([ann, bob, cat], group) = team(&mut world);
+        world.close(ann, group);
+        (2..5).for_each(|seat| world.kill(relay(seat)));
+        world.set(bob, group, "large", &"x".repeat(200_000));
+        await_key(&mut world, cat, group, "large");
+        let edit = if is_by_its_author {
+            world.set(bob, group, "key", "1")
+        } else {
+            world.set(cat, group, "large", "1")
+        };
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        [bob, cat].into_iter().for_each(|device| world.destroy(device));
+        // From now on only repair copies them, and it is slow with the blob.
+        (0..2).for_each(|seat| world.restart(relay(seat)));
+        world.tamper(|packet| {
+            if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) =
+                &mut packet.message
+            {
+                pages.retain(|page| !matches!(page.holding.topic, Topic::Blob(..)));
+            }
+            Fate::Deliver
+        });
+        (2..5).for_each(|seat| world.start(relay(seat)));
+        world.run_for(Duration::from_secs(10));
+        (0..2).for_each(|seat| world.kill(relay(seat)));
+        world.stop_tampering();
+        world.open(ann, group);
+        assert_eq!(has_when_synced(&mut world, ann, group, 60), None);
+        assert!(world.device(ann).board_status(group).has_all_in_reach);
+        let own = world.set(ann, group, "own", "1");
+        world.run_until("it is saved", |world| world.is_saved(own));
+        world.start(relay(0));
+        assert!(world.run_within(Duration::from_secs(20), |world| is_synced(world, ann, group)));
+        assert!(world.board(ann, group).contains_key("large"));
+    }
+}
+
 /// The one relay that has them passes on nothing.
 #[test]
 fn a_sync_waits_for_a_large_edit_whose_chunks_one_of_three_witnesses_has() {

@@ -53,6 +53,8 @@ pub(super) struct Replica {
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
+    /// The streams that stop at such a blob, if relays out of reach may have saved it.
+    stopped: Set<StreamKey>,
     /// A record waits for a blob that is on its way.
     pub is_fetching_blob: bool,
     /// One with a blob of release 0.4's kind has been accepted since this was last cleared.
@@ -126,6 +128,7 @@ impl Replica {
             has_pending_changed,
             is_blocked,
             lacks_blob,
+            stopped: Set::default(),
             is_fetching_blob: false,
             has_taken_old_blob: false,
             unchecked: Vec::new(),

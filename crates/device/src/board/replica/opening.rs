@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tessellate_wire::record::Authored;
 use tessellate_wire::{BlobId, Topic, decode};
 
-use super::Replica;
+use super::{Replica, stream_of};
 use crate::blob::{self, Availability};
 use crate::context::Core;
 use crate::document::outline;
@@ -70,6 +70,7 @@ impl Replica {
                     Availability::NotFound(absence) => {
                         self.is_blocked |= !absence.is_witnessed();
                         self.lacks_blob = true;
+                        self.stopped.extend(Some(stream_of(&edits)).filter(|_| absence.may_be_saved()));
                         return None;
                     }
                 }

@@ -69,6 +69,7 @@ impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
     pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
         (self.is_blocked, self.lacks_blob, self.is_fetching_blob) = (false, false, false);
+        self.stopped.clear();
         self.unchecked.clear();
         let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
         while let Some((&key, waiting)) = self.pending.waiting.range((after, Bound::Unbounded)).next() {

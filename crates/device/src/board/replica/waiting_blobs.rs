@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{BlobId, Hash, RelaySet, Topic};
 
+use super::waiting::end_of;
 use super::{Replica, Waiting, WaitingKey, parse_edit};
 use crate::context::Core;
 use crate::membership::Authority;
@@ -28,6 +29,15 @@ impl Replica {
     ) -> bool {
         carrier.pending.waiting.iter().any(|(key, waiting)| {
             self.needs_blob(core, waiting) && !self.is_merged_nowhere(core, key, cursor, witnesses)
+        })
+    }
+
+    /// Whether a blob that is out of reach may keep an edit from view that is here: a later one of its author's, or
+    /// one that `is_missing_dependencies`.
+    pub fn hides_edits(&self, is_missing_dependencies: bool) -> bool {
+        self.stopped.iter().any(|stream| {
+            let later = (*stream, self.next(stream).saturating_add(1), Hash::ZERO)..=end_of(*stream);
+            is_missing_dependencies || self.pending.waiting.range(later).next().is_some()
         })
     }
 
