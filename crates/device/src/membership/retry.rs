@@ -59,6 +59,12 @@ impl Retry {
         *self = Retry { attempts: self.attempts.saturating_sub(1), ..Retry::default() };
     }
 
+    /// Takes back the latest attempt, which is to be made at that time.
+    pub fn put_off(&mut self, at: Time) {
+        self.repeat();
+        self.at = at;
+    }
+
     pub fn at(&self) -> Time {
         self.at.max(self.excused_until)
     }

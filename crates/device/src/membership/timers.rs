@@ -35,6 +35,9 @@ pub const STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
 pub const REHEARSAL_DELAY: Duration = Duration::from_millis(30);
 /// For each byte of a value: it may be uploaded again.
 pub const TIME_PER_BYTE: Duration = Duration::from_micros(2);
+/// After a committer's first proposal for an epoch: it may leave its relay, which costs it its promises. A relay whose
+/// disk is only just too quick to count as silent has had time for two writes.
+pub const VOTES_WITHIN: Duration = Duration::from_secs(8);
 /// Checkpoints resume. Their rotation leaves the device's copies behind, and mending that takes several epochs.
 pub const PAUSE_AFTER_MENDING: Duration = Duration::from_secs(600);
 /// Members may rotate to fill a tree's gaps. Newcomers have joined by then.

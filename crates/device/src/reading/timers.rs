@@ -15,6 +15,9 @@ pub const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 /// Witnesses have not answered, or the own relay has not delivered what they name: the round fails. It starts again
 /// while pages arrive. A closed board waits twice as long.
 pub const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
+/// A sync lacks only its fourth witness, which may wait for two slow writes: the round fails. Until then the same
+/// question is repeated.
+pub const FOURTH_WITHIN: Duration = Duration::from_secs(8);
 /// The own relay is checked again, after time to learn an epoch that the device has told it of or to pass on its
 /// records.
 pub const IN_STEP_WITHIN: Duration = Duration::from_secs(5);

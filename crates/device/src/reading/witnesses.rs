@@ -9,7 +9,7 @@ use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 
-use super::timers::{ASK_EVERY, DELIVERY_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
+use super::timers::{ASK_EVERY, DELIVERY_WITHIN, FOURTH_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
@@ -316,7 +316,17 @@ impl Witnesses {
                 return true;
             }
         }
-        if is_expired {
+        let fourth_due = round.began + FOURTH_WITHIN;
+        let lacks_only_fourth = round.needs_four && covered.len() == MAJORITY && witnessed.len() == MAJORITY;
+        if is_expired && lacks_only_fourth && !context.is_due(topic, fourth_due) {
+            // A new nonce would void an answer that waits for a slow disk.
+            let (nonce, relays) = (round.nonce, round.asked);
+            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
+            context.report(Trouble::Late);
+            round.expiry = fourth_due.min(context.now() + DELIVERY_WITHIN);
+            context.agenda.wake(topic, round.expiry);
+            self.failures = self.failures.max(1);
+        } else if is_expired {
             let is_majority_unproven =
                 round.asked.len() == RELAYS && witnessed.len() >= MAJORITY && covered.len() < MAJORITY;
             let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());

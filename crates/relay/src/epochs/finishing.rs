@@ -27,6 +27,8 @@ pub struct Finishing {
     rivals: Set<DeviceId>,
     /// Since when this node has been waiting, and able to act.
     able_since: Option<Time>,
+    /// The ballot of this node's last vote, and when that left its disk. No epoch could come of it before.
+    cast: Option<(Ballot, Option<Time>)>,
     attempts: u32,
     proposer: Option<Proposer>,
     /// Promises have shown that no value is chosen.
@@ -38,6 +40,16 @@ pub struct Finishing {
 impl Finishing {
     pub fn is_proposing(&self) -> bool {
         self.proposer.is_some()
+    }
+
+    pub fn note_cast(&mut self, ballot: Ballot) {
+        self.cast = self.cast.filter(|(cast, _)| *cast == ballot).or(Some((ballot, None)));
+    }
+
+    pub fn note_durable(&mut self, ballot: Ballot, now: Time) {
+        if let Some((_, at)) = self.cast.as_mut().filter(|(cast, _)| *cast == ballot) {
+            at.get_or_insert(now);
+        }
     }
 }
 
@@ -80,7 +92,9 @@ impl<H: Host> Group<'_, H> {
         let finishing = &mut self.busy.finishing;
         let wait = FINISH_AFTER * (1 << finishing.attempts.min(MOST_DOUBLINGS));
         let able_since = *finishing.able_since.get_or_insert(self.now);
-        let quiet_at = finishing.last_step.map_or(able_since, |(_, at)| able_since.max(at + wait));
+        let voted_at = finishing.cast.map(|(_, at)| at.unwrap_or(self.now));
+        let moved_at = finishing.last_step.map(|(_, at)| at).max(voted_at);
+        let quiet_at = moved_at.map_or(able_since, |at| able_since.max(at + wait));
         if !self.is_due(quiet_at) {
             return false;
         }

@@ -5,7 +5,7 @@
 //! not answering.
 
 use tessellate_wire::epoch::{Accept, Ballot, EpochPeerMessage, Prepare, Promise};
-use tessellate_wire::ids::RELAYS;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
 use super::Host;
@@ -95,6 +95,15 @@ impl<H: Host> Group<'_, H> {
             && !(self.assents.has_rival(choice) || self.is_doubted(choice.value));
         choice.ballot >= self.row.acceptor.ballot()
             && (lacks_assents || !self.yet_to_suspend(choice.value).is_empty())
+    }
+
+    /// Whether a majority has promised the newest ballot, and that is too few.
+    pub fn lacks_fourth_promise(&self) -> bool {
+        let Some(Open { awaited: Awaited::Proposal { prepare, settled, .. }, .. }) = &self.inquiry.open else {
+            return false;
+        };
+        let peers = settled.iter().filter(|relay| *relay != self.host.id().relay).count();
+        prepare.claim.ballot >= self.row.acceptor.ballot() && peers + 1 == MAJORITY && self.silent_relays().len() + MAJORITY < RELAYS
     }
 
     fn open_inquiry(&mut self, awaited: Awaited) {

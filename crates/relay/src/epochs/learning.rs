@@ -72,7 +72,10 @@ pub fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) 
 impl<H: Host> Group<'_, H> {
     pub fn handle_vote(&mut self, from: NodeId, vote: Vote) {
         self.memory.check_incarnation(self.host, from, self.id, &vote.statement.incarnations);
-        let slot = vote.statement.choice.slot;
+        let Choice { slot, ballot, .. } = vote.statement.choice;
+        if from == self.host.id() && slot == self.slot() {
+            self.busy.finishing.note_durable(ballot, self.now);
+        }
         if slot >= self.slot()
             && vote.relay == from.relay
             && (from == self.host.id() || self.learner.tally.certificate(slot).is_none())

@@ -46,7 +46,10 @@ pub const IN_USE: Duration = Duration::from_millis(1000);
 pub const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
 /// A committer loses its turn over one step, at the earliest. It doubles with each that fails in a row.
 pub const PATIENCE: Duration = Duration::from_millis(1200);
-/// That comes so much later for each waiting intent.
+/// That is no longer put off for a fourth promise, and a volunteer may take over. A relay that is not silent has had time to end one write and make
+/// another.
+pub const SLOWEST_ANSWER: Duration = LONG_SILENCE.saturating_mul(2);
+/// A committer loses its turn so much later for each waiting intent.
 pub const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
 /// It comes at the latest.
 pub const MOST_PATIENCE: Duration = Duration::from_secs(15);

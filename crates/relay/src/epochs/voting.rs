@@ -511,6 +511,7 @@ impl<H: Host> Group<'_, H> {
         rows::put_value(self.host.store(), self.id, &choice.value, whole);
         let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
         self.voter.verifier.trust(&vote);
+        self.finishing.note_cast(choice.ballot);
         for to in self.peers().into_iter().chain([self.host.id()]) {
             self.host.send_when_synced(to, EpochPeerMessage::Vote(vote.clone()));
         }

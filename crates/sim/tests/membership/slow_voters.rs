@@ -22,20 +22,60 @@ fn a_committer_keeps_its_turn_while_a_slow_fourth_relay_assents() {
     }
 }
 
-#[test]
-#[should_panic(expected = "it took")]
-fn a_device_that_starts_anew_for_each_change_keeps_its_turn_while_that_relay_promises() {
+/// Such a device has no promises to start from. The pauses vary when its requests meet the slow relay's writes.
+fn assert_changes_take_two_writes(write_ms: u64, has_rival: bool) {
     let mut world = World::new(40);
     let [ann, bob] = world.add_users();
     let group = world.group_of(ann, &[bob]);
-    world.kill(bob);
+    if !has_rival {
+        world.kill(bob);
+    }
     world.kill(relay(4));
-    world.slow_disk(relay(3), ms(3500));
+    world.slow_disk(relay(3), ms(write_ms));
     world.run_for(seconds(5));
-    for title in 0..6 {
+    for title in 0..8 {
         world.restart(ann);
         let began = world.now();
         world.commit(ann, group, Change::SetTitle { title: title.to_string() });
         assert!(world.now() - began < seconds(15), "it took {:?}", world.now() - began);
+        world.run_for(ms(title * 430));
+    }
+}
+
+#[test]
+fn a_device_that_starts_anew_for_each_change_keeps_its_turn_while_that_relay_promises() {
+    assert_changes_take_two_writes(3500, false);
+}
+
+#[test]
+fn that_relay_takes_no_ballot_before_its_own_vote_is_written() {
+    assert_changes_take_two_writes(2500, true);
+}
+
+#[test]
+fn no_other_member_gets_the_turn_meanwhile() {
+    assert_changes_take_two_writes(3900, true);
+}
+
+#[test]
+fn a_board_is_synced_although_that_relay_is_its_fourth_witness() {
+    let mut world = World::new(40);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.kill(relay(4));
+    world.slow_disk(relay(3), ms(3900));
+    world.run_for(seconds(5));
+    for _ in 0..4 {
+        world.restart(ann);
+        let is_synced = |world: &mut World| {
+            // This keeps the disk busy.
+            world.set(bob, group, "typing", "1");
+            world.device(ann).board_status(group).is_synced
+        };
+        let began = world.now();
+        while !is_synced(&mut world) {
+            assert!(world.now() - began < seconds(9), "the board is not synced");
+            world.run_for(ms(200));
+        }
     }
 }

@@ -19,7 +19,7 @@ use super::replica::Replica;
 use super::upkeep::WIDE_GAP_KEYS;
 use super::vetting::{Verdict, Vetting};
 use super::{Context, Group, ask};
-use crate::membership::timers::{REHEARSAL_DELAY, TIME_PER_BYTE};
+use crate::membership::timers::{REHEARSAL_DELAY, TIME_PER_BYTE, VOTES_WITHIN};
 use crate::membership::{Host, Status};
 
 /// The relay prompts again with any that are dropped here.
@@ -56,6 +56,8 @@ pub(super) struct Committer {
     unsent: Option<Accept>,
     /// The proposal last sent with its value in this turn, and when that upload may be repeated.
     uploaded: Option<(Choice, Time)>,
+    /// The last slot with a proposal from here, and when the first was sent.
+    proposed: (u64, Time),
     /// An epoch, and the turns in it that ended with the work undone.
     failures: (u64, u32),
     pub vetting: Vetting,
@@ -84,6 +86,7 @@ impl Committer {
             may_offer_checkpoint: false,
             unsent: None,
             uploaded: None,
+            proposed: (0, Time(0)),
             failures: (0, 0),
             vetting: Vetting::default(),
         }
@@ -256,6 +259,9 @@ impl Committer {
         if self.uploaded.is_some_and(|(sent, until)| sent == choice && now < until) {
             return;
         }
+        if self.proposed.0 != choice.slot {
+            self.proposed = (choice.slot, now);
+        }
         self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
         let request = Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } };
         if are_own_intents_durable && !self.may_offer_checkpoint {
@@ -335,6 +341,13 @@ impl Replica {
 impl Group {
     pub(super) fn is_committing(&self) -> bool {
         self.replica.as_ref().is_some_and(|replica| replica.committer.has_work())
+    }
+
+    /// Until when the device's proposal for the next epoch may only be waiting for a relay's disk.
+    pub(super) fn votes_due_at(&self) -> Option<Time> {
+        let committer = &self.replica.as_ref()?.committer;
+        let (slot, at) = committer.proposed;
+        (committer.has_turn() && slot > self.info().epoch).then(|| at + VOTES_WITHIN)
     }
 
     pub(super) fn handle_prompt(

@@ -64,11 +64,16 @@ impl Group {
         } else if self.wishes.values().any(|wish| wish.intent.is_some()) {
             self.nudge.get_or_insert_default();
         }
+        let votes_due_at = self.votes_due_at().filter(|at| context.host.clock().now < *at);
         let nudge = self.nudge.as_mut()?;
         if nudge.retry.fire(context.host, FIRST_POLL, LONGEST_RETRY) {
             let is_back_in_vain =
                 nudge.retry.attempts() > NUDGES_PER_RELAY && context.host.relay_has_strikes();
             if is_back_in_vain || nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {
+                if let Some(at) = votes_due_at {
+                    nudge.retry.put_off(at);
+                    return Some(at);
+                }
                 context.host.report_stuck();
                 // The relay that took them may be the only one that holds them.
                 self.wishes.values_mut().for_each(|wish| wish.is_posted = false);

@@ -14,7 +14,7 @@ use tessellate_wire::{DeviceId, NodeId, Set, Time};
 
 use super::busy::Group;
 use super::{Caller, Host};
-use crate::epochs::timers::IN_USE;
+use crate::epochs::timers::{IN_USE, SLOWEST_ANSWER};
 
 const MAX_CANDIDATES: usize = 1024;
 
@@ -94,10 +94,6 @@ impl Turns {
         self.active_at = self.active_at.map(|_| now);
     }
 
-    fn is_in_use(&self, now: Time) -> bool {
-        self.active_at.is_some_and(|at| now < at + IN_USE)
-    }
-
     fn misses(&self, device: DeviceId) -> u32 {
         [&self.strikes, &self.declined].into_iter().filter_map(|counts| counts.get(&device)).sum()
     }
@@ -116,10 +112,9 @@ impl Turns {
 
 impl<H: Host> Group<'_, H> {
     pub fn note_submission(&mut self, caller: Caller) {
-        let turns = &mut self.busy.turns;
-        turns.remember(caller.session, caller.device);
-        if turns.turn.is_none() && !turns.is_in_use(self.now) && turns.failures == 0 {
-            turns.opening = Some(Opening::Local);
+        self.turns.remember(caller.session, caller.device);
+        if self.turns.turn.is_none() && !self.is_in_use() && self.turns.failures == 0 {
+            self.turns.opening = Some(Opening::Local);
         }
     }
 
@@ -181,7 +176,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn handle_wanted(&mut self) {
-        if !self.turns.is_in_use(self.now) && self.turns.turn.is_none() {
+        if !self.is_in_use() && self.turns.turn.is_none() {
             self.turns.opening.get_or_insert(Opening::Shared);
         }
     }
@@ -196,7 +191,7 @@ impl<H: Host> Group<'_, H> {
         let is_free = match self.turns.turn {
             Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
             None => {
-                !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat))
+                !self.is_in_use() && (!self.has_waiting() || self.is_trusted(&roster, seat))
             }
         };
         if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
@@ -246,5 +241,16 @@ impl<H: Host> Group<'_, H> {
             self.turns.strike(turn.seat);
             self.vacate();
         }
+    }
+
+    /// Whether new intents are left to the holder of the newest ballot.
+    fn is_in_use(&self) -> bool {
+        self.turns.active_at.is_some_and(|at| self.now < at + IN_USE) || self.awaits_slow_relay()
+    }
+
+    /// Another ballot would only wait for the same relay again.
+    fn awaits_slow_relay(&self) -> bool {
+        self.turns.active_at.is_some_and(|at| self.now < at + SLOWEST_ANSWER)
+            && (self.lacks_fourth_promise() || self.awaits_only_relays())
     }
 }

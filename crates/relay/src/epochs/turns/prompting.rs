@@ -24,7 +24,8 @@ impl<H: Host> Group<'_, H> {
         let Some((_, oldest)) = self.pool.waiting(self.slot()).next() else { return };
         let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
         let awaited = if self.silent_relays().len() + MAJORITY < RELAYS { MAJORITY + 1 } else { MAJORITY };
-        if answering + 1 < awaited || self.load.is_full() || self.awaits_only_relays() {
+        let is_with_relays = self.awaits_only_relays() || self.awaits_slow_relay();
+        if answering + 1 < awaited || self.load.is_full() || is_with_relays {
             // Nobody is to blame, and nobody else would do better.
             if self.load.is_full() || self.turns.turn.is_some() || self.candidate(&roster).is_some() {
                 self.wake_by(self.now + POLL);
