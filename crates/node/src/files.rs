@@ -19,8 +19,9 @@ pub const LEARNED_FEDERATION: &str = "federation.learned.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";
-/// Beside `node.toml` until the next start: the shards for which the operator has vouched for the disk.
-pub const VOUCHED: &str = "vouched.toml";
+/// In the data folder until the next start: the shards for which the operator has vouched. It lies inside the store, and
+/// so goes with one that is lost, replaced or set aside.
+pub const VOUCHED: &str = "store/vouched.toml";
 
 const KEYS_VERSION: u32 = 1;
 

@@ -116,7 +116,7 @@ impl Home {
 
     /// The shards that the operator has vouched for since the last start. They count for one start only.
     pub fn take_vouched_shards(&self) -> anyhow::Result<Option<Range<u16>>> {
-        let path = self.dir.join(files::VOUCHED);
+        let path = self.dir.join(&self.config.disk.data).join(files::VOUCHED);
         let shards = path.exists().then(|| toml_file::read(&path, toml_file::parse)).transpose()?;
         shards.map(|shards| files::remove(&path).map(|()| shards)).transpose()
     }

@@ -56,7 +56,24 @@ fn an_operator_can_vouch_for_a_disk_that_its_node_has_disowned() {
     relays.restart([0]);
     relays.wait_until_repaired();
     alice.ok(&["group", "rotate", &group]);
-    assert!(!relays.node(0).dir.join("vouched.toml").exists());
+    assert!(!relays.node(0).dir.join("data/store/vouched.toml").exists());
+}
+
+#[test]
+fn a_vouch_does_not_outlive_its_store() {
+    let mut relays = Relays::start();
+    let dir = relays.node(0).dir.clone();
+    let count = || std::fs::read_to_string(dir.join("test.log")).unwrap().matches("the operator's word").count();
+    for lost in [None, Some("format"), Some("")] {
+        relays.kill([0]);
+        operator(&dir, "vouch --config node.toml --shards 0..4096").expect(0);
+        if let Some(path) = lost.map(|name| dir.join("data/store").join(name)) {
+            std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path)).unwrap();
+        }
+        relays.restart([0]);
+        relays.wait_until_repaired();
+        assert_eq!(count(), 1, "the vouch was taken without {lost:?}");
+    }
 }
 
 #[test]
