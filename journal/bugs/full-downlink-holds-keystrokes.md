@@ -5,7 +5,7 @@
 **Cause.** A device seals nothing once an edit has gone 2 s without another relay's word. Receipts and witnesses waited behind all the small frames that its gateway had written, which nothing bounded. Witnesses also waited for their signer's disk.
 
 **Fix.** The hold is unchanged, and the word now comes in time. A gateway learns from an occasional acknowledged frame how much is on the line. Past 12 KiB and a second's worth, live records wait as bulk and cursors are dropped.
-A witness that is asked only for its epoch no longer waits for the disk. A removal now overtakes that queue too.
+A witness that is asked only for its epoch no longer waits for the disk. A new epoch still waits behind the records, but the first receipt tells a typist of it.
 
 | The slowest key in 30 s, on real processes | Before | After |
 |---|---|---|

@@ -113,11 +113,6 @@ impl<S: Store> Context<S> {
         self.is_due(topic, self.allowing_for_link(due))
     }
 
-    /// When records are overdue that would be so at `due` on a clear link.
-    pub(crate) fn allowing_for_bulk(&self, due: Time) -> Time {
-        self.carrier.allowing_for_bulk(&self.link, due, self.clock.now)
-    }
-
     /// Takes from a relay's charter whatever it proves to be newer.
     pub(crate) fn follow_charter(&mut self, theirs: &Charter) {
         if let Some(Ok(Some(merged))) = self.config.charter.as_ref().map(|own| own.merge(theirs)) {
@@ -200,6 +195,10 @@ impl<S: Store> Host for Context<S> {
 
     fn allowing_for_link(&self, due: Time) -> Time {
         self.carrier.allowing_for_link(&self.link, due, self.clock.now)
+    }
+
+    fn allowing_for_bulk(&self, due: Time) -> Time {
+        self.carrier.allowing_for_bulk(&self.link, due, self.clock.now)
     }
 
     fn send(&mut self, request: Request) {

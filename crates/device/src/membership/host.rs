@@ -35,6 +35,8 @@ pub trait Host {
     fn relay_has_strikes(&self) -> bool;
     /// When an answer is overdue that would be so at `due`, were the link not busy with something large.
     fn allowing_for_link(&self, due: Time) -> Time;
+    /// The same for an answer that takes its turn among other bulk, as records do.
+    fn allowing_for_bulk(&self, due: Time) -> Time;
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);
     /// Leaves once every row written so far is durable. Dropped if the session has ended by then.

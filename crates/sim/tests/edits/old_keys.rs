@@ -51,6 +51,29 @@ fn assert_the_old_key_ends_with_the_commit(trouble: impl FnOnce(&mut World)) {
     assert!(last_old < ms(300), "the old key was still in use {last_old:?} after the commit");
 }
 
+/// The epoch waits behind seconds of others' edits, which the typist's receipts overtake.
+#[test]
+fn a_typist_whose_line_is_full_gives_up_the_old_key_at_its_next_receipt() {
+    let mut world = World::new(1);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.narrow(bob, 256, 256);
+    let earlier = world.group(ann, group).unwrap().epoch;
+    let sealed_in_old = count_sealed_in(&mut world, earlier, [bob]);
+    let mut late = 0;
+    for step in 0..100 {
+        if step == 50 {
+            world.change(ann, group, Change::Remove { user: world.user(eve) });
+        }
+        let is_committed = world.group(ann, group).unwrap().epoch > earlier;
+        world.set(ann, group, "flood", &"x".repeat(10_000));
+        world.set(bob, group, "typing", "1");
+        world.run_for(ms(200));
+        late += sealed_in_old.take() * usize::from(is_committed);
+    }
+    assert!(late <= 3, "{late} edits were sealed with the old key");
+    assert!(world.group(bob, group).unwrap().epoch > earlier);
+}
+
 fn keep_epochs_from_relay_4(world: &mut World) {
     world.tamper(|packet| if is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver });
 }

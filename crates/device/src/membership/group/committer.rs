@@ -12,6 +12,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::log::Records;
+use tessellate_wire::parts::ONE_FLIGHT_BYTES;
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, StreamId, Time};
 
 use super::checkpoint::is_checkpoint_due;
@@ -230,7 +231,12 @@ impl Committer {
     /// Returns when the proposer's answer is overdue.
     fn excuse_the_link(&mut self, host: &dyn Host) -> Option<Time> {
         let proposer = self.proposer.as_mut()?;
-        let overdue_at = host.allowing_for_link(proposer.deadline()?);
+        // The answer to a large proposal is as large, and so comes as bulk.
+        let is_large = self.offered.as_ref().is_some_and(|(_, value)| value.size() > ONE_FLIGHT_BYTES);
+        let overdue_at = match proposer.deadline()? {
+            due if is_large && self.uploaded.is_some() => host.allowing_for_bulk(due),
+            due => host.allowing_for_link(due),
+        };
         proposer.excuse_until(overdue_at);
         Some(overdue_at)
     }
