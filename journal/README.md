@@ -287,8 +287,9 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device said late that it was cut off](bugs/cut-off-said-late.md)
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
 - [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
-- **Partly open:** [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
-- **Open:** [With one relay down, a second one's slow disk stalls changes](bugs/slow-fourth-disk-stalls-changes.md)
+- [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
+- [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
+- [An operator's vouch outlived its disk, and a group forked](bugs/vouch-outlives-its-disk.md)
 - [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
 - [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
 - [A reread hid that restored relays had lost an edit](bugs/reread-hides-a-restore.md)
@@ -334,7 +335,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### Stalls
 
-- **Open:** [A relay that reboots alone passes on no edits](bugs/lone-reboot-passes-no-edits.md)
+- [A relay that reboots alone cannot pass on edits](bugs/lone-reboot-passes-no-edits.md)
 - [Large epochs and Welcomes could overflow a trunk](bugs/epochs-overflow-a-trunk.md)
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)

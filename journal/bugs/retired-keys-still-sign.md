@@ -1,6 +1,6 @@
 # A relay's retired key still counted for new statements
 
-**Found by** a model's review, by reading. **It is open for receipts and fences, for a liar with two retired keys, and for a member with three.** Only scripts have shown it.
+**Found by** a model's review, by reading. Two cases remain, which [no design can close](../../docs/guarantees.md#what-cannot-hold). Only scripts have shown it.
 
 **How it shows.** A lying relay that has another's retired key made a certificate from one honest vote. A member with three retired keys could carry relays an epoch that none had voted for. And with one such key, a liar makes a removed writer's late edit count.
 
@@ -10,17 +10,32 @@
 So a retired key is in no quorum with a relay that has recorded the change.
 
 **A fix that we undid.** Relays also took no epoch from a device if its certificate had only retired keys. A model tester then restored all five and rotated their keys, as after a break-in. Devices could no longer hand back the later epochs, so a removal stayed undone.
-That needs only honest operators, where the attack needs three keys that they were told to destroy. Relays cannot tell the two apart, so the test of the attack would show the filter's return.
+That needs only honest operators, where the attack needs three keys that they were told to destroy.
+
+**Fix, for whole certificates.** The filter asked whether a key is retired today. What matters is whether it was retired before the group's newest epoch, and that epoch's votes list the keys that their signers knew.
+So relays and devices refuse a later epoch, a checkpoint or evidence of a fork if two of its keys are older than two of those voters list. After a restore the newest epoch is older than the rotation, so the hand-back works.
+Writing the tests showed that the same keys could also stop any group for good, with two made-up certificates.
+
+Counting one key or one voter would let a liar void a sound certificate, by listing a key too early or signing with its own old one. With two, that takes two relays that vote for an epoch only after two others have decided the next and rotated.
+It also ignores a true fork from before the rotation, on the side that has gone on since.
 
 **Cost.** A rotated relay recovers as after a reboot, so it votes again only with three peers in reach. With two relays down, rotating a third stops changes until one is back.
 
-**What is left.** A receipt or a fence lists no incarnations, and a certificate without one honest vote lists what its forgers like.
+**What is left.** A signature has no date. Each remaining attack has an honest twin that must succeed, and each twin has a test.
+
+| The attack | Its twin |
+|---|---|
+| A liar with one retired key makes a late edit count. | Two relays save an edit behind a cut. One is lost and replaced, and the other returns after the removal. |
+| Three keys certify an epoch in a group that has had none since the rotation. | A device hands that epoch to two relays that were cut off, or to all five after a restore. |
+
+These would narrow the attacks without closing them, and were not built:
 
 | Option | Outcome |
 |---|---|
 | Require current keys | Every board with a removed writer would lose saved edits at a rotation, and no history would verify. |
 | Count a fence only in its signer's own log | Logs are not signed, so the liar would forge the log too. |
-| Have each epoch name the keys in force, and refuse older ones in evidence about it | This would close it for removals after a rotation. It changes the epochs' format, and the chapters that newcomers read. Not built. |
-| Have devices ask two current relays about a certificate with a retired key | This would close the fork. It adds a round of witnesses to every start in a group that has been idle since a rotation. Not built. |
+| Have each epoch name the keys in force, and refuse older ones in evidence about it | It changes the epochs' format and the chapters. The writer would seal its late edit in an epoch from before the rotation. |
+| Have devices ask two current relays about a certificate with a retired key | It adds a round of witnesses to every start in an idle group, and a device with one relay in reach must go on anyway. |
+| Take such an epoch back only at a relay that has rebooted | Every relay has, sooner or later. |
 
-**Tests.** `crates/relay/tests/epochs/retired_keys.rs`. `a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count` and `a_member_with_three_retired_keys_cannot_bring_relays_an_epoch` are expected to fail.
+**Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `crates/sim/tests/narrow_races.rs` has the first attack, which is expected to succeed, beside its twin.

@@ -1,7 +1,7 @@
 //! Assembling and checking the proof that a value was chosen.
 
-use tessellate_wire::epoch::{Certificate, Choice, Epoch, Vote, Voted};
-use tessellate_wire::{Federation, GroupId, RelayId};
+use tessellate_wire::epoch::{Certificate, Choice, Epoch, Incarnations, Vote, Voted};
+use tessellate_wire::{Federation, GroupId, RelayId, RelaySigned};
 
 use crate::quorum::{is_quorum, quorums};
 
@@ -23,6 +23,24 @@ pub fn is_valid_certificate(federation: &Federation, certificate: &Certificate) 
         && votes.iter().all(|vote| {
             vote.restated(Voted { choice: *choice, incarnations: vote.statement }).is_valid(federation)
         })
+}
+
+/// Whether two of its votes are under keys that were retired before the group's `newest` epoch, as two of that one's
+/// voters say. It is then of no later epoch. One of either would let a liar void a sound certificate.
+///
+/// The federation's current keys cannot decide this, since a sound certificate may come long after it was made.
+#[must_use]
+pub fn is_backdated(
+    federation: &Federation,
+    certificate: &Certificate,
+    newest: impl FnOnce() -> Option<Certificate>,
+) -> bool {
+    let retired = || certificate.votes.iter().filter(|vote| !vote.has_current_key(federation));
+    let Some(newest) = (retired().count() > 1).then(newest).flatten() else { return false };
+    let was_retired = |vote: &&RelaySigned<Incarnations>| {
+        newest.votes.iter().filter(|later| later.statement[vote.relay.index()].key > vote.key).count() > 1
+    };
+    retired().filter(was_retired).count() > 1
 }
 
 /// Whether these prove that two values were chosen in one slot.

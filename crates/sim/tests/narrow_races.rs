@@ -37,7 +37,7 @@ fn one_relays_fence_does_not_keep_a_removed_device_writing() {
     assert_eq!(world.board(ann, group).get("late"), None);
 }
 
-/// An open bug. A signature that lasts has no date, so a retired key counts as a second liar.
+/// Beyond the bounds: a signature has no date, so a retired key counts as a second liar. The next test is why.
 #[test]
 #[should_panic(expected = "the late edit counts")]
 fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
@@ -78,6 +78,30 @@ fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
     world.act(eve, |core| core.with_membership(|_, host| host.send(submit)));
     world.run_for(ms(40_000));
     assert!(!world.board(ann, group).contains_key("late"), "the late edit counts");
+}
+
+/// To the others, relay 1 is just like a liar that feigns a cut and has the key that relay 2 has lost.
+#[test]
+fn a_saved_edit_counts_although_one_signer_is_replaced_and_the_other_is_cut_off_until_the_removal() {
+    let mut world = World::new(1);
+    let [ann, eve] = world.add_users();
+    let group = world.group_of(ann, &[eve]);
+    pin(&mut world, ann, group, relay(0));
+    pin(&mut world, eve, group, relay(1));
+    world.settle();
+    world.partition(&[relay(1).into(), relay(2).into(), eve.into()]);
+    let edit = world.set(eve, group, "saved", "yes");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(ms(2_000));
+    world.destroy(eve);
+    world.isolate(relay(1));
+    world.kill(relay(2));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.change_key(relay(2));
+    world.wipe(world.federation().owner(relay(2), group.shard()));
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.settle();
+    assert!(world.board(ann, group).contains_key("saved"));
 }
 
 /// Bob's relay takes his edit in the old epoch, and passes it on only after he has been removed and added again.

@@ -15,7 +15,10 @@ use super::{Host, Learned, chapters};
 impl<H: Host> Group<'_, H> {
     pub fn handle_checkpoint(&mut self, from: NodeId, epoch: Epoch) {
         let first = epoch.number();
-        if first > self.slot() && is_certified(self.host.federation(), self.id, &epoch) {
+        if first > self.slot()
+            && is_certified(self.host.federation(), self.id, &epoch)
+            && !self.is_backdated(&epoch.certificate)
+        {
             self.expect(from, first.saturating_add(1));
             self.learner.note_answer(from.relay);
             if self.learner.offers.add(from.relay, first, (from, epoch)) {

@@ -99,11 +99,14 @@ impl<H: Host> Group<'_, H> {
 
     /// Whether a majority has promised the newest ballot, and that is too few.
     pub fn lacks_fourth_promise(&self) -> bool {
-        let Some(Open { awaited: Awaited::Proposal { prepare, settled, .. }, .. }) = &self.inquiry.open else {
+        let Some(Open { awaited: Awaited::Proposal { prepare, settled, .. }, .. }) = &self.inquiry.open
+        else {
             return false;
         };
         let peers = settled.iter().filter(|relay| *relay != self.host.id().relay).count();
-        prepare.claim.ballot >= self.row.acceptor.ballot() && peers + 1 == MAJORITY && self.silent_relays().len() + MAJORITY < RELAYS
+        prepare.claim.ballot >= self.row.acceptor.ballot()
+            && peers + 1 == MAJORITY
+            && self.silent_relays().len() + MAJORITY < RELAYS
     }
 
     fn open_inquiry(&mut self, awaited: Awaited) {

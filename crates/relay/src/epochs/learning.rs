@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessellate_consensus::{Acceptor, Offers, Tally, is_certified, is_fork};
+use tessellate_consensus::{Acceptor, Offers, Tally, is_backdated, is_certified, is_fork};
 use tessellate_group::{Access, Assumption, Chapters, Error, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
@@ -109,13 +109,23 @@ impl<H: Host> Group<'_, H> {
             !epochs.is_empty() && epochs.iter().zip(slot..).all(|(epoch, next)| epoch.number() == next);
         let is_longest = self.learner.fetched.as_ref().is_none_or(|(_, held)| held.len() < epochs.len());
         // Checking the first here keeps forgeries from taking up the group's one job.
-        if is_next && is_longest && is_certified(self.host.federation(), self.id, &epochs[0]) {
+        if is_next
+            && is_longest
+            && is_certified(self.host.federation(), self.id, &epochs[0])
+            && !self.is_backdated(&epochs[0].certificate)
+            && !epochs.array_windows().any(|[before, next]| {
+                is_backdated(self.host.federation(), &next.certificate, || Some(before.certificate.clone()))
+            })
+        {
             self.learner.fetched = Some((from, epochs));
         }
     }
 
     pub fn handle_fork(&mut self, evidence: Box<[Certificate; 2]>) {
-        if self.is_forked || !is_fork(self.host.federation(), &evidence) {
+        if self.is_forked
+            || !is_fork(self.host.federation(), &evidence)
+            || evidence.iter().any(|certificate| self.is_backdated(certificate))
+        {
             return;
         }
         tracing::error!(group = %self.id, epoch = evidence[0].choice.slot, "two certificates for one epoch");
@@ -371,6 +381,11 @@ impl<H: Host> Group<'_, H> {
             rows::put_value(self.host.store(), self.id, &hash, &epoch.value);
             self.audience.note_welcome(epoch.number());
         }
+    }
+
+    /// Whether it is under keys that the group has left behind, and so may be a forgery.
+    pub fn is_backdated(&mut self, certificate: &Certificate) -> bool {
+        is_backdated(&self.host.federation().clone(), certificate, || self.certificate(self.newest()?))
     }
 
     fn certificate(&mut self, epoch: u64) -> Option<Certificate> {

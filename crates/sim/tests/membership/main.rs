@@ -28,6 +28,7 @@ mod pardons;
 mod recovery_keys;
 mod replacing;
 mod restored_relays;
+mod retired_keys;
 mod revoking;
 mod revoking_limits;
 mod seats;

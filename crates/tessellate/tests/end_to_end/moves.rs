@@ -63,7 +63,8 @@ fn an_operator_can_vouch_for_a_disk_that_its_node_has_disowned() {
 fn a_vouch_does_not_outlive_its_store() {
     let mut relays = Relays::start();
     let dir = relays.node(0).dir.clone();
-    let count = || std::fs::read_to_string(dir.join("test.log")).unwrap().matches("the operator's word").count();
+    let count =
+        || std::fs::read_to_string(dir.join("test.log")).unwrap().matches("the operator's word").count();
     for lost in [None, Some("format"), Some("")] {
         relays.kill([0]);
         operator(&dir, "vouch --config node.toml --shards 0..4096").expect(0);

@@ -1,6 +1,6 @@
 //! Following a group's certified epochs, from the first.
 
-use tessellate_consensus::{is_fork, is_valid_certificate};
+use tessellate_consensus::{is_backdated, is_fork, is_valid_certificate};
 use tessellate_group::Transition;
 use tessellate_wire::epoch::{Certificate, Epoch};
 use tessellate_wire::{DeviceId, Hash};
@@ -23,6 +23,7 @@ impl Group {
         for epoch in epochs {
             match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {
                 (Status::Creating, Some(0)) => self.confirm_creation(context, epoch),
+                (Status::Member, Some(1)) if self.is_backdated(context, &epoch.certificate) => break,
                 (Status::Member, Some(1)) => self.enter(context, epoch),
                 (Status::Member, None | Some(0)) => self.compare(context, &epoch.certificate),
                 _ => break,
@@ -39,7 +40,10 @@ impl Group {
 
     pub(super) fn handle_fork(&mut self, context: &mut Context, certificates: &[Certificate; 2]) {
         let choice = certificates[0].choice;
-        if choice.group == self.id() && is_fork(context.host.federation(), certificates) {
+        if choice.group == self.id()
+            && is_fork(context.host.federation(), certificates)
+            && !certificates.iter().any(|certificate| self.is_backdated(context, certificate))
+        {
             self.stop_at_fork(context, choice.slot);
         }
     }
@@ -150,6 +154,7 @@ impl Group {
         };
         if entered.is_some_and(|value| value != certificate.choice.value)
             && self.is_own_certificate(context, certificate)
+            && !self.is_backdated(context, certificate)
         {
             self.stop_at_fork(context, number);
         }
@@ -157,6 +162,12 @@ impl Group {
 
     pub(super) fn is_own_certificate(&self, context: &Context, certificate: &Certificate) -> bool {
         certificate.choice.group == self.id() && is_valid_certificate(context.host.federation(), certificate)
+    }
+
+    /// Whether it is under keys that the group has left behind, and so may be a forgery.
+    pub(super) fn is_backdated(&self, context: &Context, certificate: &Certificate) -> bool {
+        let newest = || Some(kept_epoch(context.host, self.id(), self.info().epoch)?.certificate);
+        is_backdated(context.host.federation(), certificate, newest)
     }
 
     pub(super) fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {

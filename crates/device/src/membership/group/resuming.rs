@@ -28,7 +28,9 @@ impl Group {
             self.lead_in.iter_mut().for_each(|lead_in| lead_in.handle_trimmed(first));
         }
         let is_as_signed = checkpoint.as_ref().is_none_or(|seating| {
-            seating.certificate.choice.slot == first && self.is_own_certificate(context, &seating.certificate)
+            seating.certificate.choice.slot == first
+                && self.is_own_certificate(context, &seating.certificate)
+                && !self.is_backdated(context, &seating.certificate)
         });
         let is_news = self.is_seated() && group == self.id() && first > self.info().epoch;
         if !(is_news && is_as_signed && notice.is_valid(context.host.federation())) {

@@ -190,9 +190,7 @@ impl<H: Host> Group<'_, H> {
         }
         let is_free = match self.turns.turn {
             Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
-            None => {
-                !self.is_in_use() && (!self.has_waiting() || self.is_trusted(&roster, seat))
-            }
+            None => !self.is_in_use() && (!self.has_waiting() || self.is_trusted(&roster, seat)),
         };
         if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
             // Asking again repeats the prompt, and buys no time.
