@@ -1,13 +1,32 @@
-# With one relay down, a second one's slow disk stalls changes
+# With one relay down, a second one's slow disk stalled changes and syncs
 
-**Found by** a model tester of the [round of assents](one-liar-can-fork-a-group.md). Rerunning its case on real processes showed that the first fix covers only a committer that keeps its ballot. **It is open.**
+**Found by** a model tester of the [round of assents](one-liar-can-fork-a-group.md). The first fix covered only a committer that keeps its ballot.
 
-**How it shows.** One relay is down, and another takes 3.9 s for each write. A command's change takes 27 to 31 s, where two writes would take 8. With that relay down as well it takes 0.1 s.
+**How it showed.** One relay is down, and another takes 3.9 s for each write. A command's change took 27 to 31 s. With that relay down as well it takes 0.1 s.
 
-**Cause.** The slow relay answers just too often to count as silent, so its promise is needed. A device that has just started must gather promises, and loses its turn while it waits. Each new turn takes a new ballot, and so another write.
+**Cause.** The slow relay answers just too often to count as silent, so its promise and its assent are needed. Each new ballot needs both again, and five things caused one. Each showed in a trace once the one before was fixed.
 
-**What failed.** [The patch](slow-fourth-disk-stalls-changes.patch) blames no committer while its own relay lacks promises. The script then passes, and the real case takes 19.5 s.
-But it broke two tests: committers stayed for over a minute with a relay that hears no promises, and a proposal on a narrow line was sent twice.
+| What ended the ballot | Fix |
+|---|---|
+| The committer lost its turn while it waited for the fourth promise. | It is not blamed for up to 8 s, if a majority has promised. |
+| Its device left the relay 7 s after asking for the change. | It stays for 8 s after its first proposal for an epoch. |
+| Its device left because the board's sync failed. Each round of witnesses took a new nonce after 2.5 s, which voided the slow answer, so a sync ended only by luck. | A round that lacks only its fourth witness repeats the same question for 8 s. |
+| The slow relay took a ballot of its own, 4 s after a vote that had yet to leave its disk. | That wait begins when the vote is written. |
+| A member at another relay volunteered, and got the turn. | The ballot counts as in use while it waits for relays. |
+
+| Changes in a row, on real processes | Before | After |
+|---|---|---|
+| 3.9 s a write | 7.9 to 27.4 s | 8.1 to 15.6 s |
+| 3.2 s | 4.7 to 22.4 s | 4.6 to 12.9 s |
+| 2.5 s | 4.6 to 15.5 s | 5.9 to 10.0 s |
+
+That is four writes at most, since the promise and the assent each wait for one that is under way. With all five disks at 3 s, turns are still lost until the patience has doubled, and a change takes 8 to 32 s in the simulator, as before.
+
+**What failed.** An earlier patch blamed no committer while its relay lacked any promises, without a limit. Committers then stayed for over a minute with a relay that hears none, and the real case still took 19.5 s.
 Counting a relay as silent whose last write took most of the 4 s was not tried. It would shorten the silence that a liar needs for a fork.
 
-**Test.** `a_device_that_starts_anew_for_each_change_keeps_its_turn_while_that_relay_promises` is expected to fail.
+**A test that had passed by luck.** With the new timing, a large proposal on a narrow line was sent twice. Its epoch comes back as bulk, which did not excuse the wait. It now does.
+
+**Cost.** A relay that withholds a sync's fourth witness is left after 8 s in place of 5.5, and one that sits on a proposal after about 8 s in place of 7. A committer that goes silent while a fourth promise is missing is replaced up to 8 s later.
+
+**Tests.** `crates/sim/tests/membership/slow_voters.rs`.
