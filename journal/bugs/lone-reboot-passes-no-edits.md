@@ -1,17 +1,21 @@
-# A relay that reboots alone passes on no edits
+# A relay that reboots alone cannot pass on edits
 
-**Found by** the [audit](../audit.md), whose `alone.py` shows it on the real programs. The guarantees listed it under what cannot hold, until a model reviewer judged its reason to be a choice.
+**Found by** the [audit](../audit.md), whose `alone.py` shows it on the real programs. It is listed under [what cannot hold](../../docs/guarantees.md#what-cannot-hold).
 
 **Cause.** A reboot clears the [proof that a disk is current](../proving-a-disk-current.md). An old disk may have forgotten a removal, so the relay admits no reader until one peer has reported.
 
-**Why that is a choice.** A relay that is cut off from a removal passes edits to the removed device, and so do two that have both forgotten it. A lone one could be allowed the same.
+**The attempt.** A model reviewer judged that to be a choice, since a relay that is cut off from a removal passes edits on too. So we built it: [the patch](lone-reboot-passes-no-edits.patch) serves readers once every peer is silent.
+The edit is then seen within the minute in which it was not before. But `nor_does_such_a_one_that_is_in_touch_with_one_peer_or_none` fails: a removed device is handed a later edit, by a relay that the remover had been told enforces the removal.
 
-| Option | Verdict |
+**Why nothing does both.** Take one run in which the relay loses power, and one in which it first learns of a removal and then boots from the same disk as in the first. A sender that was offline meanwhile and the reader send it the same bytes in both.
+It must pass the edit on in the first and must not in the second, because a node with an old disk has to catch up before it answers. A relay that is merely cut off has forgotten nothing, and has been reported as not enforcing the removal.
+
+| Other evidence | Why it does not help |
 |---|---|
-| Serve readers once all peers have been silent for some seconds | Seed 1118263 showed the leak that follows: a relay that had forgotten a removal handed later edits to the removed device. So it trades a wait for a leak, at a relay that had told the remover that it enforced the removal. |
-| Have devices show their newest certificate | They already hand over epochs that the relay lacks. The leak is between two devices that have none, of which one is honest and does not know. |
-| A counter in hardware, such as a TPM's | It would tell a reboot from an old disk, and also spare changes their wait for a fourth relay. It is a new feature, and many hosts have none. |
+| Devices show their newest certificate. | They already hand over epochs that the relay lacks. Here the honest one has none, and the removed one need not show its own. |
+| The disk says when it was last written. | A short gap bounds what was forgotten only if clocks are right, and a removal takes under a second. |
+| A counter in hardware, such as a TPM's | It would tell the runs apart, and also spare changes their wait for a fourth relay. It is a new feature, and many hosts have none. |
 
-None was built. Edits stay on their devices meanwhile, and a lone relay could not have saved them anyway.
+Edits stay on their devices meanwhile, and a lone relay could not have saved them anyway.
 
-**Test.** `a_relay_that_reboots_alone_passes_edits_on_by_itself` is expected to fail. A fix must still pass `nor_does_such_a_one_that_is_in_touch_with_one_peer_or_none`, which plays the leak.
+**Tests.** The one above, and `a_relay_that_reboots_alone_passes_edits_on_once_one_peer_is_back`.

@@ -471,17 +471,6 @@ fn a_relay_that_reboots_alone_passes_edits_on_once_one_peer_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "the edit waits for a peer")]
-fn a_relay_that_reboots_alone_passes_edits_on_by_itself() {
-    let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(15);
-    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
-    world.start(relay(4));
-    world.set(bob, group, "after", "1");
-    let is_seen = |world: &mut World| world.board(eve, group).contains_key("after");
-    assert!(world.run_within(Duration::from_secs(60), is_seen), "the edit waits for a peer");
-}
-
-#[test]
 fn relays_that_reboot_without_a_majority_still_pass_edits_on() {
     for survivors in 2..=3 {
         let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(15);
