@@ -156,11 +156,19 @@ impl Evidence {
     }
 
     /// Drops the fences that can only matter to records which are read and judged already.
+    /// Writers prune at different times and compare what is left, so no later record may make a fence matter again.
     pub fn prune(&mut self, read: &Cursor, unjudged: &[Place]) {
         self.fences.retain(|(_, fence)| {
             fence.heads.iter().any(|&(log, head)| {
+                let found = self.found_in.get(&head.hash).map_or(&[][..], Vec::as_slice);
+                let may_lead_to_head = |other: LogId| {
+                    other == log
+                        || found.contains(&other)
+                        || read.relation(other, head) == Relation::Read
+                        || (found.is_empty() && other.is_kin_of(log))
+                };
                 !read.is_confirmed((log, head.position))
-                    || unjudged.iter().any(|place| place.0.relay == log.relay && place.1 <= head.position)
+                    || unjudged.iter().any(|place| place.1 <= head.position && may_lead_to_head(place.0))
             })
         });
         let heads = self.fences.iter().flat_map(|(_, fence)| &fence.heads);

@@ -55,11 +55,22 @@ fn with_a_doubtful_edit(
     edit: impl FnOnce(&mut World, Dev, GroupId),
 ) -> (World, [Dev; 4], GroupId) {
     let mut world = world(seed, 20);
-    let ([ann, bob, cat, eve], group) = team(&mut world);
+    let (devices, group) = team(&mut world);
+    leave_a_doubtful_edit(&mut world, devices, group, is_seen, edit);
+    (world, devices, group)
+}
+
+fn leave_a_doubtful_edit(
+    world: &mut World,
+    [ann, _, cat, eve]: [Dev; 4],
+    group: GroupId,
+    is_seen: bool,
+    edit: impl FnOnce(&mut World, Dev, GroupId),
+) {
     let apart = if is_seen { &[cat, eve][..] } else { &[eve] };
     for device in apart {
-        move_to(&mut world, *device, relay(4));
-        pin(&mut world, *device, relay(4));
+        move_to(world, *device, relay(4));
+        pin(world, *device, relay(4));
     }
     world.run_for(ms(2_000));
     let held = Rc::new(RefCell::new(None));
@@ -70,10 +81,10 @@ fn with_a_doubtful_edit(
         }
         _ => Fate::Deliver,
     });
-    edit(&mut world, eve, group);
+    edit(world, eve, group);
     world.run_until("it is sent", |_| held.borrow().is_some());
     world.pause(eve);
-    cut_from_peers(&mut world, relay(4));
+    cut_from_peers(world, relay(4));
     world.commit(ann, group, Change::SetRole { user: world.user(eve), role: Role::Viewer });
     world.stop_tampering();
     world.inject(held.take().unwrap());
@@ -83,7 +94,6 @@ fn with_a_doubtful_edit(
     world.kill(eve);
     world.heal();
     world.run_for(ms(20_000));
-    (world, [ann, bob, cat, eve], group)
 }
 
 fn paste(world: &mut World, eve: Dev, group: GroupId) {
@@ -136,6 +146,37 @@ fn a_writer_that_saw_a_removed_writers_last_removal_still_gets_its_snapshots_con
         let fetched = world.act(member, |core| core.attachment(group, blob.unwrap()));
         assert_ne!(fetched, Err(Error::NoSuchAttachment));
     }
+}
+
+/// The pending edit is the first record of a relay's new log, and an old fence names more of its earlier log.
+#[test]
+fn a_writer_that_has_dropped_an_old_fence_and_one_that_has_not_confirm_each_others_snapshots() {
+    let mut world = world(7, 5_000);
+    let (devices @ [ann, bob, cat, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(4));
+    write(&mut world, eve, group, 5);
+    world.commit(ann, group, Change::Remove { user: world.user(cat) });
+    world.run_for(ms(20_000));
+    world.kill(bob);
+    // Enough for Ann to fold her stored copy.
+    for _ in 0..4 {
+        world.set(ann, group, "text", &"x".repeat(40_000));
+        world.run_for(ms(1_000));
+    }
+    world.restart(relay(4));
+    world.run_for(ms(5_000));
+    leave_a_doubtful_edit(&mut world, devices, group, false, |world, eve, group| {
+        world.set(eve, group, "late", "1");
+    });
+    world.start(bob);
+    for (writer, seat) in [(ann, 0), (bob, 1)] {
+        write(&mut world, ann, group, 5);
+        world.run_for(ms(5_000));
+        let before = trimmed(&mut world, group).1;
+        ask_for_snapshot(&mut world, writer, seat, group);
+        assert!(world.run_within(MINUTE, |world| trimmed(world, group).0 > before), "it is declined");
+    }
+    assert!(!world.board(ann, group).contains_key("late"));
 }
 
 #[test]
