@@ -311,7 +311,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - **Partly open:** [A device that was away for long may never learn whether its change happened](bugs/outcome-unknown-after-long-absence.md)
 - [An invite link that waited through the upgrade from 0.3.0 behind a removal is refused](bugs/operating-upgrade-refuses-waiting-invite.md)
 - [A member that was removed and added again threw away the only copy of a key](bugs/member-readded-member-drops-keys.md)
-- **Partly open:** [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
+- [A new group was made from an old copy of its founder's directory](bugs/member-create-with-stale-directory.md)
 - [A revoked device could take its revoker out of a group](bugs/revoked-device-bars-its-revoker.md)
 - **Partly open:** [Five ways to keep a device waiting for its seat](bugs/limits-of-seats-and-links.md)
 - [A flood of invitations displaced one that waited for its commit](bugs/flood-displaces-an-invitation.md)

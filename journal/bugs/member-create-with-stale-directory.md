@@ -29,10 +29,19 @@ Users with several devices had that gap before. A founder now seals nothing unti
 That call waited for relays anyway. It now waits for the certificate too, and starts again if there is none, so the app never sees the void id. `a_new_group_is_not_refused_for_a_first_device_that_is_revoked_meanwhile` shows it.
 Adding the members in a second epoch would also do, at [21.3 ms of relays' processor time for a group in place of 11.0](../cost-of-a-group/README.md).
 
-**Still open.** `create_group` hands out a board at once, and a lone founder that has read its directory seats its recovery key in epoch 0. If it is cut off just then, and a recovered device replaces the key, the group is refused.
-`a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vote` is expected to fail.
+**A lone founder.** `create_group` hands out a board at once, and a lone founder that had read its directory still seated its recovery key in epoch 0. If it was cut off just then, and a recovered device replaced the key, the group was refused.
+That call now always seats only the founder. `create_group_with` keeps the key in epoch 0 where it can, since it shows no id before the vote. `a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vote` shows it.
 
-[Seating only the founder](../founder-alone.patch) makes that test pass. We built it and ran the whole suite, and did not keep it. Every such group takes a second epoch, which moves the timing of nearly every script, and six then failed:
-the two in `snapshots/endorsements.rs` that read from one or two relays, `two_writers_whose_backlogs_span_restarts_and_blobs_make_room`, `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance`,
-`editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` and `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices`. Each may be a fault of its own.
-We looked only at the first. The lone relay holds two snapshots there, of which only the older is endorsed, and the newcomer fetches the records after the trim without loading either.
+Letting relays certify an epoch 0 that seats a replaced key would cost nothing. But that key may have been replaced because it was stolen, and would open the group's first edits.
+
+The cost is a lookup and a second epoch for a lone user's group, and its first edits wait for them.
+
+A first attempt was dropped because six scripts failed once every group took a second epoch, which moves all their timing. Three of them pass now, two because a bug in snapshots was fixed. The simulator's `group_of` now uses `create_group_with`,
+so those scripts run exactly as before, and `create_group` has the scripts and seeds that call it by name. With `group_of` on `create_group`, these four failed:
+
+| Script | How |
+|---|---|
+| `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | A keystroke took 323 ms longer, at 64 kbit/s. |
+| `editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` | An editor waited 3.2 s, against 3. |
+| `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices` | It made 9 epochs in 200 s, against at least 10. |
+| `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment` | The removal was never saved, which is a bug of its own. |

@@ -13,8 +13,9 @@ use super::{Asked, Change, ChangeId, Error, Host, InviteLink, Lookup, Membership
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
+    /// Its first epoch seats only this device, so that no revocation of another can void the group.
     pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
-        self.create_group_with(host, title, &[])
+        self.found_group(host, title, &[], false)
     }
 
     /// For [`Self::create_group_with`].
@@ -31,6 +32,18 @@ impl Membership {
         title: &str,
         members: &[(Lookup, Role)],
     ) -> Result<(GroupId, ChangeId), Error> {
+        // A device that has not read its directory cannot tell what the recovery key has done meanwhile.
+        let seats_key = self.shared.is_mail_fresh(host) && !self.shared.account.may_have_siblings();
+        self.found_group(host, title, members, seats_key)
+    }
+
+    fn found_group(
+        &mut self,
+        host: &mut impl Host,
+        title: &str,
+        members: &[(Lookup, Role)],
+        seats_key: bool,
+    ) -> Result<(GroupId, ChangeId), Error> {
         check_title(title)?;
         if self.is_revoked() {
             return Err(Error::Invalid(self.standing().to_string()));
@@ -40,12 +53,12 @@ impl Membership {
             return Err(Error::Invalid(format!("name fewer than {MAX_SEATS} other users, each once")));
         }
         let context = &mut self.shared.with(host);
-        let (mut group, unseated) = Group::create(context, title, members)?;
+        let (mut group, unseated) = Group::create(context, title, members, seats_key)?;
         let id = group.id();
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
         let user = context.account.identity().user();
-        if context.may_have_siblings() {
+        if !seats_key {
             // The add of the user's other devices invites them.
             group.wish(context, Goal::Add { user, role: Role::Admin }, Some(change));
         } else {

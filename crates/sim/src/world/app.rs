@@ -8,13 +8,16 @@ use tessellate_device::{EditId, EditState, Error, Event, YrsDocument};
 use tessellate_wire::{GroupId, RelayId};
 use yrs::{Map, Text, WriteTxn};
 
+use super::devices::SimDevice;
 use super::{Dev, World};
 use crate::checks::{MAP, PLAINTEXT, TEXT, read_map};
 
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
     pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
-        let (group, created) = self.create_group(admin);
+        let (group, created) = self.found(admin, |core| {
+            core.with_membership(|groups, host| groups.create_group_with(host, PLAINTEXT, &[]))
+        });
         self.await_outcome(admin, created).expect("the group is created");
         if !editors.is_empty() {
             let users = editors.iter().map(|editor| self.user(*editor)).collect();
@@ -31,8 +34,15 @@ impl World {
 
     /// Creates a group and opens its board, without waiting.
     pub fn create_group(&mut self, device: Dev) -> (GroupId, ChangeId) {
-        let created = self
-            .act(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)));
+        self.found(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)))
+    }
+
+    fn found(
+        &mut self,
+        device: Dev,
+        create: impl FnOnce(&mut SimDevice) -> Result<(GroupId, ChangeId), membership::Error>,
+    ) -> (GroupId, ChangeId) {
+        let created = self.act(device, create);
         let (group, change) = created.expect("a device can create a group");
         self.open(device, group);
         (group, change)

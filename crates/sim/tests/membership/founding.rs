@@ -94,9 +94,7 @@ fn create(world: &mut World, device: Dev, members: &[(Lookup, Role)]) -> Result<
     world.act(device, |core| core.with_membership(|groups, host| groups.create_group_with(host, "", members)))
 }
 
-/// A known issue: the group's id is the hash of an epoch that seats the replaced key.
 #[test]
-#[should_panic(expected = "has been revoked since the group was made")]
 fn a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vote() {
     let mut world = World::new(1);
     let (ann, key) = world.add_user();

@@ -79,8 +79,8 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Command::Create { title } => {
-                // A first epoch that seats a replaced recovery key could never be certified. The group is made
-                // even if relays turn the device away for now, and its own wait reports that.
+                // So that a device which has been revoked makes no group. One is made even if relays turn the
+                // device away for now, and its own wait reports that.
                 _ = session.prepare_account().await;
                 let (group, created) = session.client.create_group(&title)?;
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))

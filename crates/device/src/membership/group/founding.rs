@@ -17,17 +17,18 @@ use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 const ATTEMPTS_PER_RELAY: u32 = 4;
 
 impl Group {
-    /// Seats those of `members` that can be seated now, and returns an add for each of the rest. If the user has
-    /// other devices, they and its recovery key are left to an add too, which asks a majority what is revoked.
+    /// Seats those of `members` that can be seated now, and returns an add for each of the rest. Unless it `seats_key`,
+    /// the user's recovery key and other devices are left to an add too, which asks a majority what is revoked.
     pub fn create(
         context: &mut Context,
         title: &str,
         members: &[(Lookup, Role)],
+        seats_key: bool,
     ) -> Result<(Group, Vec<Goal>), Error> {
         let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
         let mut actions = vec![context.account.directory.add(Role::Admin, unix_s, context.host.rng())];
         if let [Action::Add { packages, .. }] = &mut actions[..]
-            && context.may_have_siblings()
+            && !seats_key
         {
             packages.clear();
         }

@@ -444,11 +444,6 @@ impl Group {
 }
 
 impl Context<'_> {
-    /// A device that has not read its directory cannot tell what the recovery key has done meanwhile.
-    pub fn may_have_siblings(&self) -> bool {
-        !self.is_mail_fresh || self.account.may_have_siblings()
-    }
-
     /// Tells the user's devices to look at the group, but for those known to be `revoked`.
     pub fn invite(&mut self, user: UserId, revoked: Vec<DeviceId>, group: GroupId, change: Option<ChangeId>) {
         let topic = Topic::Inbox(user);
