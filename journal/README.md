@@ -216,6 +216,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 
 ### The command line
 
+- [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)
+- [An export that ran out of room destroyed the earlier one](bugs/failed-export-destroys-earlier.md)
 - [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
 - [Four commands said or did more than the device knew](bugs/manual-commands-on-an-unread-board.md)
 - [A backup made an expired link code work again](bugs/manual-backup-revives-link-code.md)

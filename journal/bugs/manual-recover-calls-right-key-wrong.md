@@ -12,3 +12,8 @@ A model tester later saw a killed `recover` with a replaced key leave a home tha
 Only a group that it has entered or made, or unsaved work, counts now.
 
 **Test.** `recover_in_a_used_home_judges_the_key_that_it_is_given`, in `crates/tessellate/tests/end_to_end/repeated_commands.rs`.
+
+## A second `recover` ignored its federation file
+
+A model tester tried an old file, whose relays had moved, and then the current one. Both exited with 3, since the second run took only the file's token. It now takes whatever the file proves to be newer, and fails if the file does not follow from the home's.
+`a_second_recover_takes_the_addresses_of_a_newer_federation_file` shows it.

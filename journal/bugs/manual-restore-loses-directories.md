@@ -16,6 +16,10 @@ It doubts when witnesses hold less than they once confirmed, or when a saved rec
 **Link codes** were left out at first, so a code that was made after the backups started no device. A model tester suspected it, and the real programs showed it.
 Its maker now publishes it again, with the same expiry. `an_unused_link_code_is_published_again` shows it.
 
+**Invitations** are lost too. A model tester followed the manual and replaced the key, and a device that the new key recovered listed no group. A replacement now invites its user to each group in which it seats the new key, which costs a record for each.
+Other members who had yet to join must be removed and added again, as the manual now says. Inviting everyone whenever a device carries epochs to a relay would not give them their Welcomes, and devices also do that for a relay that is merely behind.
+`a_later_group_is_found_by_a_new_recovery_key_and_by_a_member_who_is_added_anew` follows that procedure.
+
 **Limit.** Devices hand epochs back without their Welcomes. A recovery key that was seated after the backups is therefore accepted again, but its device waits for a member. Replacing it once more gives it a new seat, as the manual now says.
 
 **Cost.** One small row for each own record, until witnesses have confirmed it. Devices' names are not published again, and nor are the packages of a device that stays offline.

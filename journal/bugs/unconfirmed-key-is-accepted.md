@@ -14,3 +14,12 @@ That left two gaps.
 - A revocation that an earlier build had already published held up every sync. It still waits, since it counts if the replacement finishes after all, and it is refused once the key is replaced by another. A sync now waits for it only for a few seconds.
 
 **Tests.** `a_key_that_never_took_over_is_refused_and_holds_up_no_sync`, `a_key_that_never_took_over_is_refused_while_another_replacement_is_locked` and `a_revocation_that_an_earlier_release_sent_with_such_a_key_holds_up_no_sync`, in `crates/sim/tests/membership/replacing.rs`.
+
+## In the package
+
+A model tester found that `resumeRecovery` took such a key while a group waited for a member, as it does a replaced key whose seats may help. Only a key that was once admitted has seats, so others are now refused.
+A device that has yet to read its directory still cannot tell, and the call does not wait for the network. Nothing that the key signs is sent before it can.
+
+`client.recoveryKey` also went on offering a new user's first key, if its replacement had ended after the page had closed. The core no longer gives a key that is replaced.
+
+**Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.

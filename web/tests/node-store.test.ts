@@ -91,6 +91,26 @@ test('no file holds the recovery key once the user has kept it', async () => {
   }
 });
 
+test('a key that was replaced after its page had closed is no longer offered', async () => {
+  await offline(() =>
+    output(`
+      const client = await open('replaced');
+      const next = await client.nextRecoveryKey(client.recoveryKey);
+      const waits = new Promise((resolve) => client.on('changes', resolve));
+      client.replaceRecoveryKey(client.recoveryKey, next).catch(() => {});
+      await waits;
+      await client.close();`),
+  );
+  const printed = await output(`
+    for (let count = 0; count < 2; count++) {
+      const client = await open('replaced');
+      await client.published();
+      console.log(client.recoveryKey === undefined);
+      await client.close();
+    }`);
+  assert.deepEqual(printed, ['false', 'true']);
+});
+
 test('signOut() erases its own folder, wherever the process has gone', async () => {
   const printed = await output(`
     import { existsSync, mkdirSync } from 'node:fs';

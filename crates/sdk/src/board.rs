@@ -55,7 +55,8 @@ impl Board {
     }
 
     /// Merges a whole document, as `Y.encodeStateAsUpdate` gives it. Only what the board lacks is sent, so
-    /// importing twice is harmless, and gives `None`. Deleted content is dropped unless the board keeps history.
+    /// importing twice is harmless, and gives `None`. That shows the content to be saved only if the board is synced.
+    /// Deleted content is dropped unless the board keeps history.
     pub fn import(&self, update: &[u8]) -> Result<Option<EditId>> {
         self.shared().act(|state| Ok(state.device.import(self.id(), update, false)?))
     }

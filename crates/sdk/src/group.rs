@@ -103,6 +103,11 @@ impl Group {
         self.client.shared.read(|state| Ok(state.device.board_status(self.id)))
     }
 
+    /// Whether the board must be open and synced once more, for [`Board::keep_history`] to take effect.
+    pub fn awaits_history(&self) -> Result<bool> {
+        self.client.shared.read(|state| Ok(state.device.awaits_history(self.id)))
+    }
+
     /// `None` if the device has never heard of the group.
     pub fn info(&self) -> Result<Option<GroupInfo>> {
         self.client.shared.read(|state| Ok(state.device.membership().group(self.id).cloned()))

@@ -99,10 +99,11 @@ impl Core {
         self.device.note(SECRET_DIGEST) == Some(digest(secret)) && !self.device.membership().is_revoked()
     }
 
-    /// The key of a user who was made on this device, until they have kept it elsewhere.
+    /// The key of a user who was made on this device, until they have kept it elsewhere or it is replaced.
     #[wasm_bindgen(js_name = unkeptRecoveryKey)]
     pub fn unkept_recovery_key(&self) -> Option<String> {
-        self.device.note(UNKEPT_RECOVERY_KEY)
+        let is_replaced = |key: RecoveryKey| self.device.membership().is_replaced(&key);
+        self.device.note(UNKEPT_RECOVERY_KEY).filter(|key| !key.parse().is_ok_and(is_replaced))
     }
 
     #[wasm_bindgen(js_name = forgetRecoveryKey)]

@@ -5,6 +5,7 @@ use tessellate_wire::GroupId;
 use super::Device;
 use crate::blob::MAX_BLOB_BYTES;
 use crate::document::outline;
+use crate::rows::Table;
 use crate::{BadUpdate, Document, EditId, Error, Store};
 
 pub const MAX_IMPORT_BYTES: usize = MAX_BLOB_BYTES;
@@ -29,6 +30,11 @@ impl<S: Store, D: Document> Device<S, D> {
     /// not synced. Then the edit follows once it is, and what other members have deleted until then is not kept.
     pub fn keep_history(&mut self, group: GroupId) -> Result<Option<EditId>, Error> {
         self.keep_history_of(group, &[])
+    }
+
+    /// Whether the board must be open and synced once more, for its history to begin.
+    pub fn awaits_history(&self, group: GroupId) -> bool {
+        !self.core.context.rows.keys(&Table::HistoryWish.of_group(group)).is_empty()
     }
 
     fn keep_history_of(&mut self, group: GroupId, import: &[u8]) -> Result<Option<EditId>, Error> {

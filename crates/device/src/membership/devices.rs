@@ -38,9 +38,12 @@ impl Membership {
     pub fn resume_recovery(&mut self, host: &mut impl Host, key: &RecoveryKey) -> Result<(), Error> {
         let held = Some((key.0.clone(), host.clock().now));
         let is_active = key.user() == self.identity().user() && self.standing() == DeviceStanding::Active;
+        let has_seats = self.shared.account.directory.is_admitted(&key.0.credential);
         match self.check_key(key).and_then(|_| self.check_key_took_over(host, key)) {
             Ok(()) => self.shared.account.recovery_key = held,
-            Err(_) if is_active && self.groups.any(Group::is_wanting) => self.shared.account.lent_key = held,
+            Err(_) if is_active && has_seats && self.groups.any(Group::is_wanting) => {
+                self.shared.account.lent_key = held
+            }
             Err(error) => return Err(error),
         }
         self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
@@ -176,6 +179,8 @@ impl Membership {
                     if let Some(package) = package.clone().filter(|_| group.info().role == Some(Role::Admin))
                     {
                         group.wish(context, Goal::Act(Action::AddDevice(package)), Some(change));
+                        // The key finds its seats by the inbox, which relays may have lost in a restore.
+                        context.invite_own_user(group.id(), Some(change));
                     }
                     group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
                 }
@@ -190,6 +195,11 @@ impl Membership {
             }
         };
         context.events.extend(context.changes.end_part(context.host, change, part));
+    }
+
+    /// As far as this device knows.
+    pub fn is_replaced(&self, key: &RecoveryKey) -> bool {
+        self.shared.account.directory.is_disowned(&key.0.credential)
     }
 
     /// Fails if the directory is up to date, and shows that the key is from a replacement that has not happened.
@@ -211,9 +221,7 @@ impl Membership {
     pub(super) fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {
         match key.user() == self.identity().user() {
             false => Err(Error::Invalid("the recovery key is another user's".into())),
-            true if self.shared.account.directory.is_disowned(&key.0.credential) => {
-                Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string()))
-            }
+            true if self.is_replaced(key) => Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string())),
             true => Ok(&key.0),
         }
     }

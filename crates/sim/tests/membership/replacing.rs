@@ -591,3 +591,16 @@ fn a_revocation_that_an_earlier_release_sent_with_such_a_key_holds_up_no_sync() 
     world.restart(laptop);
     world.await_accounts(&[laptop]);
 }
+
+#[test]
+fn a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member() {
+    let (mut world, laptop, _, old) = with_a_diary();
+    let [bob] = world.add_users();
+    world.group_of(bob, &[laptop]);
+    world.kill(bob);
+    let (new, _) = replace(&mut world, laptop, &old).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    let found = world.add_device(Enrolment::Recover(old));
+    world.run_for(seconds(10));
+    assert!(resume_recovery(&mut world, found, &new).is_err());
+}

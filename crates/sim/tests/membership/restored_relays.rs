@@ -69,3 +69,25 @@ fn an_unused_link_code_is_published_again() {
     world.await_accounts(&[phone]);
     assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Active);
 }
+
+#[test]
+fn a_later_group_is_found_by_a_new_recovery_key_and_by_a_member_who_is_added_anew() {
+    let mut world = World::new(1);
+    let ((ann, old), [bob]) = (world.add_user(), world.add_users());
+    world.settle();
+    let restore = back_up(&mut world);
+    world.kill(bob);
+    let group = world.group_of(ann, &[]);
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_for(seconds(3));
+    restore(&mut world);
+    world.start(ann);
+    world.run_for(seconds(20));
+    let new = replaced(&mut world, ann, &old);
+    world.commit(ann, group, world.removing(bob));
+    world.commit(ann, group, world.adding(&[bob]));
+    world.destroy(ann);
+    world.start(bob);
+    let found = world.add_device(Enrolment::Recover(new));
+    world.assert_members(group, &[bob, found]);
+}

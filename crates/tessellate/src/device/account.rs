@@ -16,7 +16,7 @@ use time::format_description::well_known::Rfc3339;
 use super::output::{self, Format};
 use super::session::{
     NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
-    replace_token, vacate, write_private,
+    update_federation, vacate, write_private,
 };
 
 const MAX_SECRET_BYTES: u64 = 64 << 10;
@@ -224,7 +224,7 @@ impl Service {
         arguments: &SessionArguments,
         key: &RecoveryKey,
     ) -> anyhow::Result<bool> {
-        replace_token(home, self.load()?)?;
+        update_federation(home, self.load()?)?;
         let mut is_of_use = true;
         let resume = async |session: &Session| {
             let client = &session.client;

@@ -36,9 +36,10 @@ pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()
     Ok(output.flush()?)
 }
 
-/// To a file, or else to standard output.
+/// To a file, or else to standard output. A failure leaves an earlier file whole.
 pub fn bytes(content: &[u8], file: Option<&Path>) -> anyhow::Result<()> {
     match file {
+        Some(path) if path.is_file() => tessellate_node::files::replace(path, content),
         Some(path) => {
             std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
         }

@@ -9,7 +9,7 @@ use tessellate_sdk::{GroupId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
 use super::output;
-use super::session::{Session, is_outside, print_unless_failed};
+use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -26,8 +26,19 @@ impl Import {
         let failure = || format!("cannot import {}", self.file.display());
         let update = read_update(&self.file).with_context(failure)?;
         let board = session.prepare_board(self.group).await?;
-        let edit = if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
-        confirm_saved(session, &board, edit.with_context(failure)?).await
+        let import = || {
+            let edit =
+                if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
+            edit.with_context(failure)
+        };
+        let (is_synced, edit) = (board.status()?.is_synced, import()?);
+        confirm_saved(session, &board, edit).await?;
+        if is_synced || edit.is_some() && !board.group().awaits_history()? {
+            return Ok(());
+        }
+        // What the board had of it may be another's unsaved edit, and only a synced board begins a history.
+        session.confirm(board.sync()).await.map_err(as_unconfirmed)?;
+        confirm_saved(session, &board, import()?).await
     }
 }
 

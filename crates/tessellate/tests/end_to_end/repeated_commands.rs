@@ -1,8 +1,11 @@
 //! Commands that exited with 3, and are run again or found again in a backup.
 
 use serde_json::json;
+use tessellate_sdk::FederationFile;
+use tessellate_sdk::yrs::{Doc, Map, Options, ReadTxn, StateVector, Transact};
 
-use crate::harness::{Home, Relays, copy_folder};
+use crate::federation::free_address;
+use crate::harness::{Home, Relays, copy_folder, eventually};
 
 #[test]
 fn a_removal_that_waited_does_not_stand_in_for_one_after_a_new_add() {
@@ -113,4 +116,75 @@ fn recover_in_a_used_home_judges_the_key_that_it_is_given() {
     alice.ok(&["device", "revoke", this["device"].as_str().unwrap()]);
     relays.wait_until_repaired();
     laptop.refused(&with_new, "has been revoked");
+}
+
+#[test]
+fn an_import_that_finds_only_anothers_unsaved_edit_is_not_confirmed() {
+    let mut relays = Relays::start();
+    let (alice, bob, file) =
+        (relays.user("alice"), relays.user("bob"), relays.path("export").display().to_string());
+    let (source, group) = (alice.group_with(&[]), alice.group_with(&[&bob]));
+    alice.set(&source, "goal", "ship");
+    alice.ok(&["board", "export", &source, "--yjs", "--output", &file]);
+    bob.board(&group);
+    relays.kill(1..5);
+    let import = ["board", "import", &group, &file];
+    eventually(|| {
+        [&alice, &bob].iter().for_each(|home| _ = home.unconfirmed(&import));
+        bob.ok(&["board", "export", &group]).contains("ship")
+    });
+    bob.unconfirmed(&import);
+    relays.restart(1..5);
+    bob.ok(&import);
+}
+
+#[test]
+fn an_import_whose_history_waits_is_not_confirmed_and_a_sync_finishes_it() {
+    let mut relays = Relays::start();
+    let (alice, bob, file) =
+        (relays.user("alice"), relays.user("bob"), relays.path("export").display().to_string());
+    let group = alice.group_with(&[&bob]);
+    let document = Doc::with_options(Options { skip_gc: true, ..Options::default() });
+    let map = document.get_or_insert_map("board");
+    ["first draft", "final"]
+        .into_iter()
+        .for_each(|value| _ = map.insert(&mut document.transact_mut(), "goal", value));
+    std::fs::write(&file, document.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
+    relays.kill(2..5);
+    alice.run(&["board", "import", &group, &file, "--keep-history", "--timeout", "4"]).expect(3);
+    relays.restart(2..5);
+    alice.ok(&["sync"]);
+    assert!(bob.ok(&["board", "export", &group, "--yjs"]).contains("first draft"));
+}
+
+#[test]
+fn an_export_replaces_the_earlier_one_in_one_step() {
+    let relays = Relays::start();
+    let (alice, file) = (relays.user("alice"), relays.path("export"));
+    let group = alice.group_with(&[]);
+    alice.set(&group, "goal", "ship");
+    std::fs::write(&file, "the earlier export").unwrap();
+    // No write can fail halfway in a file that is never written to.
+    let earlier = std::fs::File::open(&file).unwrap();
+    alice.ok(&["board", "export", &group, "--yjs", "--output", file.to_str().unwrap()]);
+    assert_eq!(std::io::read_to_string(earlier).unwrap(), "the earlier export");
+    assert!(String::from_utf8_lossy(&std::fs::read(&file).unwrap()).contains("ship"));
+}
+
+#[test]
+fn a_second_recover_takes_the_addresses_of_a_newer_federation_file() {
+    let relays = Relays::start();
+    let (alice, current, old) = (relays.user("alice"), relays.federation(), relays.path("old.toml"));
+    let mut file = FederationFile::load(current.as_ref()).unwrap();
+    for operator in &mut file.charter.federation.relays {
+        operator.map_version -= 1;
+        operator
+            .nodes
+            .iter_mut()
+            .for_each(|node| (node.device_address, node.gained_at) = (Some(free_address()), 0));
+    }
+    std::fs::write(&old, file.to_toml()).unwrap();
+    let laptop = Home::empty(relays.path("laptop"));
+    laptop.unconfirmed(&["recover", "--federation", old.to_str().unwrap(), &alice.recovery_key]);
+    assert_eq!(laptop.ok(&["recover", "--federation", &current, &alice.recovery_key]), alice.user);
 }

@@ -137,10 +137,14 @@ pub async fn open_storage_for(home: &Path, arguments: &SessionArguments) -> Resu
     open_storage(home, Instant::now() + arguments.timeout).await
 }
 
-/// Gives the home's device the token of a file that the user has named again.
-pub fn replace_token(home: &Path, named: FederationFile) -> anyhow::Result<()> {
+/// Gives the home's device the token of a file that the user has named again, and whatever else is newer in it.
+pub fn update_federation(home: &Path, named: FederationFile) -> anyhow::Result<()> {
     let path = home.join(FEDERATION_FILE);
     let mut file = FederationFile::load(&path)?;
+    let merged = file.charter.merge(&named.charter).with_context(|| {
+        format!("the federation file does not follow from the one in {}; use a new home", home.display())
+    })?;
+    file.charter = merged.unwrap_or(file.charter);
     file.token = named.token.or(file.token);
     tessellate_node::files::replace_private(&path, file.to_toml().as_bytes())
 }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::home::{
-    REVOKED, SessionArguments, holds_device, open_storage_for, parse_seconds, replace_token, vacate,
+    REVOKED, SessionArguments, holds_device, open_storage_for, parse_seconds, update_federation, vacate,
     write_private,
 };
 use self::notices::Notices;
@@ -168,6 +168,9 @@ impl Session {
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await?;
         for info in self.client.groups()? {
+            if info.status == Status::Member && self.client.group(info.group).awaits_history()? {
+                self.sync_board(&self.open_board(info.group)?).await?;
+            }
             let flushed = async {
                 match self.client.group(info.group).flush_attachments().await {
                     Err(Error::AttachmentRefused) => Ok(()),
