@@ -32,6 +32,7 @@ pub struct SqliteStorage {
     database: Connection,
     log: Arc<File>,
     syncs: Cell<i32>,
+    has_written: bool,
     sync_count: SyncCount,
     /// Last, so that it is released after the database has closed.
     _lock: Lock,
@@ -122,6 +123,7 @@ impl SqliteStorage {
             database,
             log: Arc::new(log),
             syncs: Cell::new(syncs),
+            has_written: false,
             sync_count: SyncCount(Arc::new(sync_count)),
             _lock: lock,
         })
@@ -143,6 +145,10 @@ impl SqliteStorage {
 
     fn try_write(&mut self, batch: Batch) -> rusqlite::Result<()> {
         let transaction = self.database.transaction()?;
+        if !std::mem::replace(&mut self.has_written, true) {
+            // So that the log shows which database it belongs to, even before the first sync.
+            transaction.pragma_update(None, "application_id", self.syncs.get())?;
+        }
         {
             let mut put = transaction.prepare_cached(
                 "INSERT INTO pairs VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value = excluded.value",
@@ -274,10 +280,15 @@ mod tests {
         drop(open_and_add(&home, 1, 10).await);
         copy_files(&home, &backup);
         drop(open_and_add(&home, 2, 50_000).await);
-        let _running = open_and_add(&home, 3, 10).await;
-        copy_files(&home, &killed);
-        copy_files(&backup, &killed);
-        assert_eq!(SqliteStorage::open(&killed).unwrap().scan(b"").unwrap(), [(vec![1], vec![1; 10])]);
+        drop(open_and_add(&home, 3, 10).await);
+        let mut running = SqliteStorage::open(&home).unwrap();
+        running.write(batch(&[(b"a", Some(b"1"))])).unwrap();
+        for _before_and_after_a_sync in 0..2 {
+            copy_files(&home, &killed);
+            copy_files(&backup, &killed);
+            assert_eq!(SqliteStorage::open(&killed).unwrap().scan(b"").unwrap(), [(vec![1], vec![1; 10])]);
+            running.sync().await.unwrap();
+        }
     }
 
     /// The large rows make SQLite copy its log to the database, and begin it again.
