@@ -29,6 +29,19 @@ Relays now note which blobs are large edits or snapshots, in a small row for eac
 **What remains.** A writer whose unsaved content is live, and does not fit, cannot confirm a snapshot. If no other user can, the group frees nothing until that writer deletes the content or is made a viewer.
 The test is `a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot`.
 
+**An attempt at that.** In [the patch](backlog-past-the-quota.patch), such a writer counts its unsaved edits on both sides of its check, and sends its confirmation ahead of them. Relays take a confirmation up to the group's ceiling, since they had refused that too.
+The test then passes. We also measured what another writer gains, who removes an attachment of 480 kB from a group with a quota of 500 kB and then makes edits of 10 kB.
+
+| The backlog | | The attachment is freed | The other's edits saved, in 10 minutes each |
+|---|---|---|---|
+| 100 edits of 30 kB | Without the patch | No | None |
+| | With it | Yes | None. The backlog is 17 edits shorter. |
+| One edit of 3 MB | Without the patch | No | None |
+| | With it | Yes | None |
+
+The backlog takes whatever is freed, as its author's right to write allows, so the group is as full as before. Keeping room for others needs a share of the quota for each writer, which is a new feature.
+The patch also weakens the check that guards saved edits: an unsaved edit that publishes others' content again would hide that the snapshot lacks it, and relays would then trim their only copies. So we left it out.
+
 **Cost.** At the quota, a device passes over its backlog when that has grown, and uploads one large edit at a time. A full group's usage is written for every 16 KiB. `MakeRoom` has one more field.
 
 **Tests.** `backlogs_of_several_quotas_are_saved`, in `crates/sim/tests/space_seeds.rs`, and the scripts in `crates/sim/tests/edits/at_the_limits.rs`.

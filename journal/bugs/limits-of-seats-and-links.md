@@ -26,6 +26,7 @@ A device that a link code made cannot be told from one of the thief's own. It st
 
 All who hold a link draw on one allowance, and anyone can make up users, so no share for each holder is possible. Only a limit on a link's uses would bound it, which is a new feature. An admin can revoke the link.
 Letting sound joins overdraw, as a recovered device now may, does not help. A join can look sound and still be refused, by copying another leaf's key, and 4,500 sound ones by made-up users shut out everyone.
+Nor would it help to take a join only from its author's own session, which needs a token. The holder can commit as the link's seat, and the relays that vote see no tokens.
 
 `a_links_holder_with_changed_code_delays_no_other_join`
 
