@@ -1,8 +1,10 @@
 //! An open board's state and document, and the records on their way into them.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{GroupId, Set, Topic};
+use tessellate_wire::{BlobId, GroupId, Set, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
@@ -38,6 +40,8 @@ pub(super) struct Content<D> {
     pub is_tainted: bool,
     /// How far snapshots have taken it since it was opened.
     pub skipped: Cursor,
+    /// The latest few of those snapshots.
+    pub loaded: VecDeque<BlobId>,
     /// Otherwise it may have yet to read that the board keeps history.
     pub is_caught_up: bool,
     /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
@@ -99,6 +103,7 @@ impl<D: Document> Content<D> {
             dispute: core.context.rows.get(&Table::Dispute.of_group(group)),
             is_tainted,
             skipped: Cursor::default(),
+            loaded: VecDeque::new(),
             is_caught_up: false,
             has_broken_document: false,
             holds_lost_edits: core.context.rows.get_bytes(&Table::LostEdits.of_group(group)).is_some(),

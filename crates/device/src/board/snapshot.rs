@@ -24,6 +24,8 @@ use crate::sealing::parse_authored;
 use crate::{Document, Event, Store};
 
 const VERSION: u8 = 1;
+/// As many as a relay offers.
+const REMEMBERED_LOADS: usize = 8;
 /// Reading a record takes about as long as loading this much of a snapshot.
 pub(super) const BYTES_PER_RECORD: u64 = 256;
 
@@ -267,6 +269,8 @@ impl Offers {
                 match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
                     Fetched::Ready(snapshot) => {
                         let is_base = content.skipped.distance_to(&feed.cursor.heads()) == 0;
+                        content.loaded.truncate(REMEMBERED_LOADS - 1);
+                        content.loaded.push_front(notice.blob);
                         content.note_snapshot(core, notice.blob, is_base);
                         snapshot.merge_into(core, content, feed, &self.trimmed)
                     }
@@ -315,7 +319,9 @@ impl Offers {
         let saves_blobs = !notice.releases.is_empty()
             && saves > 0
             && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
-        if (is_only_start && saves > 0) || content.replica.lacks_blob {
+        if (is_only_start && saves > 0)
+            || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
+        {
             Worth::Needed
         } else if saves_blobs || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
             Worth::Quicker

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{Error, YrsDocument};
+use tessellate_device::{Error, Event, YrsDocument};
 use tessellate_sim::{Dev, Fate, Unsealed, World, ms, relay};
 use tessellate_wire::device::Request;
 use tessellate_wire::record::{Header, Kind};
@@ -14,7 +14,7 @@ use tessellate_wire::{BlobId, GroupId, Rng, StreamId, Topic, encode};
 use yrs::{Map, WriteTxn};
 
 use super::{absent_viewer, ask_for_snapshot, notices_from, open_from_snapshot, trimmed, world, write};
-use crate::{await_key, cut_from_peers, meter, move_to, pin, request_from, team};
+use crate::{await_key, count_events, cut_from_peers, meter, move_to, pin, request_from, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -217,6 +217,17 @@ fn a_board_is_trimmed_after_its_writer_named_a_blob_that_does_not_exist() {
         open_from_snapshot(&mut world, newcomer, group);
         world.settle();
     }
+}
+
+#[test]
+fn a_reader_that_lacks_a_blob_loads_each_snapshot_once() {
+    let (mut world, [ann, _], group) = with_a_missing_blob(&[0]);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    assert!(is_trimmed_after_more_edits(&mut world, ann, group));
+    world.run_for(MINUTE);
+    open_from_snapshot(&mut world, newcomer, group);
+    world.run_for(MINUTE);
+    assert_eq!(count_events(&world, newcomer, |event| matches!(event, Event::SnapshotMerged { .. })), 1);
 }
 
 #[test]
