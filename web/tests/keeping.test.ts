@@ -138,8 +138,12 @@ test('a dropped drawing’s image that has no file is a placeholder for both', a
   await agree(both);
 });
 
-test('a pasted image that has no file is refused', async () => {
-  const elements = [{ id: 'image', type: 'image', fileId: 'lost', x: 0, y: 0, width: 90, height: 90 }];
+test('a pasted image that has no file is left out with a message, and the rest is pasted', async () => {
+  const box = { x: 0, y: 0, width: 90, height: 90 };
+  const elements = [
+    { id: 'image', type: 'image', fileId: 'lost', ...box },
+    { id: 'box', type: 'rectangle', ...box },
+  ];
   await ada.page.mouse.click(...AT);
   await ada.page.evaluate(
     (text) => {
@@ -150,7 +154,7 @@ test('a pasted image that has no file is refused', async () => {
     JSON.stringify({ type: 'excalidraw/clipboard', elements }),
   );
   await ada.sees(/copied before it had loaded/);
-  await ada.seesShapes([]);
+  await bo.seesShapes(['rectangle']);
   await press(ada, 'Escape');
 });
 

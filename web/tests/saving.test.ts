@@ -195,6 +195,24 @@ test('a board’s id may have white space and capitals, and a malformed one ends
   await assert.rejects(save(ada.page, 'lost', 'yes'), /refused/);
 });
 
+test('an argument of the wrong type is turned down, and the device carries on', async () => {
+  const [ada, bo] = await pair();
+  const outcomes = await ada.page.evaluate(async () => {
+    const wrong = [{ id: 'an object' }, 7] as unknown as string[];
+    const calls = wrong.flatMap((one) => [
+      provider.board.inviteSecret(one),
+      provider.board.attachment(one),
+      client.revokedWith(one),
+      client.createBoard(one),
+    ]);
+    const late = new Promise<string>((resolve) => setTimeout(resolve, 20_000, 'no answer'));
+    return Promise.all(calls.map((call) => Promise.race([call.then(String, String), late])));
+  });
+  for (const outcome of outcomes) assert.match(outcome, /expected a string/);
+  await save(ada.page, 'after', 'yes');
+  await shows(bo.page, { after: 'yes' });
+});
+
 test('an attachment is saving until it is on disk, and unsaved for a disconnected provider too', async () => {
   const [ada] = await pair();
   await ada.page.evaluate(() => provider.whenSaved().then(() => provider.disconnect()));

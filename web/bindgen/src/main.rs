@@ -11,6 +11,8 @@ fn main() -> anyhow::Result<()> {
         .out_name("core")
         .web(true)?
         .typescript(true)
+        // Only so does the glue check its arguments. A number in place of a string would trap the core.
+        .debug(true)
         .omit_default_module_path(false)
         .remove_name_section(true)
         .remove_producers_section(true)

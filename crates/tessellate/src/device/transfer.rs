@@ -5,6 +5,7 @@ use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use tessellate_sdk::yrs::Update;
 use tessellate_sdk::{GroupId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
@@ -55,13 +56,13 @@ pub async fn export(
     );
     let board = session.client.group(group).open_board()?;
     let mut synced = session.sync_board(&board).await;
-    if synced.as_ref().is_err_and(is_outside) && board.group().info()?.is_some() {
-        eprintln!("note: this device is no longer a member, so this is its last copy");
-        synced = Ok(());
-    }
     if synced.is_err() && file.is_some_and(Path::is_file) {
         eprintln!("note: this device's copy may be incomplete, so the file that is there was left alone");
         return synced;
+    }
+    if synced.as_ref().is_err_and(is_outside) && board.export()? != Update::EMPTY_V1 {
+        eprintln!("note: this device is not a member, so this is its last copy");
+        synced = Ok(());
     }
     // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.
     let omits_refused = !with_refused && board.status()?.is_synced;

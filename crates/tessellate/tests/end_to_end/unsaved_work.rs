@@ -360,4 +360,9 @@ fn a_device_whose_code_was_used_gives_its_own_copy_of_its_work() {
     late.refused(&["sync"], "used by another device");
     assert!(late.ok(&["board", "export", group, "--yjs", "--with-refused"]).contains("my work"));
     assert_eq!(late.ok(&["attachment", "get", group, picture.trim()]), "a picture");
+
+    let unread = ann.ok(&["group", "create"]);
+    late.refused(&["board", "export", unread.trim(), "--yjs"], "used by another device");
+    late.refused(&["board", "export", group, "--yjs", "--output", file.to_str().unwrap()], "left alone");
+    assert_eq!(std::fs::read(&file).unwrap(), b"a picture");
 }

@@ -9,7 +9,7 @@ import { newVisit } from '../board/visits';
 import { bindCursors } from './cursors';
 import { handleDrop } from './drop';
 import { bindErasing } from './erasing';
-import { admitImage, bindImages, refusePlaceholders } from './images';
+import { admitImage, bindImages, leaveOutPlaceholders } from './images';
 import { bindPointer } from './pointer';
 import { ShapeBinding } from './shapes';
 import { bindUndo } from './undo';
@@ -69,8 +69,8 @@ export const Whiteboard = memo(function Whiteboard({
   );
   const checkPaste = useCallback<NonNullable<ExcalidrawProps['onPaste']>>(
     (pasted) => {
-      if (api) refusePlaceholders(api, provider.doc, pasted);
-      return true;
+      if (api) leaveOutPlaceholders(api, provider.doc, pasted);
+      return pasted.elements?.length !== 0;
     },
     [api, provider],
   );

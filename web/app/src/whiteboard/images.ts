@@ -68,11 +68,15 @@ export function isBeingStored(
 }
 
 /** An image that was copied before it had loaded brings no file, and this board may not have it either. */
-export function refusePlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, pasted: ClipboardData): void {
+export function leaveOutPlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, pasted: ClipboardData): void {
   const [files, stored] = [{ ...api.getFiles(), ...pasted.files }, imagesIn(doc)];
   const isLost = (file: string | null) => !!file && !(file in files) && !stored.has(file);
-  if (pasted.elements?.some((one) => one.type === 'image' && isLost(one.fileId)))
-    pasted.errorMessage = 'An image was copied before it had loaded, so it cannot be pasted.';
+  const rest = pasted.elements?.filter((one) => one.type !== 'image' || !isLost(one.fileId));
+  if (rest?.length === pasted.elements?.length) return;
+  pasted.elements = rest;
+  const appState = { errorMessage: 'An image was copied before it had loaded, so it was left out.' };
+  // Excalidraw's paste follows in this task, and would overwrite the message.
+  setTimeout(() => api.updateScene({ appState }));
 }
 
 /** Stores every file that the user brings to the scene, and loads those that the scene lacks. */
