@@ -197,6 +197,24 @@ test('refused edits stay on offer when their author may edit again, to be saved 
   await witness.page.context().close();
 });
 
+test('a download says how many images it lacks', async () => {
+  const { page } = await program(world, link);
+  await page.evaluate(() => {
+    provider.doc.getMap('images').set('file', { attachment: '0'.repeat(32), mimeType: 'image/png' });
+    const place = { x: 500, y: 300, width: 400, height: 300 };
+    provider.doc.getMap('shapes').set('image', { id: 'image', type: 'image', fileId: 'file', ...place });
+  });
+  await bo.seesShapes(['image']);
+  await ada.click('Share');
+  await row(ada.page, 'Bo').getByRole('button', { name: 'Remove' }).click();
+  await ada.click('Really remove?');
+  await row(ada.page, 'Bo').waitFor({ state: 'detached' });
+  await ada.click('Close');
+  await bo.click('Download my copy');
+  await bo.sees(/lacks 1 of the board’s 1 images/);
+  await page.context().close();
+});
+
 test('hiding the notes keeps their Undo', async () => {
   await ada.type('Words');
   for (let click = 0; click < 2; click++) await ada.click('Notes');

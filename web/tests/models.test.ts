@@ -8,6 +8,7 @@ import * as Y from 'yjs';
 
 import { convertOldNotes, oldNotesIn } from '../app/src/notes/old-notes.js';
 import { notesIn } from '../app/src/notes/text.js';
+import { storeOldImagesAgain } from '../app/src/whiteboard/old-images.js';
 import { ShapeStore } from '../app/src/whiteboard/store.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 100);
@@ -91,3 +92,21 @@ for (const how of ['written away', 'deleted and erased'])
     }
     assert.ok(size() < first / 5);
   });
+
+test('a refused image of version 0.4 is stored again, and no other is', async () => {
+  const [doc, own] = [new Y.Doc(), new Y.Doc()];
+  doc.getMap('images').set('saved', { attachment: 'saved' });
+  sync(doc, own);
+  own.getMap('images').set('old', { attachment: 'old' });
+  own.getMap('images').set('new', { file: 'file', attachment: 'new' });
+  const board = {
+    attachment: (id: string) => Promise.resolve(new TextEncoder().encode(id)),
+    addAttachment: (content: unknown) => Promise.resolve(`${new TextDecoder().decode(content as Uint8Array)} again`),
+  };
+  Y.applyUpdate(doc, await storeOldImagesAgain(board, doc, Y.encodeStateAsUpdate(own)));
+  assert.deepEqual(doc.getMap('images').toJSON(), {
+    saved: { attachment: 'saved' },
+    old: { attachment: 'old again' },
+    new: { file: 'file', attachment: 'new' },
+  });
+});

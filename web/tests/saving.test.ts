@@ -330,6 +330,20 @@ test('an export has the edits of a board that the device has never opened', asyn
   assert.deepEqual(keys, ['saved']);
 });
 
+test('a viewer’s edit that is made before the board is synced is never called saved', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await bo.page.evaluate(() => client.published());
+  await ada.page.evaluate((user) => provider.board.add([user], 'viewer'), bo.id);
+  await becomes(bo.page, () => client.boards[0]?.access, 'member');
+  const outcome = await bo.page.evaluate((board) => {
+    const early = new lib.TessellateProvider(client, board, new lib.Y.Doc());
+    early.doc.getMap('board').set('refused', 'yes');
+    return early.whenSaved().then(() => 'saved', String);
+  }, board);
+  assert.match(outcome, /refused/);
+});
+
 test('an app that obeys a reset at once does not send the edits that it was told to shed', async () => {
   const [ada, bo, board] = await pair();
   bo.line.cut();

@@ -8,6 +8,7 @@ import { Confirm, Problem } from '../parts';
 import { FinishRecovery } from '../RecoveryKey';
 import type { Session } from '../session';
 import { reasonOf, useStanding } from '../Standing';
+import { storeOldImagesAgain } from '../whiteboard/old-images';
 import { titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
@@ -55,7 +56,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
     (isJoining && 'This device has yet to be let in, by another member or your recovery key.');
   const clear = () => run(() => board.clear().then(() => location.replace('#/')));
   const restore = async () => {
-    const copy = await board.export();
+    const copy = await storeOldImagesAgain(board, doc, await board.export());
     // On connecting, the device looks whether the board now has all that was refused.
     provider.disconnect();
     try {

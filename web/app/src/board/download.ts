@@ -9,8 +9,8 @@ import { imagesIn, loadImage } from '../whiteboard/images';
 import { finish, place } from '../whiteboard/picture';
 import { ShapeStore } from '../whiteboard/store';
 
-/** An image that is not on the device will not come, and must not hold up the rest. */
-const IMAGE_WAIT_MS = 2000;
+/** An image that is not on the device may never come, so the wait ends once none has for this long. */
+const IMAGE_WAIT_MS = 5000;
 
 /** Saves the device's copy, refused edits included, as a file that Excalidraw opens. Its `notes` are Markdown. */
 export async function downloadCopy({ board }: TessellateProvider, title: string): Promise<void> {
@@ -20,16 +20,13 @@ export async function downloadCopy({ board }: TessellateProvider, title: string)
 
   const files: BinaryFiles = {};
   const images = imagesIn(doc);
-  const loads = elements
-    .flatMap((element) => (element.type === 'image' ? (element.fileId ?? []) : []))
-    .map(
+  const wanted = new Set(elements.flatMap((element) => (element.type === 'image' ? (element.fileId ?? []) : [])));
+  await whileAnySettles(
+    [...wanted].map(
       async (id) =>
         (files[id] = await Promise.any((images.get(id) ?? []).map((image) => loadImage(board, id, image)))),
-    );
-  await Promise.race([
-    Promise.allSettled(loads),
-    new Promise((resolve) => setTimeout(resolve, IMAGE_WAIT_MS)),
-  ]);
+    ),
+  );
 
   const scene = JSON.parse(serializeAsJSON(elements, {}, files, 'local')) as object;
   const copy = JSON.stringify({ ...scene, notes: openNotes(doc, true).text.toJSON() }, null, 2);
@@ -38,4 +35,18 @@ export async function downloadCopy({ board }: TessellateProvider, title: string)
   link.download = `${title}.excalidraw`;
   link.click();
   URL.revokeObjectURL(link.href);
+  const lacking = [...wanted].filter((id) => !(id in files)).length;
+  if (lacking > 0)
+    throw new Error(`The download lacks ${lacking} of the board’s ${wanted.size} images, which did not load.`);
+}
+
+function whileAnySettles(loads: Promise<unknown>[]): Promise<unknown> {
+  return new Promise((resolve) => {
+    let timer = setTimeout(resolve, IMAGE_WAIT_MS);
+    const waitAnew = () => {
+      clearTimeout(timer);
+      timer = setTimeout(resolve, IMAGE_WAIT_MS);
+    };
+    void Promise.allSettled(loads.map((load) => load.finally(waitAnew))).then(resolve);
+  });
 }

@@ -16,7 +16,7 @@ const LONGEST_RETRY_MS = 60_000;
 const MAX_PIXELS = 1440;
 const MAX_MEGABYTES = 20;
 
-interface StoredImage {
+export interface StoredImage {
   /** Up to version 0.4 this was the entry's key. */
   file?: string;
   attachment: string;

@@ -110,9 +110,13 @@ export class OpenBoard {
 
   /** Tells each view what the turn has changed. */
   endTurn(): void {
-    const status = this.status();
+    let status = this.status();
+    for (const view of this.views.values()) {
+      if (!view.held || (!status.synced && status.standing === 'viewer')) continue;
+      this.take(view, view.held);
+      status = this.status();
+    }
     for (const [id, view] of this.views) {
-      if (view.held && (status.synced || status.standing !== 'viewer')) this.take(view, view.held);
       // Later edits build on any that were refused, so those have to go again.
       if (view.isLive && status.standing === 'writer' && !view.told?.writable) this.askToCatchUp(view);
       const updates = takeUnsent(view);
