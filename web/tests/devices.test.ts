@@ -2,12 +2,31 @@ import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
 
 import { buildHarness, createBoard, newUser, save, shows } from './support/harness.js';
-import { World, becomes } from './support/world.js';
+import { World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
 afterEach(() => Promise.all(world.browser.contexts().map((context) => context.close())));
 after(() => world.stop());
+
+test('a device whose code was used opens with that code, and its edits are refused', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  const linkCode = await ada.page.evaluate(() => client.linkDevice());
+  const first = await newUser(world, root, { linkCode });
+  await first.page.evaluate(() => client.published());
+  const late = await world.visitor(root);
+  const page = await openTab(late);
+  late.line.cut();
+  await page.evaluate((linkCode) => lib.start({ linkCode }), linkCode);
+  await page.evaluate((board) => (lib.open(board), void map.set('key', 'mine')), board);
+  await becomes(page, () => provider.saveState, 'local');
+  late.line.mend();
+  await becomes(page, async () => [await client.standing(), provider.saveState], ['code-used', 'refused']);
+  await page.reload();
+  await page.evaluate((linkCode) => lib.start({ linkCode }), linkCode);
+  assert.equal(await page.evaluate(() => client.standing()), 'code-used');
+});
 
 test('a code works once, devices have names, and a revocation takes along what the device linked', async () => {
   const ada = await newUser(world, root);

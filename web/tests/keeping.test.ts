@@ -211,7 +211,7 @@ test('a download says how many images it lacks', async () => {
   await row(ada.page, 'Bo').waitFor({ state: 'detached' });
   await ada.click('Close');
   await bo.click('Download my copy');
-  await bo.sees(/lacks 1 of the board’s 1 images/);
+  await bo.sees(/The download lacks 1 image,/);
   await page.context().close();
 });
 

@@ -101,7 +101,8 @@ test('a refused image of version 0.4 is stored again, and no other is', async ()
   own.getMap('images').set('new', { file: 'file', attachment: 'new' });
   const board = {
     attachment: (id: string) => Promise.resolve(new TextEncoder().encode(id)),
-    addAttachment: (content: unknown) => Promise.resolve(`${new TextDecoder().decode(content as Uint8Array)} again`),
+    addAttachment: (content: unknown) =>
+      Promise.resolve(`${new TextDecoder().decode(content as Uint8Array)} again`),
   };
   Y.applyUpdate(doc, await storeOldImagesAgain(board, doc, Y.encodeStateAsUpdate(own)));
   assert.deepEqual(doc.getMap('images').toJSON(), {

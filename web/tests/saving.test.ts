@@ -279,6 +279,67 @@ test('refused work is exported and reported, also to a writer, until it is disca
   assert.deepEqual(await bo.page.evaluate(exported), { goal: 'May', owner: 'Ada' });
 });
 
+test('refused edits are saved by applying the export to a connected document', async () => {
+  const [ada, bo, board] = await pair();
+  await setRole(ada, bo, 'viewer');
+  await becomes(bo.page, () => provider.writable, false);
+  await assert.rejects(save(bo.page, 'goal', 'June'), /refused/);
+  await bo.page.reload();
+  await setRole(ada, bo, 'editor');
+  await resume(bo.page, board);
+  await becomes(bo.page, () => [provider.writable, provider.synced, provider.saveState], [
+    true,
+    true,
+    'refused',
+  ]);
+  await bo.page.evaluate(async () => lib.Y.applyUpdate(provider.doc, await provider.board.export()));
+  await becomes(bo.page, () => provider.saveState, 'saved');
+  await shows(ada.page, { goal: 'June' });
+});
+
+test('on a board that keeps history, a deleted letter does not keep restored work refused', async () => {
+  const [ada, bo, board] = await pair();
+  await ada.page.evaluate((board) => lib.open(board, new lib.Y.Doc({ gc: false })), board);
+  await becomes(ada.page, () => provider.synced, true);
+  await save(ada.page, 'history', 'kept');
+  await shows(bo.page, { history: 'kept' });
+  bo.line.cut();
+  await bo.page.evaluate(() => provider.doc.getText('notes').insert(0, 'words'));
+  await bo.page.evaluate(() => provider.doc.getText('notes').delete(4, 1));
+  await becomes(bo.page, () => provider.saveState, 'local');
+  await bo.page.reload();
+  await setRole(ada, bo, 'viewer');
+  bo.line.mend();
+  await resume(bo.page, board);
+  await becomes(bo.page, () => provider.saveState, 'refused');
+  await bo.page.reload();
+  await setRole(ada, bo, 'editor');
+  await resume(bo.page, board);
+  await becomes(bo.page, () => [provider.writable, provider.synced], [true, true]);
+  await bo.page.evaluate(async () => lib.Y.applyUpdate(provider.doc, await provider.board.export()));
+  await becomes(ada.page, () => provider.doc.getText('notes').toJSON(), 'word');
+  await becomes(bo.page, () => provider.saveState, 'saved');
+});
+
+test('an export of an open board has an edit that was saved just before', async () => {
+  const [ada, bo] = await pair();
+  bo.line.delayMs = 300;
+  await save(ada.page, 'goal', 'May');
+  assert.deepEqual(await bo.page.evaluate(exported), { goal: 'May' });
+});
+
+test('leaving waits for a document that was handed over just before', async () => {
+  const [ada, bo, board] = await pair();
+  await bo.page.evaluate((board) => {
+    provider.destroy();
+    const doc = new lib.Y.Doc();
+    for (let shape = 0; shape < 10_000; shape++) doc.getMap('shapes').set(`${shape}`, shape);
+    lib.open(board, doc);
+    return provider.board.leave();
+  }, board);
+  await becomes(ada.page, () => provider.doc.getMap('shapes').size, 10_000);
+});
+
 test('an edit made while disconnected, by someone who has become a viewer, asks for a reset', async () => {
   const [ada, bo] = await pair();
   await bo.page.evaluate(() => {

@@ -4,11 +4,13 @@ import type { Tessellate } from 'tessellate-sync';
 import { useConnection } from './hooks';
 import { Notice, Problem } from './parts';
 import { Relays } from './Relays';
+import { ShutOut, isShutOut, useStanding } from './Standing';
 import { explain } from './words';
 
 export function Join({ client, invite }: { client: Tessellate; invite: string }) {
   const [error, setError] = useState('');
   const connection = useConnection(client);
+  const standing = useStanding(client);
   useEffect(() => {
     let isShown = true;
     // Replacing the address keeps the secret out of the history.
@@ -25,6 +27,7 @@ export function Join({ client, invite }: { client: Tessellate; invite: string })
     else client.join(invite).then(enter, refuse);
     return () => void (isShown = false);
   }, [client, invite]);
+  if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
   return (
     <Notice title={error ? 'This link does not work' : 'Joining the board…'}>
       <Problem>{error}</Problem>

@@ -35,12 +35,12 @@ export class Board {
    */
   async remove(user: UserId, options: { keepInvites?: boolean } = {}): Promise<{ endedInvites: string[] }> {
     const change = options.keepInvites ? { removeKeepingInvites: user } : { remove: user };
-    const { endedInvites } = await this.client.tab.call('change', this.id, change);
+    const { endedInvites } = await this.ask(change, user);
     return { endedInvites };
   }
 
   setRole(user: UserId, role: Role): Promise<void> {
-    return this.change({ setRole: [user, role] });
+    return this.change({ setRole: [user, role] }, user);
   }
 
   rename(title: string): Promise<void> {
@@ -59,7 +59,7 @@ export class Board {
 
   /** Commits once another member is online, since a device cannot make the keys that shut it out. */
   leave(): Promise<void> {
-    return this.change('leave');
+    return this.change('leave', this.client.user);
   }
 
   /** Ends the board for every member. */
@@ -121,7 +121,14 @@ export class Board {
     return this.client.tab.call('discardRefused', this.id);
   }
 
-  private async change(change: Change): Promise<void> {
-    await this.client.tab.call('change', this.id, change);
+  private async change(change: Change, affected?: UserId): Promise<void> {
+    await this.ask(change, affected);
+  }
+
+  /** The device saves its user's work before that user stops writing, but only the work that it has been given. */
+  private async ask(change: Change, affected?: UserId) {
+    const { tab, user } = this.client;
+    if (affected === user && !tab.isStored) await tab.flush().catch(() => undefined);
+    return tab.call('change', this.id, change);
   }
 }

@@ -56,7 +56,7 @@ export class Courier {
   ) {
     this.hasUnsent = doc.store.clients.size > 0;
     this.edits = new OwnEdits(doc, origin, {
-      handleUpdate: (update) => this.send(update),
+      handleUpdate: (update, isApplied) => this.send(update, isApplied),
       handleMissed: () => {
         this.noteUnsent();
         this.catchUp();
@@ -195,10 +195,10 @@ export class Courier {
     }
   }
 
-  private send(update: Uint8Array): void {
+  private send(update: Uint8Array, isApplied: boolean): void {
     const { view } = this;
     if (view && this.hostStateVector)
-      this.tab.send({ type: 'edit', view, update, sequence: (this.lastOwn = ++this.sequence) });
+      this.tab.send({ type: 'edit', view, update, isApplied, sequence: (this.lastOwn = ++this.sequence) });
     else this.noteUnsent();
     this.recipient.handleChange();
   }

@@ -7,7 +7,7 @@ import * as Y from 'yjs';
 import { applyUpdate } from './waiting-updates.js';
 
 export interface Listener {
-  handleUpdate(update: Uint8Array): void;
+  handleUpdate(update: Uint8Array, isApplied: boolean): void;
   /** The document may hold something that no update has carried. */
   handleMissed(): void;
   /** The latest transactions are over. */
@@ -111,7 +111,8 @@ export class OwnEdits {
     else this.doc.on('update', this.handleUpdate);
   };
 
-  private readonly handleUpdate = (update: Uint8Array) => this.listener.handleUpdate(update);
+  private readonly handleUpdate = (update: Uint8Array, _origin: unknown, _doc: Y.Doc, made: Y.Transaction) =>
+    this.listener.handleUpdate(update, !made.local);
 
   /**
    * Yjs deletes formats that look redundant after each remote change. What it picks depends on the order

@@ -57,7 +57,8 @@ export type FromView = { view: string } &
   /** Without a state vector the view only follows the save state. */
   (
     | { type: 'open'; board: BoardId; stateVector: Uint8Array | undefined }
-    | { type: 'edit'; update: Uint8Array; sequence: number }
+    // `isApplied` says that the app applied an update, which is how refused edits are made again.
+    | { type: 'edit'; update: Uint8Array; isApplied: boolean; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
     | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
     /** Whether the document holds edits that will come only with the next catch-up. */

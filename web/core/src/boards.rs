@@ -23,6 +23,12 @@ impl Core {
         Ok(self.device.open_board(group, Pages(Some(forward)))?)
     }
 
+    #[wasm_bindgen(js_name = syncBoard)]
+    pub fn sync_board(&mut self, group: &str) -> Result<()> {
+        self.device.sync_board(group.parse()?);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = closeBoard)]
     pub fn close_board(&mut self, group: &str) -> Result<()> {
         self.device.close_board(group.parse()?);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
-use tessellate_device::membership::{ChangeInfo, Enrolment, GroupInfo, RecoveryKey};
+use tessellate_device::membership::{ChangeInfo, DeviceStanding, Enrolment, GroupInfo, RecoveryKey};
 use tessellate_device::{Config, ConnectionId, Device};
 use tessellate_trust::{FederationFile, parse_token};
 use tessellate_wire::{Clock, Hash, Rng, Time};
@@ -93,10 +93,11 @@ impl Core {
         Ok(offered.map(drop)?)
     }
 
-    /// Whether this link code or recovery key set the device up, and the device is still good.
+    /// Whether this link code or recovery key set the device up, and the device has not been revoked since.
     #[wasm_bindgen(js_name = standsOn)]
     pub fn stands_on(&self, secret: &str) -> bool {
-        self.device.note(SECRET_DIGEST) == Some(digest(secret)) && !self.device.membership().is_revoked()
+        self.device.note(SECRET_DIGEST) == Some(digest(secret))
+            && self.device.membership().standing() != DeviceStanding::Revoked
     }
 
     /// The key of a user who was made on this device, until they have kept it elsewhere or it is replaced.

@@ -64,7 +64,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let refused = RefusedEdit::all(rows, group);
             let updates: Vec<Bytes> = refused.iter().map(|refused| refused.update.clone()).collect();
             // Together, so that a value which is past a limit is left out if it has been deleted.
-            if state.news_in(&state.encode_with(&slices(&updates))) == Ok(None)
+            if state.has_all_but_deleted_content(&slices(&updates))
                 && refused.iter().filter_map(|refused| refused.release).all(|blob| board.has_released(blob))
             {
                 self.outbox.drop_refused_edits(rows, group);
@@ -97,13 +97,17 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Whether the device has looked for an invitation to a group that it has yet to join, and found none. Or relays
-    /// will not certify a group that it has made, since they have turned down its link code or recovery key.
+    /// will not let it join or make one, since they have turned down its link code or recovery key.
     /// Its edits then count as refused, though they still go out if it gets in after all.
     pub fn is_uninvited(&self, group: GroupId) -> bool {
         let membership = &self.core.membership;
         match membership.group(group).map(|info| info.status) {
-            None | Some(Status::Joining) => membership.is_in_step(group) && membership.is_account_settled(),
-            Some(Status::Creating) => membership.standing().is_turned_down(),
+            None | Some(Status::Joining)
+                if membership.is_in_step(group) && membership.is_account_settled() =>
+            {
+                true
+            }
+            None | Some(Status::Joining | Status::Creating) => membership.standing().is_turned_down(),
             Some(_) => false,
         }
     }

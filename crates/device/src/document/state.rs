@@ -240,6 +240,20 @@ impl BoardState {
         Ok((!news.is_empty()).then(|| news.encode()))
     }
 
+    /// Whether the board has all of these updates, but perhaps for the content of what it has as deleted.
+    pub(crate) fn has_all_but_deleted_content(&self, updates: &[&[u8]]) -> bool {
+        let whole = self.encode_with(updates);
+        self.news_in(&whole).is_ok_and(|news| {
+            news.is_none_or(|news| {
+                Union::of([&news[..]]).is_ok_and(|mut news| {
+                    let own = self.pruned_with(&[]);
+                    news.remove_blocks(&own.deleted.intersection(&self.held));
+                    news.is_empty()
+                })
+            })
+        })
+    }
+
     pub fn keeps_history(&self) -> bool {
         self.keeps_history
     }

@@ -1,5 +1,6 @@
 // Says why a board is not as usual, and offers what can be done about it.
 
+import { useState } from 'react';
 import type { BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
@@ -9,7 +10,7 @@ import { FinishRecovery } from '../RecoveryKey';
 import type { Session } from '../session';
 import { reasonOf, useStanding } from '../Standing';
 import { storeOldImagesAgain } from '../whiteboard/old-images';
-import { titleOf } from '../words';
+import { count, titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
 
@@ -48,6 +49,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const writable = useLive(provider, 'writable', () => provider.writable);
   const hasCopy = !useIsEmpty(doc) || hasRefused;
   const { run, error } = useAction();
+  const [lacking, setLacking] = useState(0);
   const shutOut = reasonOf(useStanding(session.client));
   const ending = shutOut ? `${shutOut}.` : ENDINGS[info.access];
   const isJoining = info.access === 'joining' && !shutOut;
@@ -68,6 +70,9 @@ export function Banners({ session, provider, info, freshness }: Props) {
   return (
     <>
       <Problem>{error}</Problem>
+      {lacking > 0 && (
+        <Problem>{`The download lacks ${count(lacking, 'image')}, which did not load.`}</Problem>
+      )}
       {(ending ?? hasRefused) && (
         <div className="banner wrap" role="alert">
           <span className="grow lead">
@@ -78,7 +83,9 @@ export function Banners({ session, provider, info, freshness }: Props) {
             {hasRefused && ' Some of your changes were not saved; the download has them.'}
           </span>
           {hasCopy && (
-            <button onClick={() => run(() => downloadCopy(provider, titleOf(info)))}>Download my copy</button>
+            <button onClick={() => run(async () => setLacking(await downloadCopy(provider, titleOf(info))))}>
+              Download my copy
+            </button>
           )}
           {!ending && writable && <button onClick={() => run(restore)}>Save them now</button>}
           {!ending && (

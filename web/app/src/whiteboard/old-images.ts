@@ -13,7 +13,10 @@ export async function storeOldImagesAgain(
 ): Promise<Uint8Array> {
   const whole = new Y.Doc();
   Y.applyUpdate(whole, copy);
-  const [images, known] = [whole.getMap<StoredImage | null>('images'), doc.getMap<StoredImage | null>('images')];
+  const [images, known] = [
+    whole.getMap<StoredImage | null>('images'),
+    doc.getMap<StoredImage | null>('images'),
+  ];
   for (const [key, image] of [...images]) {
     if (!image || image.file || known.get(key)?.attachment === image.attachment) continue;
     // One that has been removed must not hold back the other edits.

@@ -163,6 +163,7 @@ export class OpenBoard {
 
   /** Syncs first, since the device may never have read the board, or not lately. */
   async export(): Promise<Uint8Array> {
+    if (this.isLoaded) this.driver.act((core) => core.syncBoard(this.id));
     await this.read();
     const update = this.driver.core.exportBoard(this.id);
     if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
@@ -280,6 +281,7 @@ export class OpenBoard {
       this.author = undefined;
       if (verdict === 'taken') {
         view.isRefused &&= !isCatchUp;
+        if (!isCatchUp && edit.isApplied) this.driver.act((core) => core.reviewRefused(this.id));
       } else if (verdict === 'not-allowed') {
         if (!view.wasReset && this.status().standing === 'viewer') this.reset(view);
       } else if (verdict === 'unsupported') {
