@@ -341,7 +341,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Large epochs and Welcomes could overflow a trunk](bugs/epochs-overflow-a-trunk.md)
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
-- **Open:** [Once the relays' lines are full, they stay full](bugs/full-lines-stay-full.md)
+- [Once the relays' lines were full, they stayed full](bugs/full-lines-stay-full.md)
 - [A starved node was never level while boards were in use](bugs/starved-node-never-level.md)
 - [A wiped node and an empty heir filled each other in](bugs/wiped-node-fills-heir.md)
 - [Full relays that had rebooted blocked every revocation](bugs/full-relays-never-end-a-repair.md)

@@ -17,7 +17,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 11 to 14 | "Synced" without a saved edit | [Fixed](bugs/member-k12-synced-without-edit.md) where four sound relays answer |
 | 15 | A removed writer's edit appears minutes later | [Not reproduced](bugs/pending-edit-appears-at-a-second-removal.md) |
 | 16 | Older wrong answers without a proved cause | Not reproduced. The 2,000 differential histories have not been repeated. |
-| 17, 18, 23 | Overload does not end | [Open](bugs/full-lines-stay-full.md). 17 and 18 show on real processes, and 23 has not been run there. |
+| 17, 18, 23 | Overload does not end | [Fixed](bugs/full-lines-stay-full.md) for full lines, on real processes. 23 has not been run there. |
 | 19 | Single commands never trim | [Fixed](bugs/data-orphan-snapshots.md) |
 | 20 | A member stops changes by proposing twice | [Fixed](bugs/member-proposes-twice.md) |
 | 21 | One relay fills the others | [Open](bugs/one-relay-fills-the-others.md) for disks, and fixed for memory, quotas and the reserve |

@@ -1,9 +1,9 @@
-# Once the relays' lines are full, they stay full
+# Once the relays' lines were full, they stayed full
 
-**Open.** The lab first met it in [a tenth of the peak](../a-tenth-of-the-peak.md). A [backoff](../crowds-and-queues.md#when-every-network-is-full) then cured it in the simulator. We have now played it on real processes, and it is not cured.
+**Fixed,** though a far larger overload still [clears slowly](#what-is-left). The lab first met it in [a tenth of the peak](../a-tenth-of-the-peak.md). A [backoff](../crowds-and-queues.md#when-every-network-is-full) then cured it in the simulator. On real processes it was not cured.
 
 **How it showed.** `audit/narrow.py` gives each relay 2.5 Mbit/s in each direction, for its devices and trunks together, with a queue of 200 ms. It has 204 devices, whose 84 edits a second take just over a third of that.
-For 10 s they edit fifteen times as fast. A minute later no edit is being saved, and readers that came back have not caught up. With `--wide` the same load holds.
+For 10 s they edit fifteen times as fast. A minute later no edit was being saved, and readers that came back had not caught up. With `--wide` the same load held.
 
 Each row is one run of that load, on a busy machine, with release programs from shortly before this entry. We watched for 1 to 2 minutes after the burst, and as long again with no edits at all.
 
@@ -16,19 +16,59 @@ Each row is one run of that load, on a busy machine, with release programs from 
 | 1 | 200 or 3,000 | 20 or 60 times, with no merging | The same |
 | 25 | 200 | 200 times | It takes two thirds of the lines, and is over within 5 s. |
 
-We have not tried to fill wide lines, nor waited for longer, so we do not know whether it ever ends by itself. The lab reports unequal boards and undelivered saved edits, because its time runs out. We did not widen the lines again to see them arrive.
+The lab reported unequal boards and undelivered saved edits, because its time ran out. **No data was lost:** when we widened the lines 30 s after the burst, every edit was saved within 10 s, and all boards were equal.
 
-## Causes
+## What filled the lines
 
-At least three kinds of traffic each fill a line by themselves.
+We counted every message by kind where it is sent, and sniffed one line. The five lines carry 1,560 KB a second each way. The burst's 12,700 edits are about 0.7 MB, and each byte crosses seven or eight times, so they need about 4 s.
 
-- **Trunks do not yield.** A new one starts with a window of 3 MB, none goes below 128 KB, and only an acknowledgement ends the round in which loss would cut it. We saw half or more of a trunk's packets lost. After 3 s of silence it closes, and the next starts afresh.
-- **Devices dial 100 to 150 times a second in all.** Any prompt pong ends the backoff. A short queue drops packets and delays none for long, so the pongs that do come are prompt. The simulator's queue is unbounded and loses nothing, which is why the backoff works there.
-- **Devices send their edits again.** A timeout, a move or a refusal starts a new pass of up to 1 MB. With the other two held down, a relay still read about 1 MB in 5 s, of the 1.5 that its line carries, and found most records to be repeats.
+| KB a second, all five relays | Calm | 20 to 30 s after the burst | The burst's last 5 s, with the first working fix |
+|---|---|---|---|
+| Edits saved, in number | 80 | 0 | 932 |
+| Records that devices sent | 20 | 670 | 80 |
+| Batches handed to trunks | 120 | 1,090 | 240 |
+| Of those, sent again or after being passed over | 0 | 840 | 150 |
+| Parity, and parcels that trunks sent again | 0 | 460 | 0 |
+| Answers to pulls | 0 | 340 | 100 |
+| Pages to devices | 0 | 200 | 8 |
+| Dials, in number | 5 | 130 | 40 |
 
-We infer the rest: heartbeats are lost with everything else, so origins take their peers for dead and send them no batches. Several relays copied no record at all in 5 s.
+TCP's retransmissions were under a tenth of a line. Everything else was the product's own doing, and had two roots.
 
-## Attempts
+- **Nothing slowed the sources.** A device had up to 1 MB in flight. A trunk's window was never under 128 KB, twice the line's whole queue, and a round had too few packets for its losses to count.
+- **Nobody could tell late from lost.** A short queue drops packets and delays none for long, so pongs were prompt. Origins then sent each batch up to nine times into a trunk that still held it. Peers pulled the same records. Devices timed out, moved, and sent and fetched everything again.
+
+## The fix
+
+Only a trunk can see that the network is full, so it now says so, and [everyone waits](../../docs/failures.md#a-full-network-gets-no-repeats). Until it does, only the counting of losses differs.
+Each row adds to the last. All are debug builds on a busy machine, with one to three runs.
+
+| Step | Result |
+|---|---|
+| A window of unsaved edits. A trunk's window falls to 4 KB. No batch goes twice into a narrow trunk. | About 250 edits are saved a second, and it never ends. Devices move 30 times a second. Without the window of edits, none is saved. |
+| The node tells peers and devices that it is congested, and their timeouts wait. | **It holds,** and is over 15 s after the burst. It fails with lines of 1.5 Mbit/s, or with no merging. |
+| A full trunk's batches are not passed over, and merged records fit the window. | Those two hold as well, but 1.5 Mbit/s relapses in some runs. |
+| Third receipts wait and are spread out. Devices leave gradually if other relays are busy too. | Before, devices crowded onto whichever two lines had cleared, in turn and for good. 1.5 Mbit/s now holds in most runs. |
+| Late heartbeats show a full trunk too. | Queues of 3 s, which lose nothing, hold with the window of edits limited to congestion. |
+
+With all of it, queues of 20, 200, 1,000 and 3,000 ms hold. The slowest edit of the burst takes 7 to 31 s, and 53 s at 1.5 Mbit/s. We could try only the BBR kind of TCP.
+
+Three things were built and taken out.
+
+- **A window of edits whenever receipts are late.** It needed a baseline for slow disks and satellite links. Even so a key stayed unseen for 2.55 s with slow disks, and for 3.35 s behind a full downlink, where nothing was gained by holding it.
+- **A backoff of its own for dials in search of a better relay.** Once relays said that they were congested, there were 2 to 20 such dials a second with or without it.
+- **Heartbeats as a sign on starved nodes.** Editors there waited 3.2 s, past the limit. Both nodes must now have a quarter of a processor.
+
+quinn sends no acknowledgements while its window is full, so we show it 128 KB at least, and hold live frames back ourselves.
+
+**Tests.** `audit/narrow.py`, which needs root, so CI does not run it. `edits/late_receipts.rs` in the simulator, and `the_window_fits_a_narrow_line_and_opens_when_that_is_wide_again`.
+
+## What is left
+
+A burst of 60 times, which brings 51,000 edits, takes about 100 s to clear, and saving goes on throughout. Answers to pulls are then a third of the traffic. At 1.2 Mbit/s the calm load takes three quarters of the lines, and some editors still wait over 3 s a minute later.
+A node that is only a gateway has no peers, and so never says that it is congested. Nor does a relay whose devices' line is full while its trunks have another, as [in the simulator](#in-the-simulator).
+
+## Earlier attempts
 
 [The patch](full-lines-stay-full.patch) has each change behind a letter in the variable `KNOBS`. They are probes with fixed values, and not fit to ship.
 
@@ -56,12 +96,11 @@ These are single runs of debug builds, from 50 to 60 s after the burst. To keep 
 
 So next to nothing is saved without C, and dials fall only with D. No single change is a fix. We kept none, since each alters how quickly an ordinary fault is met, and had not been tried against those.
 
-The next attempt should give the outbox a window that shrinks when receipts are late, and name records in place of sending them again, as uploads do. It also needs D, and trunks that start small after heavy loss.
-The simulator needs a bounded queue that trunks share before it can judge any of that.
+We had guessed that dials were a cause. They were a symptom, and none of these probes stopped origins from repeating their batches.
 
 ## In the simulator
 
-There, 10 s at ten times the lines' rate takes 346 s to clear, and fifteen times is unfinished after 900 s. A device gives up an answered handshake after 5 to 10 s and a silent session after about 6, though both wait in a longer queue.
+There each relay's devices share a line with an endless queue, and trunks do not use it. 10 s at ten times the lines' rate takes 346 s to clear, and fifteen times is unfinished after 900 s. A device gives up an answered handshake after 5 to 10 s and a silent session after about 6, though both wait in a longer queue.
 The relay hangs up after 30 s without a hello. Each device dials every 8 to 16 s at 2 KB each way, which alone nearly fills the line.
 
 | Attempt | Ten times | Fifteen times |
@@ -69,4 +108,4 @@ The relay hangs up after 30 s without a hello. Each device dials every 8 to 16 s
 | Patience doubles with each answered connection that is given up. | 278 s, perhaps by chance | Unfinished |
 | Answered candidates are kept, the stagger is longer, or the backoff is. | 295 to 380 s | |
 
-**Tests.** `audit/narrow.py` fails, and needs root, so CI does not run it. `a_tenfold_overload_clears_as_quickly_for_its_size` is expected to fail.
+**Test.** `a_tenfold_overload_clears_as_quickly_for_its_size` is expected to fail.

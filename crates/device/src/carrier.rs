@@ -11,7 +11,10 @@ use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
 use tessellate_wire::{Malformed, Time, Topic, codec, encode};
 
 use crate::link::Link;
-use crate::timers::{LONGEST_EXCUSE, LOOK_FOR_PONG_EVERY, NARROW_TIME_PER_BYTE, NEXT_PART_WITHIN};
+use crate::timers::{
+    ASK_CONGESTED_EVERY, CONGESTION_EXCUSES, LONGEST_EXCUSE, LOOK_FOR_PONG_EVERY, NARROW_TIME_PER_BYTE,
+    NEXT_PART_WITHIN,
+};
 use crate::{ConnectionId, Output};
 
 #[derive(Default)]
@@ -145,6 +148,12 @@ impl Carrier {
     /// Repeats on a line that is full of answers would keep it so. Only the pong to a later ping shows that this
     /// answer was not among them.
     pub fn allowing_for_link(&self, link: &Link, due: Time, now: Time) -> Time {
+        if link.is_congested() && (due..due + CONGESTION_EXCUSES).contains(&now) {
+            let is_word_old = !link
+                .has_answered_ping_since(Time(now.0.saturating_sub(ASK_CONGESTED_EVERY.as_micros() as u64)));
+            self.wants_pong.set(self.wants_pong.get() || is_word_old);
+            return now + LOOK_FOR_PONG_EVERY;
+        }
         let is_full = self.may_be_full(now) || link.has_queue(now);
         let may_be_queued = due <= now && is_full && !link.has_answered_ping_since(due);
         self.wants_pong.set(self.wants_pong.get() || may_be_queued);

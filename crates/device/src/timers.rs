@@ -19,6 +19,10 @@ pub const VERDICT_STANDS: Duration = Duration::from_secs(2);
 pub const NEXT_PART_WITHIN: Duration = Duration::from_secs(2);
 /// Parts that lead to nothing stop excusing it, since a relay can feign a slow link.
 pub const LONGEST_EXCUSE: Duration = Duration::from_secs(60);
+/// A relay's word that its network is full stops excusing it, for the same reason.
+pub const CONGESTION_EXCUSES: Duration = Duration::from_secs(6);
+/// While that word excuses an answer: the relay is asked whether it still holds.
+pub const ASK_CONGESTED_EVERY: Duration = Duration::from_secs(2);
 /// What a byte takes at half of 64 kbit/s. A session that delivers less has no queue on any line that works.
 pub const NARROW_TIME_PER_BYTE: Duration = Duration::from_micros(250);
 /// While an overdue answer may be queued ahead of a pong: the device looks whether that has come.

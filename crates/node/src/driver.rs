@@ -235,6 +235,7 @@ impl Driver {
         }
         self.parts.trunks.flush(Instant::now());
         self.core.set_backed_up_gateways(self.parts.trunks.backed_up());
+        self.core.set_full_trunks(self.parts.trunks.full());
         self.parts.devices.write(&mut self.core, now);
     }
 

@@ -235,6 +235,11 @@ impl<S: Store> Node<S> {
         self.owner.shared.audiences.links.backed_up = gateways;
     }
 
+    /// The trunks to these nodes still hold what they were given, so no batch is sent to them twice.
+    pub fn set_full_trunks(&mut self, peers: Vec<NodeId>) {
+        self.owner.shared.cx.peers.full_trunks = peers;
+    }
+
     /// Takes a newer charter, already verified, in which this node keeps its shards and its key.
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
         let cx = &mut self.owner.shared.cx;

@@ -11,9 +11,12 @@ use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 use crate::timers::{
-    FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, RETURN_SPREAD,
-    SILENCE, STARVED_WAIT,
+    FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
+    QUEUED_ROUND_TRIP, RETURN_SPREAD, SILENCE, STARVED_WAIT,
 };
+
+/// Of a processor, as in [`Health`]. With less, a node may itself be what makes heartbeats late.
+const AMPLE_SHARE: u8 = u8::MAX / 4;
 
 #[derive(Default)]
 pub struct Peers {
@@ -21,6 +24,8 @@ pub struct Peers {
     /// Nodes of this relay that keep shards for this one. They are only pulled from, and count towards nothing.
     keepers: BTreeMap<NodeId, Peer>,
     rejoined_at: Option<Time>,
+    /// See [`crate::Node::set_full_trunks`].
+    pub full_trunks: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -51,6 +56,8 @@ pub struct Peer {
     batches: BatchNews,
     /// The most that a recent answer was late, and when that came.
     lateness: (Duration, Time),
+    /// Since when every answer has been late, although neither node is short of time.
+    queued_since: Option<Time>,
 }
 
 impl Peer {
@@ -170,6 +177,20 @@ impl Peers {
         wanted.map(|(_, (node, peer))| (*node, peer.round_trip)).collect()
     }
 
+    /// A line with a short queue shows that by losing packets, and one with a long queue by delaying heartbeats.
+    pub fn is_trunk_full(&self, node: NodeId) -> bool {
+        let has_queue =
+            |peer: &Peer| peer.queued_since.is_some_and(|since| peer.answered_at - since > QUEUE_STANDS);
+        self.full_trunks.contains(&node)
+            || self.peers.get(&node).is_some_and(|peer| peer.is_up && has_queue(peer))
+    }
+
+    /// Then it is this node's own line that is full, or everyone's.
+    pub fn are_mostly_congested(&self) -> bool {
+        let congested = self.peers.keys().filter(|node| self.is_trunk_full(**node)).count();
+        congested > 0 && 2 * congested >= self.peers.values().filter(|peer| peer.is_up).count()
+    }
+
     /// Whether some batches have to go to a slow peer that has asked for none.
     pub fn lean_on_the_slow(&self) -> bool {
         let slow: RelaySet =
@@ -251,7 +272,7 @@ impl Peers {
     }
 
     /// Whether the peer had been silent.
-    pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong) -> bool {
+    pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong, own: Health) -> bool {
         let Pong { sent_us, can_vote, is_repaired, is_level, health, takes_batches, .. } = pong;
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
@@ -264,6 +285,9 @@ impl Peers {
         if lateness >= peer.lateness(now) {
             peer.lateness = (lateness, now);
         }
+        let has_time = |health: Health| health.wait() < Health::LONG_WAIT && health.share >= AMPLE_SHARE;
+        let is_queued = peer.is_up && took > QUEUED_ROUND_TRIP && has_time(own) && has_time(health);
+        peer.queued_since = is_queued.then(|| peer.queued_since.unwrap_or(now));
         (peer.health, peer.is_behind) = (health, !takes_batches);
         peer.is_catching_up = !health.is_ready() && (peer.is_catching_up || is_back);
         if can_vote {

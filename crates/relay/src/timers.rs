@@ -32,6 +32,10 @@ pub const FIRST_CONTACT: Duration = Duration::from_millis(2500);
 pub const RETURN_SPREAD: Duration = Duration::from_millis(1500);
 /// The rest of a round trip is lag and not distance.
 pub const FURTHEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A heartbeat's answer takes longer: it has waited in a queue, on any route.
+pub const QUEUED_ROUND_TRIP: Duration = Duration::from_millis(800);
+/// All of a peer's answers have, for this long: its trunk is full.
+pub const QUEUE_STANDS: Duration = Duration::from_secs(1);
 /// A peer's late answer is forgotten. A starved node answers in bursts, whose last answers are prompt.
 pub const LAG_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// No more of a peer's lag is allowed for, since a liar can feign any.

@@ -261,6 +261,9 @@ pub enum ToDevice {
         topic: Topic,
         nonce: u64,
     },
+    /// Follows a `Pong`, and holds until the next. The node's network is full, so what is late is not lost, and asking
+    /// again only keeps it full.
+    Congested,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -155,11 +155,13 @@ pub struct Health {
     pub can_store: bool,
     /// How much it gets of the processor time that it asks for, out of 255.
     pub share: u8,
+    /// Most of its trunks to peers are full.
+    pub is_congested: bool,
 }
 
 impl Default for Health {
     fn default() -> Health {
-        Health { wait_ms: 0, is_caught_up: true, can_store: true, share: u8::MAX }
+        Health { wait_ms: 0, is_caught_up: true, can_store: true, share: u8::MAX, is_congested: false }
     }
 }
 
@@ -172,7 +174,7 @@ impl Health {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.is_caught_up && self.can_store && self.wait() < Health::LONG_WAIT
+        self.is_caught_up && self.can_store && !self.is_congested && self.wait() < Health::LONG_WAIT
     }
 }
 

@@ -63,16 +63,20 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Pong(pong) => {
                     let (link, now) = (&mut context.link, context.clock.now);
                     context.calendar.hear(pong.unix_s, None, now);
+                    let was_congested = link.is_congested();
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
                     if link.handle_pong(connection, pong, now, &mut context.rng) {
                         context.rows.put(Table::Distances.key(), &link.latencies());
                     }
-                    if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
+                    if was_congested || was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
                         self.outbox.touch_waiting(context);
                     }
                 }
                 ToDevice::Reachable(reachable) => {
                     context.link.handle_reachable(connection, reachable, context.clock.now, &mut context.rng)
+                }
+                ToDevice::Congested => {
+                    context.link.handle_congested(connection, context.clock.now, &mut context.rng)
                 }
                 ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
@@ -92,6 +96,9 @@ impl<S: Store, D: Document> Device<S, D> {
             let Context { link, clock, .. } = &self.core.context;
             if link.is_session(connection) {
                 self.in_touch_at = (link.reachable().len() >= MAJORITY).then_some(clock.unix_s);
+            }
+            if (self.core.context.link.reachable().len()..reached).contains(&(SAVED_RELAYS - 1)) {
+                self.outbox.touch_waiting(&mut self.core.context);
             }
             if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
                 self.outbox.retry_overdue(&mut self.core.context);
@@ -231,6 +238,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
             ToDevice::Challenge { .. }
             | ToDevice::Charter(_)
+            | ToDevice::Congested
             | ToDevice::Goodbye(_)
             | ToDevice::Part(_)
             | ToDevice::Pong { .. }

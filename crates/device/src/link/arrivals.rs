@@ -7,7 +7,9 @@ use tessellate_wire::{Refusal, RelayId, RelaySet, Rng, Time};
 use super::Link;
 use super::backoff::Backoff;
 use super::connection::{Connection, Stage};
-use super::timers::{CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN, Slowest, WORD_HOLDS_FOR};
+use super::timers::{
+    CALM_AFTER, CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN, Slowest, WORD_HOLDS_FOR,
+};
 use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
 
@@ -40,7 +42,7 @@ impl Link {
         let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
             return false;
         };
-        let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
+        let (earlier, was_busy) = (connection.word, connection.says_it_is_busy() && !connection.is_congested);
         connection.handle_pong(pong, now);
         if is_network_new {
             connection.least_round_trip = connection.round_trip;
@@ -89,6 +91,18 @@ impl Link {
         }
     }
 
+    pub fn handle_congested(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+        self.connection(id).into_iter().for_each(|connection| connection.is_congested = true);
+        // Where others have little room, devices that all left at once would fill the next line, and so on for ever.
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id)
+            && self.other_busy_at.is_some_and(|at| now - at < CROWD_SPREAD)
+            && session.stays_until + CALM_AFTER < now
+        {
+            session.stays_until = now + up_to(2 * CROWD_SPREAD, rng);
+            self.calm_at = self.calm_at.max(session.stays_until);
+        }
+    }
+
     pub fn handle_restart(&mut self, now: Time) {
         self.send_message(&ToRelay::Restarted);
         self.session.iter_mut().for_each(|session| session.note_restart(now));
@@ -127,6 +141,9 @@ impl Link {
     pub(super) fn hear(&mut self, earlier: Option<Pong>, now: Time, rng: &mut Rng) {
         let (Some(own), Some(word)) = (self.relay(), self.word()) else { return };
         self.relays.hear(own, &word, earlier);
+        if word.busy.iter().any(|relay| relay != own) {
+            self.other_busy_at = Some(now);
+        }
         // Those that came as a crowd are served here, and would swamp their home if they all went back at once.
         let is_ready = |word: Pong, relay| word.reachable.contains(relay) && !word.busy.contains(relay);
         let is_back =

@@ -30,6 +30,8 @@ pub(super) struct Connection {
     pub stage: Stage,
     /// What the node said last. Only a pong shows that it has admitted the device.
     pub word: Option<Pong>,
+    /// With that it said that its network is full.
+    pub is_congested: bool,
     /// At first, when it was dialled.
     pub heard_at: Time,
     pub pinged_at: Time,
@@ -48,6 +50,7 @@ impl Connection {
             node,
             stage: Stage::Dialled,
             word: None,
+            is_congested: false,
             heard_at: now,
             pinged_at: now,
             awaits_pong: false,
@@ -85,6 +88,7 @@ impl Connection {
     }
 
     pub fn handle_pong(&mut self, pong: Pong, now: Time) {
+        self.is_congested = false;
         if std::mem::take(&mut self.awaits_pong) {
             self.round_trip = (now - self.pinged_at).min(GIVE_UP_AFTER);
             self.answered_ping = self.pinged_at;

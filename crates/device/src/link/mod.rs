@@ -57,6 +57,8 @@ pub(crate) struct Link {
     /// Pays for every handshake that a relay completes, and for sending the outbox again.
     bucket: Budget,
     backoff: Backoff,
+    /// When the relay in use last said that another is busy.
+    other_busy_at: Option<Time>,
     resent_at: Option<Time>,
     slowest_pong: Slowest,
     slowest_save: Slowest,
@@ -137,7 +139,13 @@ impl Link {
 
     /// Whether even pings are slow, so that whatever else is late is more likely queued than lost.
     pub fn is_slow(&self) -> bool {
-        self.in_use().is_some_and(|connection| connection.round_trip > STEP_WITHIN / 2 + SLACK / 2)
+        self.is_congested()
+            || self.in_use().is_some_and(|connection| connection.round_trip > STEP_WITHIN / 2 + SLACK / 2)
+    }
+
+    /// Whether the relay's last word was that its network is full.
+    pub fn is_congested(&self) -> bool {
+        self.in_use().is_some_and(|connection| connection.is_congested)
     }
 
     /// Whether the last ping, or the one that is on its way, has had to wait.

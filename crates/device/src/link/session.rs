@@ -40,6 +40,8 @@ pub(super) struct Session {
     pub was_slow: bool,
     /// Being stuck counts only from here on.
     pub settles_at: Time,
+    /// Until then, it is not left for being busy while its network is full.
+    pub stays_until: Time,
     /// When each complaint lapses.
     pub busy_until: Time,
     pub stuck_until: Time,
@@ -59,6 +61,7 @@ impl Session {
             crowded_at: None,
             was_slow: false,
             settles_at: now,
+            stays_until: Time::default(),
             busy_until: now,
             stuck_until: now,
             wrong_until: now,
@@ -98,9 +101,10 @@ impl Session {
 
     /// Silence aside.
     pub fn condition(&self, now: Time) -> Condition {
+        let is_staying = self.connection.is_congested && now < self.stays_until;
         self.connection.reach().max(if self.is_wrong(now) {
             Condition::Useless
-        } else if self.is_stuck(now) || now < self.busy_until {
+        } else if self.is_stuck(now) || now < self.busy_until && !is_staying {
             Condition::Impaired
         } else {
             Condition::Ready

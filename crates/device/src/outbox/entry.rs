@@ -127,10 +127,11 @@ impl Entry {
         self.parcel.as_ref().is_some_and(|parcel| parcel.signers.len() >= SETTLED_RELAYS)
     }
 
-    /// Whether sending it gains nothing: it is saved, the own relay has signed, and no third relay can.
+    /// Whether sending it gains nothing: it is saved, the own relay has signed, and no third relay can. On a full
+    /// network the third receipt can wait.
     pub fn can_rest(&self, link: &Link) -> bool {
         self.has_receipts
-            && !self.has_new_signer_in_reach(link)
+            && (link.is_congested() || !self.has_new_signer_in_reach(link))
             && link.relay().is_some_and(|relay| self.holders.contains(relay))
     }
 

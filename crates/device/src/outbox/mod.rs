@@ -1,6 +1,7 @@
 //! Everything that the device has written and three relays have yet to sign for.
 
 mod condensing;
+mod edit_window;
 mod entry;
 mod gate;
 mod gesture;
@@ -41,9 +42,6 @@ use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditId, Edits, Event, Store, blob};
-
-/// Unsaved bytes in flight for one topic.
-const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -349,7 +347,7 @@ impl Outbox {
             core.context.carrier.withdraw(topic);
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
-        let (window, barrier) = (self.window(topic), self.barrier(&core.context.link, topic));
+        let (upload_room, barrier) = (self.upload_room(topic), self.barrier(&core.context.link, topic));
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
@@ -367,8 +365,10 @@ impl Outbox {
             let is_link_full = !queue.starts_pass()
                 && core.context.carrier.has_waiting(topic)
                 && matches!(topic, Topic::Board(_));
+            let window = upload_room.unwrap_or_else(|| queue.window(&core.context));
+            let is_window_full = upload_room.is_none() && queue.in_flight >= window;
             if (queue.has_unsent() || !permit.missing.is_empty())
-                && !is_link_full
+                && !(is_link_full || is_window_full)
                 && core.context.is_due(topic, queue.paused_until)
             {
                 let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
@@ -377,7 +377,7 @@ impl Outbox {
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
                     if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
-                        queue.merge_backlog();
+                        queue.merge_backlog(window);
                     }
                 }
                 // A writer's pass on a board begins with what it hands in, so even notices wait for that.
@@ -422,15 +422,15 @@ impl Outbox {
         matches!(topic, Topic::Board(group) if self.light.contains(&group))
     }
 
-    fn window(&self, topic: Topic) -> usize {
-        let Topic::Blob(group, blob) = topic else { return WINDOW_BYTES };
+    /// What other uploads leave of the window, if the topic is a blob.
+    fn upload_room(&self, topic: Topic) -> Option<usize> {
+        let Topic::Blob(group, blob) = topic else { return None };
         if self.waits_its_turn(group, blob) {
-            return 0;
+            return Some(0);
         }
         let others = self.uploads.keys().filter(|other| **other != topic);
-        self.upload_window
-            .bytes
-            .saturating_sub(others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum())
+        let taken = others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum();
+        Some(self.upload_window.bytes.saturating_sub(taken))
     }
 
     /// An edit that points to a blob must not be saved before the blob is.

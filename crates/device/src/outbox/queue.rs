@@ -8,12 +8,13 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::{BlobId, Hash, Map, RelaySet, Set, StreamId, Time, Topic};
 
+use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
 use super::making_room::Room;
 use super::recall::Recall;
 use super::second_opinion::Opinion;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
-use crate::agenda::{doubled, jittered};
+use crate::agenda::{doubled, jittered, up_to};
 use crate::carrier::Carrier;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
@@ -29,6 +30,8 @@ const SUBMIT_BYTES: usize = 16 * 1024;
 const READ_AHEAD_CHUNKS: usize = 32;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
 const BURST_EDITS: usize = 8;
+/// However small the window. Below this, a record's signatures and receipts outweigh its edits.
+const LEAST_MERGED_BYTES: usize = 1024;
 
 /// Which entry each record in flight belongs to, by the number of its first row.
 pub(super) type Awaited = Map<Hash, (Topic, u64)>;
@@ -41,6 +44,7 @@ pub(super) struct Queue {
     pub next_row: u64,
     /// Bytes sent in this pass and not saved yet.
     pub in_flight: usize,
+    window: EditWindow,
     pub paused_until: Time,
     /// Timeouts and refusals since anything was saved.
     pub failures: u32,
@@ -96,6 +100,7 @@ impl Queue {
             stream: None,
             next_row: 0,
             in_flight: 0,
+            window: EditWindow::default(),
             paused_until: Time(0),
             failures: 0,
             is_careful: false,
@@ -136,6 +141,17 @@ impl Queue {
 
     pub fn has_burst(&self) -> bool {
         self.sent + BURST_EDITS <= self.entries.len()
+    }
+
+    /// How many bytes may be in flight, unless the topic is a blob.
+    pub fn window<S: Store>(&self, context: &Context<S>) -> usize {
+        // Where receipts are late for another reason, or cannot come, edits can still be seen promptly.
+        let can_save = context.link.storing_relays().len() >= SAVED_RELAYS;
+        if !(context.link.is_congested() && can_save && matches!(self.topic, Topic::Board(_))) {
+            return edit_window::MOST_BYTES;
+        }
+        let oldest = self.first_unsaved().filter(|_| self.signed() < self.sent);
+        self.window.bytes(oldest.map(|entry| context.now() - entry.sent_at).unwrap_or_default())
     }
 
     pub fn first_unsaved(&self) -> Option<&Entry> {
@@ -226,6 +242,7 @@ impl Queue {
         }
         entry.has_receipts = true;
         self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
+        self.window.note_saved(entry.record_bytes(), context.now() - entry.sent_at, self.in_flight);
         Some(entry)
     }
 
@@ -299,6 +316,10 @@ impl Queue {
             // A third relay that returns has to catch up, and is not helped by every writer resending at once.
             self.settles_from = context.now() + jittered(SETTLE_WITHIN, &mut context.rng);
         }
+        if context.link.is_congested() && self.settles_from < context.now() + SETTLE_WITHIN / 2 {
+            // Nor is a network that has only just cleared.
+            self.settles_from = context.now() + SETTLE_WITHIN + up_to(4 * SETTLE_WITHIN, &mut context.rng);
+        }
         let mut is_overdue = context.is_overdue(self.topic, settled_by.max(self.settles_from));
         if let Some(unsaved) = self.first_unsaved().filter(|_| self.signed() < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
@@ -330,12 +351,14 @@ impl Queue {
                 self.paused_until = self.paused_until.max(context.now() + MOVE_WITHIN);
             }
             self.failures = self.failures.saturating_add(1);
+            self.window.note_timeout(self.in_flight);
             self.rewind();
         }
     }
 
     /// Merges runs of edits that have never been sealed. Each keeps its id, and its own row.
-    pub fn merge_backlog(&mut self) {
+    pub fn merge_backlog(&mut self, window: usize) {
+        let most_bytes = window.clamp(LEAST_MERGED_BYTES, PLAINTEXT_BYTES / 2);
         let first = self
             .entries
             .iter()
@@ -350,7 +373,7 @@ impl Queue {
                 for next in &backlog {
                     let Cargo::Edits { edits, update, blob: None } = &next.cargo else { break };
                     bytes += update.len();
-                    if edits.first.stream != merged.first.stream || bytes > PLAINTEXT_BYTES / 2 {
+                    if edits.first.stream != merged.first.stream || bytes > most_bytes {
                         break;
                     }
                     updates.push(update);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// A record is unsaved: the link is told that the relay is slow.
 pub const PROBE_AFTER: Duration = Duration::from_millis(800);
+/// On a full network, later edits wait in the outbox and the window shrinks.
+pub const QUEUED_AFTER: Duration = Duration::from_millis(800);
 /// It is sent again. It doubles each time.
 pub const RESEND_AFTER: Duration = Duration::from_secs(2);
 /// A saved record is sent again for its third receipt, which is lazy.

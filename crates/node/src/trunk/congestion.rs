@@ -5,6 +5,7 @@
 //!
 //! - The *window* bounds everything. It stays well above what is in flight, and only heavy loss cuts it.
 //!   Delay does not, since a busy host or a jittery path looks just like a queue.
+//!   A path that goes on losing under a window of 128 KB is *narrow*. Live frames then wait outside quinn.
 //! - The *path estimate* bounds bulk frames, which can wait. It is cut when every packet of a round shows
 //!   a queue while bulk waits, beyond what the two nodes' own turns explain. A round lasts a quarter of a round trip.
 
@@ -17,7 +18,8 @@ use quinn_proto::{Connection, RttEstimator};
 
 use super::burst::Burst;
 use super::timers::{
-    CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OVERLOAD_MEMORY, STANDING_QUEUE, WARY,
+    CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OTHERS_QUEUE, OVERLOAD_MEMORY, STANDING_QUEUE,
+    WARY,
 };
 
 /// Assumed of a path until it shows otherwise.
@@ -25,15 +27,19 @@ const INITIAL_BYTES_PER_S: f64 = 6e6;
 const MIN_BYTES_PER_S: f64 = 4e5;
 /// The window aims at this many times what is in flight.
 const HEADROOM: f64 = 3.0;
-const MIN_WINDOW_BYTES: f64 = 128e3;
+/// quinn is never shown less, since a connection at its window sends neither acknowledgements nor heartbeats.
+const NARROW_WINDOW_BYTES: f64 = 128e3;
+const MIN_WINDOW_BYTES: f64 = 4e3;
 const MAX_WINDOW_BYTES: f64 = 128e6;
 const LOCAL_PATH_BYTES: f64 = 1e6;
 const HEAVY_LOSS: f64 = 0.1;
+/// With no queue to show, only this share makes a path narrow. Less may be random.
+const RUINOUS_LOSS: f64 = 0.33;
 const WARY_GROWTH: f64 = 0.05;
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
 /// Nor do a few lost packets mean anything, however large they are.
-const TELLING_LOSSES: u64 = 8;
+const TELLING_LOSSES: f64 = 8.0;
 /// Otherwise it gains this share.
 const BOLD_GROWTH: f64 = 0.4;
 /// The best delivery rate fades by this factor each round.
@@ -44,13 +50,17 @@ const FUTILE_CUTS: u32 = 4;
 pub struct Factory;
 
 /// What the controller has made of a connection's path.
-#[derive(Default)]
+#[derive(Default, Clone, Copy)]
 pub struct Path {
     /// How much it holds with no queue.
     pub bytes: f64,
     pub window: u64,
     /// It has just shown a long queue or heavy loss, so any extra packet does harm.
     pub is_overloaded: bool,
+    /// It has proved narrow, and has only lately stopped losing packets or queueing them.
+    pub is_full: bool,
+    /// On a narrow path, how much more of the live lane the window holds.
+    pub room: Option<usize>,
 }
 
 impl Path {
@@ -59,6 +69,8 @@ impl Path {
             bytes: limits.path,
             window: limits.window as u64,
             is_overloaded: now < limits.overloaded_until,
+            is_full: limits.is_full(now),
+            room: limits.room(),
         };
         Limits::of(connection).map(path).unwrap_or_default()
     }
@@ -84,6 +96,8 @@ impl Sending {
 struct Limits {
     window: f64,
     wary_until: Instant,
+    /// When it last lost heavily, or used a narrow window.
+    filled_at: Instant,
     overloaded_until: Instant,
     path: f64,
     /// The round trip with no queue. `None` before the first round.
@@ -96,6 +110,7 @@ struct Limits {
     futile_cuts: u32,
     rtt_at_cut: Duration,
     round: Round,
+    losses: Losses,
     burst: Burst,
     packet_bytes: u16,
     /// Shared, since quinn hands out only copies of its controller.
@@ -106,9 +121,15 @@ struct Limits {
 struct Round {
     start: Instant,
     delivered: u64,
-    lost: u64,
     most_in_flight: u64,
     least_rtt: Duration,
+}
+
+/// Counted over as many rounds as it takes to tell, since on a narrow path one round has only a few packets.
+#[derive(Clone, Default)]
+struct Losses {
+    delivered: u64,
+    lost: u64,
 }
 
 impl ControllerFactory for Factory {
@@ -119,7 +140,7 @@ impl ControllerFactory for Factory {
 
 impl Round {
     fn new(start: Instant) -> Round {
-        Round { start, delivered: 0, lost: 0, most_in_flight: 0, least_rtt: Duration::MAX }
+        Round { start, delivered: 0, most_in_flight: 0, least_rtt: Duration::MAX }
     }
 
     /// A round with little in it runs on for a whole round trip.
@@ -127,10 +148,17 @@ impl Round {
         let length = if self.delivered < TELLING_BYTES { self.least_rtt } else { self.least_rtt / 4 };
         now - self.start >= length.max(MIN_ROUND)
     }
+}
 
-    fn is_lossy(&self, packet_bytes: u16) -> bool {
-        self.lost > (TELLING_BYTES / 2).max(TELLING_LOSSES * u64::from(packet_bytes))
-            && self.lost as f64 > HEAVY_LOSS * (self.delivered + self.lost) as f64
+impl Losses {
+    /// Starts anew once it can tell either way.
+    fn take_is_heavy(&mut self, heavy_share: f64, telling: f64) -> bool {
+        let tolerated = heavy_share * (self.delivered + self.lost) as f64;
+        let is_heavy = self.lost as f64 > telling.max(tolerated);
+        if is_heavy || tolerated > telling {
+            *self = Losses::default();
+        }
+        is_heavy
     }
 }
 
@@ -139,6 +167,7 @@ impl Limits {
         Limits {
             window: HEADROOM * LOCAL_PATH_BYTES,
             wary_until: now,
+            filled_at: now,
             overloaded_until: now,
             path: LOCAL_PATH_BYTES,
             base: None,
@@ -148,6 +177,7 @@ impl Limits {
             futile_cuts: 0,
             rtt_at_cut: Duration::MAX,
             round: Round::new(now),
+            losses: Losses::default(),
             burst: Burst::new(now),
             packet_bytes: 0,
             sending: Arc::default(),
@@ -156,6 +186,21 @@ impl Limits {
 
     fn of(connection: &Connection) -> Option<Box<Limits>> {
         connection.congestion_state().clone_box().into_any().downcast().ok()
+    }
+
+    /// None for less than a packet, or each small acknowledgement would let out a packet that is mostly headers.
+    fn room(&self) -> Option<usize> {
+        let room = (self.window as u64).saturating_sub(self.burst.in_flight);
+        let is_enough = room >= u64::from(self.packet_bytes).min(self.window as u64 / 2);
+        self.is_narrow().then_some(if is_enough { room as usize } else { 0 })
+    }
+
+    fn is_full(&self, now: Instant) -> bool {
+        self.is_narrow() && now < self.wary_until
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.window < NARROW_WINDOW_BYTES
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -169,10 +214,30 @@ impl Limits {
         let round_trips = length.div_duration_f64(base).min(1.0);
         self.best_rate = (round.delivered as f64 / length.as_secs_f64()).max(self.best_rate * RATE_MEMORY);
 
-        let is_lossy = round.is_lossy(self.packet_bytes);
+        let has_queue = round.delivered > 0 && round.least_rtt > base + LONG_QUEUE;
+        let was_just_cut = now < self.wary_until && self.window < 2.0 * NARROW_WINDOW_BYTES;
+        let may_be_narrow = self.window <= NARROW_WINDOW_BYTES || was_just_cut && has_queue;
+        let packet = f64::from(self.packet_bytes);
+        let telling = (TELLING_BYTES as f64 / 2.0).max(TELLING_LOSSES * packet);
+        let is_lossy = match (may_be_narrow, has_queue) {
+            (false, _) => self.losses.take_is_heavy(HEAVY_LOSS, telling),
+            (true, true) => self.losses.take_is_heavy(HEAVY_LOSS, telling.min(self.window.max(2.0 * packet))),
+            (true, false) => self.losses.take_is_heavy(RUINOUS_LOSS, telling),
+        };
         if is_lossy {
-            self.window = self.window.min(2.0 * in_flight) / 2.0;
-            self.wary_until = now + WARY;
+            // One spell of loss may have been an outage.
+            let least = if may_be_narrow { MIN_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
+            self.window = (self.window.min(2.0 * in_flight) / 2.0).max(least);
+            (self.filled_at, self.wary_until) = (now, now + WARY);
+        } else if self.is_full(now) {
+            // Room that is not used has not been tried.
+            if in_flight >= self.window / 2.0 {
+                self.window *= 1.0 + round_trips * WARY_GROWTH;
+                self.filled_at = now;
+            }
+            if has_queue && now < self.filled_at + OTHERS_QUEUE {
+                self.wary_until = now + WARY;
+            }
         } else if self.window < HEADROOM * in_flight.max(guess).max(self.path) {
             self.window *= 1.0 + round_trips * if now < self.wary_until { WARY_GROWTH } else { 1.0 };
         }
@@ -194,8 +259,14 @@ impl Limits {
                 self.path *= 1.0 + round_trips * BOLD_GROWTH;
             }
         }
-        self.path = self.path.min(self.window / 2.0).max(MIN_BYTES_PER_S * base.max(LOCAL).as_secs_f64());
-        tracing::trace!(self.window, self.path, ?queue, round.delivered, round.lost, "round");
+        self.path = self.path.min(self.window / 2.0);
+        if self.is_narrow() {
+            self.path = self.path.max(MIN_WINDOW_BYTES / 4.0);
+            self.cautious_until = self.cautious_until.min(self.window);
+        } else {
+            self.path = self.path.max(MIN_BYTES_PER_S * base.max(LOCAL).as_secs_f64());
+        }
+        tracing::trace!(self.window, self.path, ?queue, round.delivered, is_lossy, "round");
     }
 
     fn cut_path(&mut self, now: Instant, base: Duration, rtt: Duration) {
@@ -220,13 +291,14 @@ impl Limits {
             return;
         }
         self.round.delivered += bytes;
+        self.losses.delivered += bytes;
         self.round.least_rtt = self.round.least_rtt.min(now - sent);
     }
 }
 
 impl Controller for Limits {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
-        self.burst.note_sent(now, bytes, self.window);
+        self.burst.note_sent(now, bytes, self.window.max(NARROW_WINDOW_BYTES));
     }
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
@@ -244,7 +316,7 @@ impl Controller for Limits {
 
     fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
         if sent >= self.cut_at {
-            self.round.lost += lost_bytes;
+            self.losses.lost += lost_bytes;
         }
     }
 
@@ -253,7 +325,7 @@ impl Controller for Limits {
     }
 
     fn window(&self) -> u64 {
-        self.burst.window(self.window as u64)
+        self.burst.window(self.window.max(NARROW_WINDOW_BYTES) as u64)
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -324,6 +396,45 @@ mod tests {
             limits.on_end_acks(now, 200_000, false, None);
         }
         assert!(limits.window >= window);
+    }
+
+    /// Sends all that the window allows, for a minute, through a line with this rate and a queue of 200 ms. Returns the
+    /// share that is lost in the second half.
+    fn fill_line(limits: &mut Limits, now: &mut Instant, bytes_per_s: f64) -> f64 {
+        let (mut sent_bytes, mut lost_bytes, start) = (0.0, 0.0, *now);
+        while *now - start < Duration::from_secs(60) {
+            let (sent, window) = (*now, limits.window);
+            let delivered = window.min(0.3 * bytes_per_s);
+            *now += Duration::from_secs_f64((delivered / bytes_per_s).max(0.1));
+            limits.note_ack(*now, sent, delivered as u64);
+            limits.on_congestion_event(*now, sent, false, (window - delivered) as u64);
+            limits.on_end_acks(*now, window as u64, false, None);
+            if *now - start > Duration::from_secs(30) {
+                (sent_bytes, lost_bytes) = (sent_bytes + window, lost_bytes + window - delivered);
+            }
+        }
+        lost_bytes / sent_bytes
+    }
+
+    #[test]
+    fn the_window_fits_a_narrow_line_and_opens_when_that_is_wide_again() {
+        let (mut limits, mut now) = settled();
+        limits.on_mtu_update(1_400);
+        let lost = fill_line(&mut limits, &mut now, 50e3);
+        assert!(lost < 0.15 && limits.is_full(now), "{lost} is lost");
+        play(&mut limits, &mut now, |_| 0, 0);
+        assert!(limits.room().is_none() && !limits.is_full(now));
+    }
+
+    #[test]
+    fn neither_an_outage_nor_random_loss_makes_a_path_narrow() {
+        let (mut limits, mut now) = settled();
+        limits.on_congestion_event(now, now, false, 1_000_000);
+        limits.round.most_in_flight = 0;
+        limits.end_round(now);
+        assert_eq!(limits.window, NARROW_WINDOW_BYTES);
+        play(&mut limits, &mut now, |_| 0, 5_000);
+        assert!(!limits.is_narrow());
     }
 
     #[test]

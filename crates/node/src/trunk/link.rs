@@ -69,6 +69,7 @@ pub struct Link {
     deadline: Option<Instant>,
     has_input: bool,
     has_output: bool,
+    pub is_full: bool,
 }
 
 impl Link {
@@ -95,6 +96,7 @@ impl Link {
             deadline: None,
             has_input: true,
             has_output: true,
+            is_full: false,
         }
     }
 
@@ -205,10 +207,14 @@ impl Link {
         if !std::mem::take(&mut self.has_output) {
             return;
         }
-        self.dropped_frames += self.live.flush(now, &mut self.connection, &mut self.writer);
+        let path = Path::of(now, &self.connection);
+        self.is_full = path.is_full;
+        self.dropped_frames += self.live.flush(now, &mut self.connection, path, &mut self.writer);
         let has_bulk = self.writer.has_unwritten_bulk();
         let bulk_bytes = if has_bulk { self.ration.allowance(now, &self.connection) } else { 0 };
-        if let Err(reason) = self.writer.flush(&mut self.connection, bulk_bytes) {
+        if let Err(reason) =
+            self.writer.flush(&mut self.connection, path.room.unwrap_or(usize::MAX), bulk_bytes)
+        {
             self.close(now, reason);
         }
         socket.send_all(now, &mut self.connection);

@@ -74,14 +74,22 @@ impl Live {
 
     /// Hands the connection its datagrams, and the writer what has to be sent again.
     /// Returns how many frames found no room.
-    pub fn flush(&mut self, now: Instant, connection: &mut Connection, writer: &mut Writer) -> u64 {
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        path_estimate: Path,
+        writer: &mut Writer,
+    ) -> u64 {
         // A peer that takes no datagrams of this size gets every parcel again on a stream.
         let datagram_bytes = connection.datagrams().max_size().unwrap_or(0).max(MIN_DATAGRAM_BYTES);
         let path = connection.stats().path;
         let backlog = DATAGRAM_BUFFER_BYTES - connection.datagrams().send_buffer_space();
-        let Path { window, is_overloaded, .. } = Path::of(now, connection);
-        let is_congested =
-            is_overloaded || backlog as u64 > window / 4 || writer.held_bytes(CHANNEL) as u64 > window;
+        let Path { window, is_overloaded, room, .. } = path_estimate;
+        let is_congested = is_overloaded
+            || room.is_some()
+            || backlog as u64 > window / 4
+            || writer.held_bytes(CHANNEL) as u64 > window;
         if is_congested {
             self.loss.skip(path.sent_packets, path.lost_packets);
         }

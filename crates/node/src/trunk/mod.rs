@@ -178,6 +178,11 @@ impl Trunks {
         self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
     }
 
+    /// Peers to which the path is full. What was sent to them is on its way, however late it is.
+    pub fn full(&self) -> Vec<NodeId> {
+        self.links.values().filter(|link| link.is_full).filter_map(Link::peer).collect()
+    }
+
     /// Whether bulk is passing, which needs turns more often than once a beat.
     pub fn has_backlog(&self) -> bool {
         self.received_bytes > FLOOD_BYTES || self.links.values().any(Link::has_unwritten_bulk)

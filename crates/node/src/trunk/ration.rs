@@ -15,6 +15,7 @@ const FLOOR: f64 = 0.1;
 /// A link that carries the other lanes without a long queue has some room, whatever jitter does to the estimate.
 const SHARE_BESIDE_OTHERS: f64 = 0.3;
 const MIN_BURST_BYTES: f64 = 3_000.0;
+const LEAST_NARROW_BYTES: f64 = 1_000.0;
 
 #[derive(Default)]
 pub struct BulkRation {
@@ -26,6 +27,8 @@ pub struct BulkRation {
     /// Negative after a burst of other frames.
     credit: f64,
     given: f64,
+    /// Allowed on a narrow path, and not given yet.
+    saved: f64,
 }
 
 impl BulkRation {
@@ -46,6 +49,11 @@ impl BulkRation {
         let beside_others = if path.is_overloaded { 0.0 } else { SHARE_BESIDE_OTHERS * lately_sent };
         self.given = self.credit.max(FLOOR * earned.min(most)).max(beside_others);
         self.credit -= self.given;
+        if path.room.is_some() {
+            // Each step's share would leave in a packet of its own, which is mostly headers.
+            self.saved += self.given;
+            self.given = if self.saved < LEAST_NARROW_BYTES { 0.0 } else { std::mem::take(&mut self.saved) };
+        }
         self.given as usize
     }
 

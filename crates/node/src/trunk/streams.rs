@@ -106,11 +106,20 @@ impl Writer {
         !queue.frames.is_empty() || !queue.chunks.is_empty()
     }
 
-    /// Hands the connection all that it will take, but at most `bulk_bytes` of bulk.
-    pub fn flush(&mut self, connection: &mut Connection, bulk_bytes: usize) -> Result<(), &'static str> {
+    /// Hands the connection all that it will take, but at most so many bytes of the live and bulk lanes.
+    pub fn flush(
+        &mut self,
+        connection: &mut Connection,
+        live_bytes: usize,
+        bulk_bytes: usize,
+    ) -> Result<(), &'static str> {
         const STOPPED: &str = "you stopped a stream";
         for (channel, queue) in Channel::ALL.into_iter().zip(&mut self.queues) {
-            let mut allowed = if channel == BULK { bulk_bytes } else { usize::MAX };
+            let mut allowed = match channel {
+                BULK => bulk_bytes,
+                Channel::Lane(Lane::Live) => live_bytes,
+                _ => usize::MAX,
+            };
             while allowed > 0
                 && let Some(id) = queue.prepare(channel, connection)
             {

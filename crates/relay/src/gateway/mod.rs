@@ -264,6 +264,9 @@ impl Gateway {
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
+                if cx.health.is_congested {
+                    self.answer(cx, id, &ToDevice::Congested);
+                }
             }
             (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;

@@ -196,7 +196,8 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Pong(pong) => {
                 self.shared.cx.calendar.handle_pong(from.relay, false, &pong);
-                if self.shared.cx.peers.handle_pong(from, self.shared.cx.clock.now, pong) {
+                let cx = &mut self.shared.cx;
+                if cx.peers.handle_pong(from, cx.clock.now, pong, cx.health) {
                     self.follower.ask_up_to_now();
                 }
             }
@@ -467,6 +468,7 @@ impl<S: Store> Owner<S> {
         self.shared.cx.is_starved = self.vitals.is_starved();
         let has_room = !self.reserve.is_reached() && !self.reserve.has_left_gaps();
         self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
+        self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 

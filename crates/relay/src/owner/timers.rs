@@ -13,6 +13,8 @@ pub const BATCH_LIFE: Duration = Duration::from_secs(5);
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(40);
 /// They are pulled at the latest, well within the time that a device gives its relay to deliver what a witness named.
 pub const MOST_PATIENCE: Duration = Duration::from_millis(700);
+/// They are pulled while this node's network is full, and its devices wait longer too.
+pub const CONGESTED_PATIENCE: Duration = Duration::from_secs(2);
 /// Peers are told which batches this node covers.
 pub const TELL_EVERY: Duration = Duration::from_millis(40);
 /// Batches queue this long, here or at a live peer: the brake goes on.

@@ -84,6 +84,7 @@ impl Vitals {
             is_caught_up: self.stage == Stage::CaughtUp,
             can_store,
             share: self.share,
+            is_congested: false,
         }
     }
 

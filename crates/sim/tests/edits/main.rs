@@ -12,6 +12,7 @@ mod full_networks;
 mod gestures;
 mod guests;
 mod history;
+mod late_receipts;
 mod late_relays;
 mod leaving;
 mod level;

@@ -227,7 +227,9 @@ impl Pulls {
         let Pulls { in_flight, overdue, windows, .. } = self;
         overdue.retain(|_, pull| now - pull.sent_at < 2 * LONGEST_PULL);
         let is_lost = |_: &u64, pull: &mut Pull| {
-            now - pull.heard_at > windows.entry(pull.peer).or_default().timeout() + unread_for
+            // A full trunk still holds the answer, and would carry a second one too.
+            let is_queued = shared.cx.peers.get(pull.peer).is_some_and(|peer| peer.health.is_congested);
+            !is_queued && now - pull.heard_at > windows.entry(pull.peer).or_default().timeout() + unread_for
                 || now - pull.sent_at > LONGEST_PULL
                 || shared.cx.peers.round_trip(pull.peer).is_none()
         };

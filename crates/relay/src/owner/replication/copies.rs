@@ -23,7 +23,7 @@ use super::pledges::Pledges;
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
-use crate::owner::timers::{BATCH_LIFE, LEAST_PATIENCE, MOST_PATIENCE, WINDOW};
+use crate::owner::timers::{BATCH_LIFE, CONGESTED_PATIENCE, LEAST_PATIENCE, MOST_PATIENCE, WINDOW};
 
 const MAX_WITNESSED: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -81,6 +81,9 @@ pub enum Kept {
 
 /// How long to wait for missing records before pulling them. While batches queue, they are probably in one.
 pub fn patience(cx: &Context) -> Duration {
+    if cx.health.is_congested {
+        return CONGESTED_PATIENCE;
+    }
     MOST_PATIENCE.min(LEAST_PATIENCE + cx.peers.batch_lateness())
 }
 

@@ -23,7 +23,7 @@ use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
-use crate::owner::timers::BATCH_LIFE;
+use crate::owner::timers::{BATCH_LIFE, WINDOW};
 use crate::peers::Peer;
 use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
 
@@ -116,6 +116,7 @@ impl Origin {
         }
         self.progress.retain(|peer, _| cx.peers.get(*peer).is_some());
         for (node, progress) in &mut self.progress {
+            progress.is_congested = cx.peers.is_trunk_full(*node);
             if cx.peers.round_trip(*node).is_none() {
                 progress.start_over();
             }
@@ -126,6 +127,10 @@ impl Origin {
             let is_unsaved = batch.unsaved_authors() > 0;
             for (peer, sent_at) in &mut batch.unanswered {
                 let progress = self.progress.entry(*peer).or_default();
+                // A full trunk still holds what it was given, and would deliver an old batch too late.
+                if progress.is_congested && (sent_at.is_some() || now - batch.sent_at > WINDOW) {
+                    continue;
+                }
                 let Some(&(_, round_trip)) = peers.iter().find(|(recipient, _)| recipient == peer) else {
                     progress.missed += u64::from(sent_at.take().is_some());
                     continue;

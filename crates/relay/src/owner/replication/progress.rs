@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tessellate_wire::{Hash, Time};
 
-use crate::owner::timers::WINDOW;
+use crate::owner::timers::{BATCH_LIFE, WINDOW};
 use crate::timers::{LATE, TICK, UNHURRIED_SYNC};
 
 /// Less than a trunk holds.
@@ -24,6 +24,8 @@ pub struct Progress {
     answered_at: Time,
     /// How many batches the peer was never sent, or never answered.
     pub missed: u64,
+    /// Its trunk is full. Pulls would then share that with the batches, and fetch what those carry once more.
+    pub is_congested: bool,
 }
 
 struct Flight {
@@ -37,12 +39,14 @@ impl Progress {
     pub fn lateness(&self, now: Time, round_trip: Duration) -> Option<Duration> {
         let age = self.in_flight.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
         let lateness = age.saturating_sub(round_trip + UNHURRIED_SYNC);
-        (lateness <= WINDOW && self.bytes < WINDOW_BYTES).then_some(lateness)
+        let window = if self.is_congested { BATCH_LIFE - WINDOW } else { WINDOW };
+        (lateness <= window && self.bytes < WINDOW_BYTES).then_some(lateness)
     }
 
     /// Whether the peer may be sent this batch, which then counts as on its way.
     pub fn admit(&mut self, now: Time, round_trip: Duration, root: Hash, bytes: usize) -> bool {
-        let is_probe_due = self.in_flight.back().is_none_or(|last| now - last.sent_at >= TICK);
+        let gap = if self.is_congested { WINDOW } else { TICK };
+        let is_probe_due = self.in_flight.back().is_none_or(|last| now - last.sent_at >= gap);
         let is_admitted = self.lateness(now, round_trip).is_some() || is_probe_due;
         if is_admitted {
             self.bytes += bytes;

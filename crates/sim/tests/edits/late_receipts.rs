@@ -1,0 +1,127 @@
+//! Receipts are late because queues are long. Whatever devices and relays then add keeps those queues long.
+
+use std::time::Duration;
+
+use tessellate_device::EditId;
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::{await_key, meter, move_to, relay_of, request_from, team};
+
+fn delay_batches(world: &mut World, from: &'static [usize], by: Duration) {
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_))
+            if from.iter().any(|seat| packet.from.relay() == Some(relay(*seat))) =>
+        {
+            Fate::Delay(by)
+        }
+        _ => Fate::Deliver,
+    });
+}
+
+/// Tells these relays' cores what their trunks would.
+fn congest(world: &mut World, seats: &[usize]) {
+    let nodes = world.nodes();
+    for node in nodes.iter().filter(|node| seats.contains(&node.relay.index())) {
+        let peers = nodes.iter().copied().filter(|peer| peer.relay != node.relay).collect();
+        world.feed_node(*node, |core| core.set_full_trunks(peers));
+    }
+    world.run_for(Duration::from_secs(1));
+}
+
+fn type_for(world: &mut World, typists: &[Dev], group: GroupId, gap_ms: u64, seconds: u64) -> Vec<EditId> {
+    let mut edits = Vec::new();
+    for _ in 0..1000 * seconds / gap_ms {
+        edits.extend(typists.iter().map(|typist| world.set(*typist, group, "typing", "1")));
+        world.run_for(ms(gap_ms));
+    }
+    edits
+}
+
+fn meter_records(world: &mut World, device: Dev) -> std::rc::Rc<std::cell::Cell<usize>> {
+    meter(world, move |packet| match request_from(packet, device) {
+        Some(Request::Submit { records, .. }) => records.iter().count(),
+        _ => 0,
+    })
+}
+
+#[test]
+fn a_typists_edits_merge_while_receipts_are_late_and_go_singly_again_afterwards() {
+    let mut world = World::new(1);
+    let ([ann, _], group) = team(&mut world);
+    // Queues that lose nothing, and so are shown only by the heartbeats.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(_) => Fate::Delay(ms(600)),
+        _ => Fate::Deliver,
+    });
+    type_for(&mut world, &[ann], group, 100, 5);
+    let records = meter_records(&mut world, ann);
+    let edits = type_for(&mut world, &[ann], group, 100, 10);
+    assert!(records.get() < edits.len() / 3, "{} records", records.get());
+    assert!(world.run_within(Duration::from_secs(5), |world| edits.iter().all(|edit| world.is_saved(*edit))));
+
+    world.stop_tampering();
+    type_for(&mut world, &[ann], group, 100, 3);
+    let records = meter_records(&mut world, ann);
+    let edits = type_for(&mut world, &[ann], group, 100, 2);
+    assert_eq!(records.get(), edits.len());
+}
+
+#[test]
+fn nothing_is_sent_twice_while_it_waits_in_a_full_trunk() {
+    let mut world = World::new(2);
+    let ([ann, bo], group) = team(&mut world);
+    world.run_for(Duration::from_secs(10));
+    congest(&mut world, &[0, 1, 2, 3, 4]);
+    let records = meter_records(&mut world, ann);
+    let batches =
+        meter(&mut world, |packet| matches!(packet.message, Message::Peer(PeerMessage::Batch(_))).into());
+    delay_batches(&mut world, &[0], ms(3500));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    await_key(&mut world, bo, group, "key");
+    assert_eq!((records.get(), batches.get()), (1, RelayId::ALL.len() - 1));
+}
+
+#[test]
+fn a_relay_that_only_claims_a_full_network_is_left() {
+    let mut world = World::new(3);
+    let ([ann, _], group) = team(&mut world);
+    congest(&mut world, &[0]);
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Pong(pong)) = &mut packet.message
+            && packet.from.relay() == Some(relay(0))
+        {
+            pong.busy = RelayId::ALL.into_iter().collect();
+        }
+        match request_from(packet, ann) {
+            Some(Request::Submit { .. }) if packet.to.relay() == Some(relay(0)) => Fate::Drop,
+            _ => Fate::Deliver,
+        }
+    });
+    let edit = world.set(ann, group, "key", "1");
+    assert!(world.run_within(Duration::from_secs(25), |world| world.is_saved(edit)));
+}
+
+/// How many of twelve typists have left the first relay after each of these spans, while these relays' lines are full.
+fn leavers(full: &'static [usize], seconds: [u64; 2]) -> [usize; 2] {
+    let mut world = World::new(4);
+    let typists: [Dev; 12] = world.add_users();
+    let group = world.group_of(typists[0], &typists[1..]);
+    typists.iter().for_each(|typist| move_to(&mut world, *typist, relay(0)));
+    congest(&mut world, full);
+    delay_batches(&mut world, full, ms(1200));
+    seconds.map(|seconds| {
+        type_for(&mut world, &typists, group, 1000, seconds);
+        typists.iter().filter(|typist| relay_of(&world, **typist) != Some(relay(0))).count()
+    })
+}
+
+#[test]
+fn devices_leave_the_one_full_line_at_once_and_one_of_several_gradually() {
+    assert_eq!(leavers(&[0], [4, 0])[0], 12);
+    let [early, in_the_end] = leavers(&[0, 1], [6, 60]);
+    assert!(early <= 4 && in_the_end == 12, "{early}, and then {in_the_end}");
+}
