@@ -25,7 +25,7 @@ test('a device whose code was used opens with that code, and its edits are refus
   await becomes(page, async () => [await client.standing(), provider.saveState], ['code-used', 'refused']);
   await page.reload();
   await page.evaluate((linkCode) => lib.start({ linkCode }), linkCode);
-  assert.equal(await page.evaluate(() => client.standing()), 'code-used');
+  await becomes(page, () => client.standing(), 'code-used');
 });
 
 test('a code works once, devices have names, and a revocation takes along what the device linked', async () => {
