@@ -18,6 +18,8 @@ In the simulator, cursors alone held keys for 3.3 s on 128 kbit/s, and now for 0
 **What the first version broke.** A key then took 17.6 s. Witnesses now overtook the records that they name, so the typist could not see that two relays held what its edit built on. It published 37 kB of others' edits again, ahead of its own keys.
 It now waits for those records while parts are arriving. Large live records had always been overtaken in that way.
 
+It also took a far line for a full one, and dropped 16 of 73 cursors there. It had timed each stretch from its first byte, which halves the rate once probes follow each other.
+
 | Option not built | Why |
 |---|---|
 | Hold only if the uplink is full, or keep sealing while old receipts arrive | A liar can feign either, and a first key on a line that is already full has no old receipts. |
@@ -25,6 +27,6 @@ It now waits for those records while parts are arriving. Large live records had 
 | Send all live records as bulk past some rate | Every write to a busy board's readers would cost the gateway a read, and a device dials no standby during bulk. |
 
 **Cost.** A session that gets over 4 kB a second sends an acknowledgement for each 4 KiB, and at most one for each round trip. A sudden burst of over 12 KiB of small records can wait a round trip, as one large record already did.
-A session takes 72 more bytes. On 64 kbit/s, what has left before the gateway knows can still hold keys once for 1.9 s.
+At 240 kB/s the slowest edit took 460 ms in place of 260 on a far line, while the rate was learnt. A session takes about 70 more bytes. On 64 kbit/s, what has left before the gateway knows can still hold keys once for 1.9 s.
 
-**Tests.** `crates/sim/tests/edits/full_downlinks.rs`. All five failed before.
+**Tests.** `crates/sim/tests/edits/full_downlinks.rs`. The five of typists failed before.

@@ -54,7 +54,9 @@ impl Line {
 
     pub fn handle_took(&mut self, sender: &Sender, now: Time) {
         if let Some((probed, _)) = self.probe.take_if(|(_, end)| *end <= sender.taken_bytes()) {
-            let share = LINE_QUEUE.div_duration_f32(now - probed.began);
+            // On a far line the stretch began a round trip before the last probe's acknowledgement.
+            let (since_first, since_last) = (now - probed.began, now - self.carried.1);
+            let share = LINE_QUEUE.div_duration_f32(since_last.clamp(since_first / 2, since_first));
             self.carried = ((probed.bytes as f32 * share) as usize, now);
         }
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Message, World, ms, relay};
 use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
 
-use crate::{await_key, team};
+use crate::{await_key, meter, move_to, team};
 
 /// The longest that one of Ann's keys takes to reach Bob. `meanwhile` is called every 50 ms.
 fn slowest_key(
@@ -86,4 +87,22 @@ fn so_is_one_whose_relays_all_have_slow_disks() {
     (0..5).for_each(|seat| world.slow_disk(relay(seat), ms(3000)));
     let slowest = slowest_key(&mut world, [ann, bob], group, |_| {});
     assert!(slowest < ms(1500), "a key stayed unseen for {slowest:?}");
+}
+
+#[test]
+fn a_far_line_with_room_is_not_taken_for_a_full_one() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(4));
+    let shown = meter(&mut world, move |packet| {
+        (matches!(packet.message, Message::ToDevice(ToDevice::Presence { .. })) && packet.to == ann.into())
+            .into()
+    });
+    for step in 0..300_u32 {
+        world.set(bob, group, "dragging", "1");
+        world.act(bob, |core| core.set_presence(group, vec![step as u8; 2_500])).unwrap();
+        world.run_for(ms(20));
+    }
+    // Bob sends 75.
+    assert!(shown.get() >= 68, "only {} cursors were shown", shown.get());
 }
