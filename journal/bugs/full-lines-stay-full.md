@@ -51,13 +51,16 @@ Each row adds to the last. All are debug builds on a busy machine, with one to t
 | Third receipts wait and are spread out. Devices leave gradually if other relays are busy too. | Before, devices crowded onto whichever two lines had cleared, in turn and for good. 1.5 Mbit/s now holds in most runs. |
 | Late heartbeats show a full trunk too. | Queues of 3 s, which lose nothing, hold with the window of edits limited to congestion. |
 
-With all of it, queues of 20, 200, 1,000 and 3,000 ms hold. The slowest edit of the burst takes 7 to 31 s, and 53 s at 1.5 Mbit/s. We could try only the BBR kind of TCP.
+With all of it, queues of 20, 200, 1,000 and 3,000 ms hold. So do a relay that is killed during the burst, and changes of keys beside it. The slowest edit of the burst usually takes about 22 s, and took up to 58 s at a load average over 150. We could try only the BBR kind of TCP.
 
 Three things were built and taken out.
 
 - **A window of edits whenever receipts are late.** It needed a baseline for slow disks and satellite links. Even so a key stayed unseen for 2.55 s with slow disks, and for 3.35 s behind a full downlink, where nothing was gained by holding it.
 - **A backoff of its own for dials in search of a better relay.** Once relays said that they were congested, there were 2 to 20 such dials a second with or without it.
 - **Heartbeats as a sign on starved nodes.** Editors there waited 3.2 s, past the limit. Both nodes must now have a quarter of a processor.
+
+**Our first form harmed lossy links,** which the trunk's benchmark showed over 150 ms. With 2% loss in runs of 16 packets, the p99 of a frame's extra delay went from 0.4 to 2.6 s, since one run passed for a narrow line.
+On a line of 2 Mbit/s the window fell to 9 KB, a quarter of what the path holds. Loss without a queue now needs four times the evidence, and no cut goes below what has just got through. That p99 is now 0.4 to 0.9 s, against 0.3 to 0.5 before any change.
 
 quinn sends no acknowledgements while its window is full, so we show it 128 KB at least, and hold live frames back ourselves.
 

@@ -35,6 +35,8 @@ const LOCAL_PATH_BYTES: f64 = 1e6;
 const HEAVY_LOSS: f64 = 0.1;
 /// With no queue to show, only this share makes a path narrow. Less may be random.
 const RUINOUS_LOSS: f64 = 0.33;
+/// It must also be this many times the loss that tells in one round, since random losses come in runs.
+const RUINOUS_SPELLS: f64 = 4.0;
 const WARY_GROWTH: f64 = 0.05;
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
@@ -102,6 +104,8 @@ struct Limits {
     path: f64,
     /// The round trip with no queue. `None` before the first round.
     base: Option<Duration>,
+    /// The same, but never raised for others' queues, which is what a shared line that is full has.
+    least_rtt: Duration,
     best_rate: f64,
     /// Packets sent before the last cut say nothing about the limits after it.
     cut_at: Instant,
@@ -121,6 +125,7 @@ struct Limits {
 struct Round {
     start: Instant,
     delivered: u64,
+    lost: u64,
     most_in_flight: u64,
     least_rtt: Duration,
 }
@@ -140,7 +145,7 @@ impl ControllerFactory for Factory {
 
 impl Round {
     fn new(start: Instant) -> Round {
-        Round { start, delivered: 0, most_in_flight: 0, least_rtt: Duration::MAX }
+        Round { start, delivered: 0, lost: 0, most_in_flight: 0, least_rtt: Duration::MAX }
     }
 
     /// A round with little in it runs on for a whole round trip.
@@ -148,18 +153,15 @@ impl Round {
         let length = if self.delivered < TELLING_BYTES { self.least_rtt } else { self.least_rtt / 4 };
         now - self.start >= length.max(MIN_ROUND)
     }
+
+    fn is_lossy(&self, packet_bytes: u16) -> bool {
+        self.lost as f64 > telling_loss(packet_bytes)
+            && self.lost as f64 > HEAVY_LOSS * (self.delivered + self.lost) as f64
+    }
 }
 
-impl Losses {
-    /// Starts anew once it can tell either way.
-    fn take_is_heavy(&mut self, heavy_share: f64, telling: f64) -> bool {
-        let tolerated = heavy_share * (self.delivered + self.lost) as f64;
-        let is_heavy = self.lost as f64 > telling.max(tolerated);
-        if is_heavy || tolerated > telling {
-            *self = Losses::default();
-        }
-        is_heavy
-    }
+fn telling_loss(packet_bytes: u16) -> f64 {
+    (TELLING_BYTES as f64 / 2.0).max(TELLING_LOSSES * f64::from(packet_bytes))
 }
 
 impl Limits {
@@ -171,6 +173,7 @@ impl Limits {
             overloaded_until: now,
             path: LOCAL_PATH_BYTES,
             base: None,
+            least_rtt: Duration::MAX,
             best_rate: 0.0,
             cut_at: now,
             cautious_until: 0.0,
@@ -203,6 +206,21 @@ impl Limits {
         self.window < NARROW_WINDOW_BYTES
     }
 
+    /// Whether the last rounds have lost too much between them. The count starts anew once it can tell either way.
+    fn take_keeps_losing(&mut self, has_queue: bool) -> bool {
+        let (packet, telling) = (f64::from(self.packet_bytes), telling_loss(self.packet_bytes));
+        let (share, telling) = match has_queue {
+            true => (HEAVY_LOSS, telling.min(self.window.max(2.0 * packet))),
+            false => (RUINOUS_LOSS, RUINOUS_SPELLS * telling),
+        };
+        let Losses { delivered, lost } = self.losses;
+        let tolerated = share * (delivered + lost) as f64;
+        if tolerated > telling {
+            self.losses = Losses::default();
+        }
+        lost as f64 > telling.max(tolerated)
+    }
+
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let base = self.base.map_or(round.least_rtt, |base| base.min(round.least_rtt));
@@ -214,21 +232,20 @@ impl Limits {
         let round_trips = length.div_duration_f64(base).min(1.0);
         self.best_rate = (round.delivered as f64 / length.as_secs_f64()).max(self.best_rate * RATE_MEMORY);
 
-        let has_queue = round.delivered > 0 && round.least_rtt > base + LONG_QUEUE;
-        let was_just_cut = now < self.wary_until && self.window < 2.0 * NARROW_WINDOW_BYTES;
-        let may_be_narrow = self.window <= NARROW_WINDOW_BYTES || was_just_cut && has_queue;
-        let packet = f64::from(self.packet_bytes);
-        let telling = (TELLING_BYTES as f64 / 2.0).max(TELLING_LOSSES * packet);
-        let is_lossy = match (may_be_narrow, has_queue) {
-            (false, _) => self.losses.take_is_heavy(HEAVY_LOSS, telling),
-            (true, true) => self.losses.take_is_heavy(HEAVY_LOSS, telling.min(self.window.max(2.0 * packet))),
-            (true, false) => self.losses.take_is_heavy(RUINOUS_LOSS, telling),
-        };
+        self.least_rtt = self.least_rtt.min(base);
+        let has_queue = round.delivered > 0 && round.least_rtt - self.least_rtt > LONG_QUEUE;
+        let keeps_losing = self.take_keeps_losing(has_queue);
+        let is_lossy = keeps_losing || round.is_lossy(self.packet_bytes);
         if is_lossy {
             // One spell of loss may have been an outage.
-            let least = if may_be_narrow { MIN_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
-            self.window = (self.window.min(2.0 * in_flight) / 2.0).max(least);
-            (self.filled_at, self.wary_until) = (now, now + WARY);
+            let was_just_cut = now < self.wary_until && self.window < 2.0 * NARROW_WINDOW_BYTES;
+            let least = match keeps_losing && was_just_cut || self.is_narrow() {
+                // What has just got through fits the path.
+                true => round.delivered as f64 * self.least_rtt.div_duration_f64(length).min(1.0),
+                false => NARROW_WINDOW_BYTES,
+            };
+            self.window = (self.window.min(2.0 * in_flight) / 2.0).max(least.min(NARROW_WINDOW_BYTES));
+            (self.filled_at, self.wary_until, self.losses) = (now, now + WARY, Losses::default());
         } else if self.is_full(now) {
             // Room that is not used has not been tried.
             if in_flight >= self.window / 2.0 {
@@ -266,7 +283,7 @@ impl Limits {
         } else {
             self.path = self.path.max(MIN_BYTES_PER_S * base.max(LOCAL).as_secs_f64());
         }
-        tracing::trace!(self.window, self.path, ?queue, round.delivered, is_lossy, "round");
+        tracing::trace!(self.window, self.path, ?queue, round.delivered, round.lost, "round");
     }
 
     fn cut_path(&mut self, now: Instant, base: Duration, rtt: Duration) {
@@ -316,6 +333,7 @@ impl Controller for Limits {
 
     fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
         if sent >= self.cut_at {
+            self.round.lost += lost_bytes;
             self.losses.lost += lost_bytes;
         }
     }
@@ -441,7 +459,7 @@ mod tests {
     fn heavy_loss_cuts_the_window_until_it_ends() {
         let (mut limits, mut now) = settled();
         play(&mut limits, &mut now, |_| 0, 10_000);
-        assert_eq!(limits.window, MIN_WINDOW_BYTES);
+        assert_eq!(limits.window, NARROW_WINDOW_BYTES);
         play(&mut limits, &mut now, |_| 0, 0);
         assert!(limits.window >= HEADROOM * 600_000.0 && limits.path >= 600_000.0);
     }
