@@ -27,5 +27,11 @@ A device voids what it can before it signs a replacement of its own, which would
 `a_lock_that_is_sent_late_disowns_no_device_that_was_recovered_meanwhile`, `a_lock_that_is_sent_during_a_recovery_ends_that_or_the_replacement`, `a_recovery_does_not_miss_a_replacement_that_overtakes_its_packages`,
 `a_replacement_commits_wherever_the_voiding_of_an_earlier_one_was_cut_short` and `a_backup_does_not_revive_a_replacement_that_was_refused`.
 
+**A model tester found two gaps,** on the real programs.
+
+- A second replacement waited for the void only as long as a sync does. With no fourth relay it then hid the objection, `recover` exited with 0, and the late lock won. It now waits for the decision, and a device that would be disowned is not synced until then, even after a restart.
+  `neither_a_second_replacement_nor_a_restart_hides_a_void_that_lacks_a_fourth_relay` shows it.
+- A confirmation that release 0.4.0 had left unsent needs no decision, and overrode the void. Relays now refuse it, as they do a superseded one. `a_voided_confirmation_that_an_earlier_release_left_unsent_is_refused` shows it.
+
 **Cost.** One round of witnesses for each recovery. After an unfinished replacement, three rounds of endorsements and three records, and four relays, or three once the other two are silent.
 A device that an earlier release recovered is safe only from its next sync on.

@@ -161,17 +161,15 @@ impl Directory {
         self.steps.records().chain(self.trust.all().map(|held| &held.record)).chain(lists).cloned().collect()
     }
 
-    /// What counts here and not in `other`, and the device `own` can publish again.
+    /// What counts here and not in `other`, and the device `own` can publish again. A link code is not among that,
+    /// since its maker may not know that it was used.
     pub fn mail_lacking_in(&self, other: &Directory, own: DeviceId) -> Vec<Mail> {
         let revocations = self.trust.standing().filter(|held| {
             let theirs = other.revocation(&held.revocation.hash());
             theirs.is_none_or(|(_, is_confirmed)| held.is_confirmed && !is_confirmed)
         });
         let lists = self.trusted_lists().filter(|(holder, list)| {
-            let KeyPackage { kind, credential, .. } = &list.packages[0];
-            let is_own_code =
-                *kind == PackageKind::Code && credential.certifier().claimed_device() == Some(own);
-            (*holder == own || is_own_code || *kind == PackageKind::Recovery)
+            (*holder == own || list.packages[0].kind == PackageKind::Recovery)
                 && other.lists.get(holder).is_none_or(|theirs| theirs.generation < list.generation)
         });
         let records = revocations.map(|held| &held.record).chain(lists.map(|(_, list)| &list.record));
@@ -239,6 +237,11 @@ impl Directory {
     /// tell which key is the user's, so every device sees these through.
     pub fn pressing_steps(&self) -> impl Iterator<Item = HandoverStep> {
         self.next_steps().filter(|step| step.handover.replaces_recovery_key() && !step.is_first())
+    }
+
+    /// Whether relays have yet to decide on an objection to a replacement of the recovery key.
+    pub fn is_voiding(&self) -> bool {
+        self.pressing_steps().any(|step| step.is_void())
     }
 
     /// Whether the credential rests on a replacement of the recovery key that is locked, and so about to be decided.

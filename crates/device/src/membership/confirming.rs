@@ -65,11 +65,6 @@ impl Confirming {
         !self.is_idle() || self.steps(directory).next().is_some()
     }
 
-    /// Whether the device is voiding a replacement of the recovery key, and that still holds up a sync.
-    pub fn is_voiding(&self, directory: &Directory) -> bool {
-        !self.is_settled(directory) && directory.pressing_steps().any(|step| step.is_void())
-    }
-
     pub fn awaits_a_new_key(&self, directory: &Directory) -> bool {
         self.awaited_in(directory).any(|(own, _)| own.replaces_recovery_key())
     }

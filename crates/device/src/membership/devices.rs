@@ -61,10 +61,10 @@ impl Membership {
     pub(super) fn is_recovery_in_doubt(&self) -> bool {
         let account = &self.shared.account;
         let disowns = |step: HandoverStep| step.handover.disowns(&account.identity().credential);
-        self.is_recovering()
-            && (self.shared.changes.is_posting_to(account.keys_topic())
-                || account.handing_back.awaits_witnesses()
-                || account.directory.pressing_steps().any(disowns))
+        let is_unwitnessed = self.shared.changes.is_posting_to(account.keys_topic())
+            || account.handing_back.awaits_witnesses();
+        self.is_recovering() && is_unwitnessed
+            || account.directory.pressing_steps().any(disowns) && account.is_trusted()
     }
 
     pub(super) fn handle_endorsement(&mut self, host: &mut dyn Host, endorsement: Endorsement) {

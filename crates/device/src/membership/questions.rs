@@ -140,7 +140,7 @@ impl Membership {
         unread.is_empty()
             && is_named
             && self.unsent.is_empty()
-            && self.replacements.is_empty()
+            && (self.replacements.is_empty() || account.directory.is_voiding())
             && account.codes.unpublished.is_empty()
             && account.confirming.is_settled(&account.directory)
             && !self.is_recovery_in_doubt()

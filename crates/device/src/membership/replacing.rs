@@ -118,7 +118,7 @@ impl Membership {
             && asked.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user)).is_answered();
         // This attempt would hide one that must be voided, and could be lost in its turn.
         let account = &self.shared.account;
-        (is_listed && !account.confirming.is_voiding(&account.directory)).then_some(())?;
+        (is_listed && !account.directory.is_voiding()).then_some(())?;
         Some(self.check_took_over(&asked.handover.signer)?.and_then(|()| asked.finish(account)))
     }
 

@@ -365,6 +365,18 @@ fn a_key_works_after_the_only_device_was_lost_between_the_lock_and_the_decision(
 
 #[test]
 fn a_superseded_confirmation_that_an_earlier_release_left_unsent_is_refused() {
+    assert_old_confirmation_is_refused(|world, phone, key| _ = replaced(world, phone, &key));
+}
+
+#[test]
+fn a_voided_confirmation_that_an_earlier_release_left_unsent_is_refused() {
+    assert_old_confirmation_is_refused(|world, _, key| {
+        let found = world.add_device(Enrolment::Recover(key));
+        world.await_accounts(&[found]);
+    });
+}
+
+fn assert_old_confirmation_is_refused(meanwhile: fn(&mut World, Dev, RecoveryKey)) {
     let (mut world, laptop, _, key) = with_a_diary();
     let phone = linked(&mut world, laptop);
     replace(&mut world, laptop, &key).unwrap();
@@ -375,7 +387,7 @@ fn a_superseded_confirmation_that_an_earlier_release_left_unsent_is_refused() {
         let lock = records.iter().filter_map(Mail::in_record).find(|mail| matches!(mail, Mail::Passed(..)));
         lock.is_some_and(|lock| seen.replace(lock.revocation().cloned()).is_none())
     });
-    replaced(&mut world, phone, &key);
+    meanwhile(&mut world, phone, key);
     world.run_for(seconds(2));
 
     let first = first.take().unwrap();
@@ -603,4 +615,26 @@ fn a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member() {
     let found = world.add_device(Enrolment::Recover(old));
     world.run_for(seconds(10));
     assert!(resume_recovery(&mut world, found, &new).is_err());
+}
+
+#[test]
+fn neither_a_second_replacement_nor_a_restart_hides_a_void_that_lacks_a_fourth_relay() {
+    let (mut world, laptop, _, [old, _], change) = with_an_unsent_lock();
+    world.kill(relay(4));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Directory(listing)) = &mut packet.message {
+            listing.endorsements.retain(|by| by.relay != relay(3));
+        }
+        Fate::Deliver
+    });
+    let found = world.add_device(Enrolment::Recover(old.clone()));
+    world.run_for(seconds(10));
+    replace(&mut world, found, &old).unwrap();
+    for _ in 0..2 {
+        let is_synced = |world: &mut World| world.device(found).membership().is_account_settled();
+        assert!(!world.run_within(seconds(30), is_synced), "the late lock could still disown it");
+        world.restart(found);
+    }
+    world.stop_tampering();
+    assert!(assert_one_wins(&mut world, found, laptop, change));
 }

@@ -54,7 +54,7 @@ fn revocations_recovery_keys_and_new_users_are_published_again() {
 }
 
 #[test]
-fn an_unused_link_code_is_published_again() {
+fn a_link_code_that_was_used_unknown_to_its_maker_starts_no_second_device() {
     let mut world = World::new(1);
     let [ann] = world.add_users();
     world.settle();
@@ -62,12 +62,15 @@ fn an_unused_link_code_is_published_again() {
     let code = world.act(ann, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
     // The outbox would send it again until a third relay has it.
     world.run_for(seconds(3));
+    world.kill(ann);
+    let phone = world.add_device(Enrolment::Link(code.clone()));
+    world.await_accounts(&[phone]);
     restore(&mut world);
     world.start(ann);
     world.await_accounts(&[ann]);
-    let phone = world.add_device(Enrolment::Link(code));
-    world.await_accounts(&[phone]);
-    assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Active);
+    let second = world.add_device(Enrolment::Link(code));
+    world.run_for(seconds(10));
+    assert_ne!(world.device(second).membership().standing(), DeviceStanding::Active);
 }
 
 #[test]

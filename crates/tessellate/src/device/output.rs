@@ -1,7 +1,8 @@
 //! Results, on standard output.
 
 use std::fmt::Display;
-use std::io::{BufWriter, Write};
+use std::fs::OpenOptions;
+use std::io::{BufWriter, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::Context;
@@ -36,15 +37,34 @@ pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()
     Ok(output.flush()?)
 }
 
-/// To a file, or else to standard output. A failure leaves an earlier file whole.
+/// To a file, or else to standard output.
 pub fn bytes(content: &[u8], file: Option<&Path>) -> anyhow::Result<()> {
     match file {
-        Some(path) if path.is_file() => tessellate_node::files::replace(path, content),
-        Some(path) => {
-            std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
-        }
+        Some(path) => write_file(path, content).with_context(|| format!("cannot write {}", path.display())),
         None => Ok(std::io::stdout().write_all(content).and_then(|()| std::io::stdout().flush())?),
     }
+}
+
+/// Replaces a file in one step where that is possible, so that a failure leaves the earlier one whole.
+fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+    // These name a file that the caller has open, and would go on reading.
+    let is_handle =
+        ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|name| path.starts_with(name));
+    if path.is_file() && !is_handle {
+        OpenOptions::new().write(true).open(path)?;
+        let allows_no_draft = |error: &anyhow::Error| {
+            let kind = error.downcast_ref().map(std::io::Error::kind);
+            matches!(
+                kind,
+                Some(ErrorKind::PermissionDenied | ErrorKind::InvalidFilename | ErrorKind::ResourceBusy)
+            )
+        };
+        match tessellate_node::files::replace(path, content) {
+            Err(error) if allows_no_draft(&error) => {}
+            replaced => return replaced,
+        }
+    }
+    Ok(std::fs::write(path, content)?)
 }
 
 pub fn cell(value: &Value) -> String {

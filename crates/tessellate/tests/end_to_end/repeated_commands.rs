@@ -169,6 +169,15 @@ fn an_export_replaces_the_earlier_one_in_one_step() {
     alice.ok(&["board", "export", &group, "--yjs", "--output", file.to_str().unwrap()]);
     assert_eq!(std::io::read_to_string(earlier).unwrap(), "the earlier export");
     assert!(String::from_utf8_lossy(&std::fs::read(&file).unwrap()).contains("ship"));
+
+    // Neither of these can be replaced.
+    let long = relays.path(&"x".repeat(250));
+    for output in [long.to_str().unwrap(), "/dev/stdout"] {
+        let handle = std::fs::File::create(&long).and_then(|_| std::fs::File::open(&long)).unwrap();
+        let mut export = alice.command(&["board", "export", &group, "--yjs", "--output", output]);
+        assert!(export.stdout(handle.try_clone().unwrap()).status().unwrap().success());
+        assert!(handle.metadata().unwrap().len() > 0);
+    }
 }
 
 #[test]

@@ -52,7 +52,10 @@ impl KeysMail {
                     && directory.is_disowned(&revocation.signer)
             }
             // An earlier release has left it in an outbox, and only a refusal tells its device that it has lost.
-            Some(Mail::Confirmed(handover, _)) => directory.is_superseded(&handover),
+            Some(Mail::Confirmed(handover, _)) => {
+                directory.is_superseded(&handover)
+                    || directory.has_voided(&handover) && !directory.upholds(&handover)
+            }
             _ => false,
         };
         if self.records.iter().any(is_unwanted) {
