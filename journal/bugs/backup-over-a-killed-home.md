@@ -9,14 +9,15 @@
 **Fix.** The store already counts its syncs in the database's header. A log begins only when the database has all earlier writes, so its first count is at most one ahead of the database's. A log that is further ahead is deleted before SQLite sees it (`crates/sdk/src/storage/stray_log.rs`).
 If the file `synced` is ahead too, only the database was put back, and the store reports its missing writes as before.
 Our first version still ruined 1 of 15, whose process was killed before its first sync, so that the log had no count. A store's first write now includes it.
+A model tester then ruined 21 of 48 with a backup that was a single sync behind. A store that was written now advances its count by two as it closes.
 
 | Other way | What was wrong |
 |---|---|
 | Take an empty `synced` for a sign that no log is wanted | That file is never synced, so a power cut can leave it empty beside a log that holds saved work. |
 | Mark the database as closed | A crash in the last checkpoint could write the mark and not the rest. A safe order takes two more checkpoints for each command. |
 
-**Limit.** A backup from another copy of the device, which has synced as often as the killed one, is not noticed. Nor is one that is a single sync behind a log with no sync of its own, or a log that SQLite has begun again since the last sync. So the manual says to restore into an empty folder.
+**Limit.** A backup from another copy of the device, which has synced as often as the killed one, is not noticed. Nor is any backup beside a log that SQLite has begun again since the last sync. So the manual says to restore into an empty folder.
 
 **Tests.** `a_backup_that_is_copied_over_the_files_of_a_killed_process_opens_whole` and `the_log_of_a_killed_process_is_kept_whenever_it_began`, in `crates/sdk/src/storage/sqlite.rs`.
 
-**Cost.** One page in the log for each time that a store is opened and written. After a kill, the start of the log is read once more.
+**Cost.** Three pages in the log for each time that a store is opened and written. After a kill, the start of the log is read once more.

@@ -38,6 +38,13 @@ pub struct SqliteStorage {
     _lock: Lock,
 }
 
+impl Drop for SqliteStorage {
+    /// Leaves every backup from before these writes too far behind to pass for the database of a later log.
+    fn drop(&mut self) {
+        _ = (0..2).filter(|_| self.has_written).try_for_each(|_| self.advance_count().map(drop));
+    }
+}
+
 struct SyncCount(Arc<File>);
 
 impl Drop for SyncCount {
@@ -129,6 +136,15 @@ impl SqliteStorage {
         })
     }
 
+    /// By one in each commit, since SQLite may begin its log again after any.
+    fn advance_count(&self) -> rusqlite::Result<i32> {
+        let syncs = self.syncs.get().wrapping_add(1);
+        // The one number in the database's header that is free for an application.
+        self.database.pragma_update(None, "application_id", syncs)?;
+        self.syncs.set(syncs);
+        Ok(syncs)
+    }
+
     /// `query` selects the key and a second column.
     fn try_scan(&self, query: &str, prefix: &[u8]) -> rusqlite::Result<Vec<(Vec<u8>, Vec<u8>)>> {
         let mut select = self.database.prepare_cached(query)?;
@@ -189,12 +205,10 @@ impl Store for SqliteStorage {
 impl Storage for SqliteStorage {
     fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
         let (log, sync_count) = (self.log.clone(), self.sync_count.0.clone());
-        let syncs = self.syncs.get().wrapping_add(1);
-        // The one number in the database's header that is free for an application.
-        if let Err(error) = self.database.pragma_update(None, "application_id", syncs) {
-            return std::future::ready(Err(failed(error))).boxed();
-        }
-        self.syncs.set(syncs);
+        let syncs = match self.advance_count() {
+            Ok(syncs) => syncs,
+            Err(error) => return std::future::ready(Err(failed(error))).boxed(),
+        };
         // The count needs no sync of its own: an older one only notices less.
         let syncing = tokio::task::spawn_blocking(move || {
             log.sync_data().and_then(|()| sync_count.write_all_at(&syncs.to_le_bytes(), 0))
@@ -280,7 +294,6 @@ mod tests {
         drop(open_and_add(&home, 1, 10).await);
         copy_files(&home, &backup);
         drop(open_and_add(&home, 2, 50_000).await);
-        drop(open_and_add(&home, 3, 10).await);
         let mut running = SqliteStorage::open(&home).unwrap();
         running.write(batch(&[(b"a", Some(b"1"))])).unwrap();
         for _before_and_after_a_sync in 0..2 {
