@@ -289,8 +289,8 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device said late that it was cut off](bugs/cut-off-said-late.md)
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
 - [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
-- [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
-- [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
+- **Partly open:** [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
+- **Partly open:** [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
 - [An operator's vouch outlived its disk, and a group forked](bugs/vouch-outlives-its-disk.md)
 - [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
 - [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
@@ -341,7 +341,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Large epochs and Welcomes could overflow a trunk](bugs/epochs-overflow-a-trunk.md)
 - **Partly open:** [Editors wait when a majority comes to need starved nodes](bugs/starved-node-saves-slowly.md)
 - [Editors waited longer in each further cut](bugs/a-second-cut-stalls-editors.md)
-- [Once the relays' lines were full, they stayed full](bugs/full-lines-stay-full.md)
+- **Partly open:** [Once the relays' lines were full, they stayed full](bugs/full-lines-stay-full.md)
 - [A starved node was never level while boards were in use](bugs/starved-node-never-level.md)
 - [A wiped node and an empty heir filled each other in](bugs/wiped-node-fills-heir.md)
 - [Full relays that had rebooted blocked every revocation](bugs/full-relays-never-end-a-repair.md)
@@ -387,6 +387,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
+- **Open:** [A full group refuses a removal, and three more scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
 - **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)

@@ -5,24 +5,24 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 
 | | Entry | State |
 |---|---|---|
-| 1 | Devices end a run without saved edits | [The lab miscounted](bugs/lab-counts-only-events.md). Two runs of its seed since were void, so that is unconfirmed. |
+| 1 | Devices end a run without saved edits | [The lab miscounted](bugs/lab-counts-only-events.md). One valid run of its seed since, on a quiet machine, had no violation. |
 | 2, 3 | Moves destroy a shard, and `--wait` passes too soon | [Fixed](bugs/ops-k2-three-moves.md) |
 | 4 | Two users confirm a wrong snapshot | [Open](bugs/wrong-snapshot-destroys-history.md) |
 | 5 | Work is not sent again after a restore of all five | [Fixed](bugs/ops-k5-restore-all-five.md), but for what only viewers hold |
 | 6 | Both signers lose an edit | A writer that has read it hands it in, and for a viewer that is [open](bugs/viewer-cannot-hand-in-an-edit.md). Without any reader it cannot hold. |
 | 7 | Damage to a device's store | [Fixed](bugs/client-k7-damaged-key.md), but for damage that leaves no trace |
-| 8 | Two replacements of the recovery key | [Fixed](bugs/member-k8-two-replacements.md), also with a liar. A backup that finishes a refused one is open. |
+| 8 | Two replacements of the recovery key | [Fixed](bugs/member-k8-two-replacements.md), also with a liar, and for [a late lock or a backup](bugs/late-lock-throws-out-recovered-device.md) that finishes a refused one. |
 | 9 | A device loses an edit that it has shown | [Fixed](bugs/client-node-kill-loses-shown.md) for a killed process, and [open](bugs/power-cut-takes-a-shown-edit.md) for a power cut or a killed browser |
 | 10 | Durability under real disk faults | A gap in the evidence. Tests of damage since found and fixed [a fork](bugs/core-flipped-bit-forks-group.md) and [failed repairs](bugs/reports-damage-not-repaired.md), and `audit/syncs.py` holds. No real disk has lost power, and no test makes the kernel lose a page. |
 | 11 to 14 | "Synced" without a saved edit | [Fixed](bugs/member-k12-synced-without-edit.md) where four sound relays answer |
 | 15 | A removed writer's edit appears minutes later | [Not reproduced](bugs/pending-edit-appears-at-a-second-removal.md) |
 | 16 | Older wrong answers without a proved cause | Not reproduced. The 2,000 differential histories have not been repeated. |
-| 17, 18, 23 | Overload does not end | [Fixed](bugs/full-lines-stay-full.md) for full lines, on real processes. 23 has not been run there. |
+| 17, 18, 23 | Overload does not end | [Fixed](bugs/full-lines-stay-full.md) for full trunks, on real processes. A very large overload, or one of the devices' lines alone, clears slowly, which is open. 23 has not been run there. |
 | 19 | Single commands never trim | [Fixed](bugs/data-orphan-snapshots.md) |
 | 20 | A member stops changes by proposing twice | [Fixed](bugs/member-proposes-twice.md) |
 | 21 | One relay fills the others | [Open](bugs/one-relay-fills-the-others.md) for disks, and fixed for memory, quotas and the reserve |
 | 22 | Crafted Yjs updates | [Fixed](bugs/merge-k22-text-in-array-hangs.md) for crashes, and for [the order of items](bugs/crafted-orders.md). One hang is open. |
-| 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open. |
+| 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open, and so is [a removal that a full group refuses](bugs/scripts-that-fail-in-two-epochs.md). |
 | 25 | Unbounded growth | Partly fixed. Directories and inboxes are [open](bugs/directories-only-grow.md). |
 | 26 | Smaller hangs | [See below](#the-smaller-hangs) |
 | 27 | A removed device reads at a heal | [Fixed](bugs/removal-meets-a-heal.md) in scripts, in loads on real processes, and in three of the [rig's heals](rig-beside-other-work.md). |
@@ -30,7 +30,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 30 | A revoked device gets a seat in a race | [Fixed](bugs/liar-seats-a-revoked-device.md) for a liar with a colluder. The race itself, and a liar beside two relays that have not heard, cannot hold. |
 | 31 | A thief's seat from before the upgrade | [Fixed](bugs/restart-in-migration-leaves-a-thiefs-seat.md) |
 | 32 | One lying relay forks a group | [Fixed](bugs/one-liar-can-fork-a-group.md) for a colluding member. The rest cannot hold. |
-| 33 | The federation's keys | [Two cannot hold](bugs/weak-points-of-the-federations-keys.md), and the key for tokens is open. |
+| 33 | The federation's keys | [Two cannot hold](bugs/weak-points-of-the-federations-keys.md). The key for tokens is open, and so is some [evidence under retired keys](bugs/retired-keys-still-sign.md). |
 | 34 | A thief's powers | Its refused revocation no longer wins in a group. It can no longer keep a recovered device waiting by spending the allowance. The rest cannot hold. |
 | 35, 36 | Links, and delays by one member or relay | [Open](bugs/limits-of-seats-and-links.md) for members. A relay can no longer hide closed boards. |
 | 37 | Admission and clocks | Tokens that name no user are [open](bugs/one-token-admits-any-number.md). A lone node's date cannot hold. There has still been no outside audit. |
@@ -39,10 +39,10 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 42 | A key rotation stalls editors | The node is out for 0.85 s in place of 2.5. The stall itself was not reproduced. |
 | 44 | Four full disks | [Fixed](bugs/four-full-disks-hide-edits.md) in the simulator |
 | 46 | A slow committer | [One case is fixed](bugs/change-waits-at-a-second-relay.md). The others did not show in 14,000 [fresh seeds](checks-that-were-loosened.md), which is too few to rule them out. |
-| 47 | A lone reboot | [Open](bugs/lone-reboot-passes-no-edits.md) |
+| 47 | A lone reboot | [Cannot hold](bugs/lone-reboot-passes-no-edits.md) without hardware that counts boots |
 | 48 | Four relays for a change after a reboot | Cannot hold |
 | 49 | Exceptions to "nobody else online" | A removed writer's edits with two relays in reach cannot hold, and nor can a copy that its twin has left behind without a majority. The promise does not cover a single relay. |
-| 50 | Changes without an outcome | [Fixed](bugs/takeover-rejects-change-that-happens.md) for tabs and for a race for a link code. A [long absence](bugs/outcome-unknown-after-long-absence.md) and a new group that is refused are open. |
+| 50 | Changes without an outcome | [Fixed](bugs/takeover-rejects-change-that-happens.md) for tabs, for a race for a link code, and for [a new group that was refused](bugs/member-create-with-stale-directory.md). A [long absence](bugs/outcome-unknown-after-long-absence.md) is open. |
 | 51 | Slow links, and going home | Missed targets of speed, which the [performance page](../docs/performance.md#other-figures) lists. Scripts such as `a_crowd_goes_home_a_few_at_a_time` pass, and the storm has not been run again. |
 | 52 | Untested steps and platforms | A gap in the evidence. The systemd lines and Safari are still untested. |
 

@@ -10,7 +10,7 @@ A model listed 16 places in which the documents of 0.4.0 contradict each other. 
 | 4 | No fault costs a right answer, yet devices lacked saved edits. | [The lab miscounted](bugs/lab-counts-only-events.md). The guarantees now call any broken promise a bug, and point to the known issues. |
 | 5 | "Synced" had three meanings. | It [covers every saved edit](bugs/member-k12-synced-without-edit.md), and the other pages link to that definition. A provider asks when it connects. |
 | 6 | The README left two conditions out of "saved". | It has both. |
-| 7 | Edits go on without a majority, but not after a lone reboot. | That is a [known issue](bugs/lone-reboot-passes-no-edits.md). |
+| 7 | Edits go on without a majority, but not after a lone reboot. | That [cannot hold](bugs/lone-reboot-passes-no-edits.md). |
 | 8 | Stalls were given as 2 to 4, 3, 4 to 8, 15 and 92 s. | The limit is 3 s, and each longer figure is a known issue with its conditions. |
 | 9 | A change ends exactly once, or has an unknown outcome, or rejects and still happens. | The last is [fixed](bugs/takeover-rejects-change-that-happens.md). The unknown outcome is [open](bugs/outcome-unknown-after-long-absence.md), and the sentence that promises an outcome now says so. |
 | 10 | Exit code 0 means up to date, but `board export` asks no relay. Code 1 is also used for a partial `group add`. | The table of codes names both. The export must work offline, and a script must learn that some user was left out, so the program was right. |

@@ -8,18 +8,19 @@ A row whose reason is a cost or a choice is a bug.
 | Row | What was wrong with its reason |
 |---|---|
 | [A power cut after showing an edit](bugs/power-cut-takes-a-shown-edit.md) | Waiting for the disk is a cost. |
-| [A lone reboot](bugs/lone-reboot-passes-no-edits.md) | The relay cannot tell, but neither can one that is cut off, and that one serves. |
+| [Retired keys](bugs/retired-keys-still-sign.md) | A relay that rotates could say what its old key had signed. The row stays for a relay that was lost with its disk. |
 | [A token that names no user](bugs/one-token-admits-any-number.md) | Relays could count by token. |
 | [A wrong snapshot](bugs/wrong-snapshot-destroys-history.md) | Spoiling a board cannot be prevented, but it could be undone. |
 | [Both signers lose an edit](bugs/viewer-cannot-hand-in-an-edit.md) that a viewer has read | A copy is left. The row stays for an edit that nobody has. |
 
-None was fixed. Three need a new feature, one would bring back a leak, and one would change the path of every edit.
+None was fixed. Four need a new feature, and one would change the path of every edit.
 
 ## Added
 
 | Row | Why it is a proof |
 |---|---|
 | Changes need a fourth relay after a reboot | Relays A, B and C choose a value. A and B go down, and C reboots on an old disk. C, D and E then look just as they would after a plain reboot with nothing chosen. Only hardware that counts boots could tell, and we do not assume any. |
+| [A lone reboot](bugs/lone-reboot-passes-no-edits.md) | It was a known issue at first, since a relay that is cut off serves too. But that one has forgotten nothing, and a node on an old disk must catch up before it answers. A second model reviewer accepted that, on the same premise about hardware. |
 | A removed writer's edit with two relays in reach | One relay's word that it held the edit in time is what a liar would say of a later one. |
 | An attachment that nobody has made | Its id looks like that of one whose author is offline. |
 

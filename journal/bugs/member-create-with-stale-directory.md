@@ -37,11 +37,11 @@ Letting relays certify an epoch 0 that seats a replaced key would cost nothing. 
 The cost is a lookup and a second epoch for a lone user's group, and its first edits wait for them.
 
 A first attempt was dropped because six scripts failed once every group took a second epoch, which moves all their timing. Three of them pass now, two because a bug in snapshots was fixed. The simulator's `group_of` now uses `create_group_with`,
-so those scripts run exactly as before, and `create_group` has the scripts and seeds that call it by name. With `group_of` on `create_group`, these four failed:
+so those scripts run exactly as before, and `create_group` has the scripts and seeds that call it by name. With `group_of` on `create_group`, these four failed, and are [open](scripts-that-fail-in-two-epochs.md):
 
 | Script | How |
 |---|---|
-| `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | A keystroke took 323 ms longer, at 64 kbit/s. |
+| `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | The device dialled a relay during an upload at 64 kbit/s. |
 | `editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` | An editor waited 3.2 s, against 3. |
 | `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices` | It made 9 epochs in 200 s, against at least 10. |
 | `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment` | The removal was never saved, which is a bug of its own. |

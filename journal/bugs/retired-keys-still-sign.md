@@ -1,6 +1,6 @@
 # A relay's retired key still counted for new statements
 
-**Found by** a model's review, by reading. Two cases remain, which [no design can close](../../docs/guarantees.md#what-cannot-hold). Only scripts have shown it.
+**Found by** a model's review, by reading. Two cases are still [open](../../README.md#known-issues). Only scripts have shown it.
 
 **How it shows.** A lying relay that has another's retired key made a certificate from one honest vote. A member with three retired keys could carry relays an epoch that none had voted for. And with one such key, a liar makes a removed writer's late edit count.
 
@@ -21,12 +21,20 @@ It also ignores a true fork from before the rotation, on the side that has gone 
 
 **Cost.** A rotated relay recovers as after a reboot, so it votes again only with three peers in reach. With two relays down, rotating a third stops changes until one is back.
 
-**What is left.** A signature has no date. Each remaining attack has an honest twin that must succeed, and each twin has a test.
+**What is left.** A signature has no date. In this design, each remaining attack has an honest twin that must succeed.
 
 | The attack | Its twin |
 |---|---|
 | A liar with one retired key makes a late edit count. | Two relays save an edit behind a cut. One is lost and replaced, and the other returns after the removal. |
 | Three keys certify an epoch in a group that has had none since the rotation. | A device hands that epoch to two relays that were cut off, or to all five after a restore. |
+
+We took that for a proof, and listed both under what cannot hold. A model reviewer moved them back, since the twins cover less than the attacks do.
+
+- The first twin needs a relay that has lost its disk. One that only rotates could say under its new key what it had signed with the old, and nothing else would count. Only the lost relay's case [cannot hold](../../docs/guarantees.md#what-cannot-hold).
+- A restore of all five is no tolerated fault, and could take an operator's word. In the test all five are up on sound disks, and three of them know that they never cast those votes.
+  A rotation could likewise end only once the new key has signed for each group's last vote, so that relays which were cut off can check an epoch.
+
+Neither was built. Both need a new kind of statement, and a pass over all that a relay holds at each rotation.
 
 These would narrow the attacks without closing them, and were not built:
 
@@ -38,4 +46,5 @@ These would narrow the attacks without closing them, and were not built:
 | Have devices ask two current relays about a certificate with a retired key | It adds a round of witnesses to every start in an idle group, and a device with one relay in reach must go on anyway. |
 | Take such an epoch back only at a relay that has rebooted | Every relay has, sooner or later. |
 
-**Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `crates/sim/tests/narrow_races.rs` has the first attack, which is expected to succeed, beside its twin.
+**Tests.** `retired_keys.rs` in `crates/relay/tests/epochs` and `crates/sim/tests/membership`. `a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count` and `three_retired_keys_bring_no_epoch_to_a_group_that_has_had_none_since` are expected to fail.
+The first twin is in `crates/sim/tests/narrow_races.rs`.

@@ -29,4 +29,4 @@ Counting a relay as silent whose last write took most of the 4 s was not tried. 
 
 **Cost.** A relay that withholds a sync's fourth witness is left after 8 s in place of 5.5, and one that sits on a proposal after about 8 s in place of 7. A committer that goes silent while a fourth promise is missing is replaced up to 8 s later.
 
-**Tests.** `crates/sim/tests/membership/slow_voters.rs`.
+**Tests.** `crates/sim/tests/membership/slow_voters.rs`. Five slow disks are a known issue, and `a_committer_keeps_its_turn_while_all_five_disks_are_slow` is expected to fail.

@@ -37,7 +37,7 @@ fn one_relays_fence_does_not_keep_a_removed_device_writing() {
     assert_eq!(world.board(ann, group).get("late"), None);
 }
 
-/// Beyond the bounds: a signature has no date, so a retired key counts as a second liar. The next test is why.
+/// An open bug. A signature that lasts has no date, so a retired key counts as a second liar.
 #[test]
 #[should_panic(expected = "the late edit counts")]
 fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {

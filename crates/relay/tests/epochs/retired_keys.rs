@@ -77,13 +77,14 @@ fn a_member_with_three_retired_keys_cannot_bring_relays_an_epoch() {
     assert_eq!(world.epoch_at(node(0)), Some(1), "the forged epoch was taken");
 }
 
-/// No relay can tell these from votes that were cast before the rotations, and lost in a restore of all five.
+/// An open bug. After a restore of all five, an honest device hands back epochs that look the same.
 #[test]
-fn a_group_that_has_had_no_epoch_since_the_rotations_takes_one_back() {
+#[should_panic(expected = "the forged epoch was taken")]
+fn three_retired_keys_bring_no_epoch_to_a_group_that_has_had_none_since() {
     let mut world = World::new(41, 5);
     let retired = [0, 1, 2].map(|seat| rotate(&mut world, seat));
-    let lost = forge(&mut world, &retired);
-    world.request(0, EpochRequest::Carry(vec![lost]));
+    let forged = forge(&mut world, &retired);
+    world.request(0, EpochRequest::Carry(vec![forged]));
     world.run_for(ms(100));
-    assert_eq!(world.epoch_at(node(0)), Some(1));
+    assert_eq!(world.epoch_at(node(0)), Some(0), "the forged epoch was taken");
 }

@@ -15,9 +15,13 @@ use crate::checks::{MAP, PLAINTEXT, TEXT, read_map};
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
     pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
-        let (group, created) = self.found(admin, |core| {
-            core.with_membership(|groups, host| groups.create_group_with(host, PLAINTEXT, &[]))
-        });
+        let (group, created) = if self.founds_in_two_epochs {
+            self.create_group(admin)
+        } else {
+            self.found(admin, |core| {
+                core.with_membership(|groups, host| groups.create_group_with(host, PLAINTEXT, &[]))
+            })
+        };
         self.await_outcome(admin, created).expect("the group is created");
         if !editors.is_empty() {
             let users = editors.iter().map(|editor| self.user(*editor)).collect();

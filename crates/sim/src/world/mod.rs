@@ -43,6 +43,7 @@ use self::sockets::{Direction, Socket};
 use crate::checks::Checks;
 
 pub struct World {
+    founds_in_two_epochs: bool,
     pub(crate) rng: Rng,
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
@@ -77,6 +78,8 @@ pub struct Setup {
     pub gateways: [usize; RELAYS],
     pub limits: Limits,
     pub is_tracing: bool,
+    /// Whether `group_of` calls `create_group`, and not `create_group_with`.
+    pub founds_in_two_epochs: bool,
 }
 
 /// Something due at a machine. Those with a `life` are void once that process has ended.
@@ -122,7 +125,14 @@ pub fn ms(milliseconds: u64) -> Duration {
 impl Setup {
     pub fn new(seed: u64) -> Setup {
         let is_tracing = std::env::var_os("TESSELLATE_SIM_TRACE").is_some();
-        Setup { seed, owners: [1; RELAYS], gateways: [0; RELAYS], limits: Limits::default(), is_tracing }
+        Setup {
+            seed,
+            owners: [1; RELAYS],
+            gateways: [0; RELAYS],
+            limits: Limits::default(),
+            is_tracing,
+            founds_in_two_epochs: false,
+        }
     }
 }
 
@@ -179,6 +189,7 @@ impl World {
             network: Network::default(),
             shared_lines: [None; RELAYS],
             is_tracing: setup.is_tracing,
+            founds_in_two_epochs: setup.founds_in_two_epochs,
             history: DefaultHasher::new(),
         };
         world.nodes().into_iter().for_each(|node| world.start_node(node));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay, time_for};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay, time_for};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Part, Then};
 use tessellate_wire::{BlobId, GroupId, Time, encode};
@@ -36,7 +36,11 @@ impl Scene {
     }
 
     fn new(kbit_s: u64, seat: usize) -> Scene {
-        let mut world = World::new(kbit_s);
+        Scene::with(Setup::new(kbit_s), kbit_s, seat)
+    }
+
+    fn with(setup: Setup, kbit_s: u64, seat: usize) -> Scene {
+        let mut world = World::with(setup);
         let ([ann, bob], small) = team(&mut world);
         let large = world.group_of(ann, &[bob]);
         move_to(&mut world, ann, relay(seat));
@@ -349,9 +353,20 @@ fn on_a_fast_link_a_page_takes_one_round_trip() {
 /// A backlog's last record is of any size, and must not come back in full.
 #[test]
 fn steady_typing_beside_an_upload_of_any_size_keeps_its_allowance() {
+    assert_steady_typing_keeps_its_allowance(false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "dials: 1")]
+fn an_upload_to_a_group_that_was_founded_in_two_epochs_dials_no_other_relay() {
+    assert_steady_typing_keeps_its_allowance(true);
+}
+
+fn assert_steady_typing_keeps_its_allowance(founds_in_two_epochs: bool) {
     for bytes in (100_000..200_000).step_by(8_000) {
         for is_backlog in [false, true] {
-            let mut scene = Scene::new(64, 0);
+            let mut scene = Scene::with(Setup { founds_in_two_epochs, ..Setup::new(64) }, 64, 0);
             let Scene { ann, large, .. } = scene;
             (scene.bytes, scene.typing_pause) = (bytes, ms(500));
             if is_backlog {

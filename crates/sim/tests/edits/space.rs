@@ -179,7 +179,21 @@ fn a_snapshot_whose_upload_outlasts_a_restart_gets_its_notice() {
 
 #[test]
 fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
-    let mut world = with_quota(1 << 20);
+    assert_a_removal_makes_room(with_quota(1 << 20));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the removal is not saved")]
+fn a_full_group_always_saves_the_removal_of_an_attachment() {
+    for seed in 1..9 {
+        let mut setup = Setup { founds_in_two_epochs: true, ..Setup::new(seed) };
+        (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (1 << 20, 2);
+        assert_a_removal_makes_room(World::with(setup));
+    }
+}
+
+fn assert_a_removal_makes_room(mut world: World) {
     let ([ann, bob], group) = team(&mut world);
     let blob = attach(&mut world, bob, group, 900_000);
     let refused = fill(&mut world, ann, group);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_sim::{Message, World, relay};
+use tessellate_sim::{Message, Setup, World, relay};
 use tessellate_wire::Rng;
 use tessellate_wire::peer::PeerMessage;
 
@@ -15,7 +15,11 @@ const SHARE: f64 = 0.002;
 
 /// Also returns the relays' seats, the starved ones first.
 fn office_with_starved(relays: usize, seed: u64) -> (Office, [usize; 5]) {
-    let (mut office, mut seats) = (Office::new(seed), ALL);
+    starve_some(Office::new(seed), relays, seed)
+}
+
+fn starve_some(mut office: Office, relays: usize, seed: u64) -> (Office, [usize; 5]) {
+    let mut seats = ALL;
     seats.shuffle(&mut Rng::seed_from_u64(seed));
     office.strike(|world, seat| world.starve(seat, SHARE), &seats[..relays]);
     office.longest_stall(5);
@@ -31,8 +35,20 @@ fn median_of<const RUNS: usize>(stall_in: impl Fn(u64) -> Duration) -> Duration 
 
 #[test]
 fn editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk() {
+    assert_editors_carry_on_through_restarts(false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_of_a_group_that_was_founded_in_two_epochs_carry_on_through_such_restarts() {
+    assert_editors_carry_on_through_restarts(true);
+}
+
+fn assert_editors_carry_on_through_restarts(founds_in_two_epochs: bool) {
     let stall = median_of::<3>(|seed| {
-        let (mut office, seats) = office_with_starved(3, seed);
+        let office = Office::with(Setup { founds_in_two_epochs, ..Setup::new(seed) });
+        let (mut office, seats) = starve_some(office, 3, seed);
         let stalls = seats.map(|seat| {
             office.strike(World::restart, &[seat]);
             office.longest_stall(4)

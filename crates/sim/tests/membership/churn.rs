@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, Enrolment, Identity, Role};
 use tessellate_group::{Action, KeyPackage};
-use tessellate_sim::{Dev, World, ms};
+use tessellate_sim::{Dev, Setup, World, ms};
 use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::{GroupId, Rng, SecretKey};
 
@@ -12,7 +12,10 @@ use crate::seats::{identity, submit};
 use crate::support::{Membership, seconds};
 
 fn with_a_viewer() -> (World, [Dev; 2], GroupId) {
-    let mut world = World::new(1);
+    add_a_viewer(World::new(1))
+}
+
+fn add_a_viewer(mut world: World) -> (World, [Dev; 2], GroupId) {
     let [ann, eve] = world.add_users();
     let group = world.group_of(ann, &[eve]);
     world.commit(ann, group, Change::SetRole { user: world.user(eve), role: Role::Viewer });
@@ -21,7 +24,23 @@ fn with_a_viewer() -> (World, [Dev; 2], GroupId) {
 
 #[test]
 fn a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices() {
-    let (mut world, [ann, eve], group) = with_a_viewer();
+    assert_a_viewer_gets_its_allowance(World::new(1));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it made")]
+fn a_viewer_gets_its_whole_allowance_in_a_group_that_was_founded_in_two_epochs() {
+    for seed in 1..9 {
+        assert_a_viewer_gets_its_allowance(World::with(Setup {
+            founds_in_two_epochs: true,
+            ..Setup::new(seed)
+        }));
+    }
+}
+
+fn assert_a_viewer_gets_its_allowance(world: World) {
+    let (mut world, [ann, eve], group) = add_a_viewer(world);
     let phone = world.link_device(eve);
     world.run_until("it is seated", |world| world.is_member(phone, group));
     let first = world.epoch(ann, group);
@@ -33,7 +52,7 @@ fn a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices(
     world.run_for(seconds(200));
     let steady = world.epoch(ann, group) - burst;
     println!("{} epochs in 100 s, and {steady} in the next 200 s", burst - first);
-    assert!((30..=70).contains(&(burst - first)) && (10..=21).contains(&steady));
+    assert!((30..=70).contains(&(burst - first)) && (10..=21).contains(&steady), "it made {steady}");
 }
 
 #[test]

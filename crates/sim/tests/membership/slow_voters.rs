@@ -79,3 +79,22 @@ fn a_board_is_synced_although_that_relay_is_its_fourth_witness() {
         }
     }
 }
+
+/// A known issue: committers lose their turns until the relays' patience has doubled.
+#[test]
+#[should_panic(expected = "it took")]
+fn a_committer_keeps_its_turn_while_all_five_disks_are_slow() {
+    let mut world = World::new(40);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    (0..5).for_each(|seat| world.slow_disk(relay(seat), ms(3000)));
+    world.run_for(seconds(5));
+    for title in 0..8 {
+        world.restart(ann);
+        let began = world.now();
+        world.commit(ann, group, Change::SetTitle { title: title.to_string() });
+        // Three writes, each behind one that is under way, take 18 s.
+        assert!(world.now() - began < seconds(20), "it took {:?}", world.now() - began);
+        world.run_for(ms(title * 430));
+    }
+}
