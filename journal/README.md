@@ -384,6 +384,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)
 - [Trimming stopped for good](bugs/trimming-stops.md)
+- [A call for a made-up attachment never ends](bugs/made-up-attachment-is-awaited.md) (open)
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)

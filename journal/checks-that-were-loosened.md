@@ -52,13 +52,13 @@ These were read, and not run again.
 | No bound on viewers at a gateway that is short of time | `overload.rs` holds a starved node's own viewer to 1 s. |
 | No test of a stalled thread that writes to sockets, or of floods on real trunks | Still a gap. `crates/node/tests/trunks.rs` has a long turn and a backlog, and the rest is tested only on cores. |
 
-## Doubts that remain
+## Doubts about what cannot hold
 
-A second model reviewed the rows of "What cannot hold", and found that these reasons do not cover their whole row.
+A second model reviewed the rows of "What cannot hold", and found that four reasons did not cover their whole row. A third settled them.
 
-| Row | What a better design might do |
-|---|---|
-| One signer has lost its disk, and the other passes the edit on late. | The wiped relay could say that it was filled in without the fifth, and the sync could wait for that one. The reason holds for a liar. |
-| An attachment that nobody has made | An id with its author's signature would show that it is made up. |
-| A revocation that two relays hear late | A new group's seats could wait as long as an old group's do. |
-| A thief spends the allowance, and a newly linked device waits. | Allowances could be for each device. |
+| Row | What a better design might do | Outcome |
+|---|---|---|
+| One signer has lost its disk, and the other passes the edit on late. | The wiped relay could say that it was filled in without the fifth, and the sync could wait for that one. | It stands. A relay must be repairable while another is down, and that one may then come back as the only liar. It would name a record that does not exist and never finish filling the other, and so stop every sync. The row now says so. |
+| An attachment that nobody has made | An id with its author's signature would show that it is made up. | It is a [known issue](bugs/made-up-attachment-is-awaited.md), which needs a new feature. The row keeps only an author that never uploads. |
+| A revocation that two relays hear late | A new group's seats could wait as long as an old group's do. | [Fixed](bugs/liar-seats-a-revoked-device.md#a-new-group). |
+| A thief spends the allowance, and a newly linked device waits. | Allowances could be for each device. | It stands. A thief links devices just as the user does. Either their allowances have a total, which the thief can spend, or any member can flood a group by linking more. The row now says so. |

@@ -23,3 +23,14 @@ A relay that cannot check must not stop a group while another is down. So one wh
 
 **Tests.** In `crates/sim/tests/membership/seats.rs`: `two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat` and `a_liar_that_claims_a_vote_for_a_members_proposal_gives_an_outcast_no_seat`.
 Two early versions of the second proved nothing: one took any new epoch for the seat, and in the other a relay dropped the claim for an incomplete value. `choose_unseen` in `crates/relay/tests/epochs/recovering.rs` kept two relays from voting by hiding the value, and now hides the assents and restarts them. A model tester noticed that without the restart they kept the value.
+
+## A new group
+
+A first epoch has no assents, and three relays that agreed were still enough for it. The guarantees listed that as beyond any design, until a reviewer doubted it. In the script, two relays that had missed a revocation and a liar let the thief found a group.
+
+A relay now votes for a first epoch only if a fourth holds no such revocation either. So a relay's verdict says whether it holds one, or only lacks a record. Three will do if the other two are out of touch, or have given no verdict for 4 s.
+Counting every objection would have needed no change to that message, but two relays that only lack a new user's records would then have stopped that user's groups.
+
+**Cost.** Creating a group waits for the fourth verdict, as every later change does for the fourth assent. It waits 4 s if two relays are in touch and give none, and for as long as one lies while another is down.
+
+**Tests.** `two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat_in_a_new_group` and `a_new_group_waits_only_so_long_for_a_fourth_relays_check`.

@@ -15,15 +15,17 @@ use tessellate_wire::{Hash, NodeId, RelayId, Time, UserId};
 
 use super::Host;
 use super::busy::Group;
-use super::timers::OWN_CHECK_WITHIN;
+use super::timers::{LONG_SILENCE, OWN_CHECK_WITHIN};
 
 #[derive(Default)]
 pub struct Clearance {
     own: Option<OwnCheck>,
     /// The end of this relay's last check of a value.
     own_finding: Option<(Hash, Finding)>,
-    /// Each relay's latest word: a value, and whether its directories agree with it.
-    verdicts: [Option<(Hash, bool)>; RELAYS],
+    /// Each relay's latest word: a value, and what its directories say to it.
+    verdicts: [Option<(Hash, Finding)>; RELAYS],
+    /// When three relays had agreed with the first epoch.
+    agreed_at: Option<Time>,
     /// For the node to pass to the directories' owners.
     pub questions: Vec<(DirectoryCheck, Vec<Assumption>)>,
 }
@@ -43,8 +45,12 @@ impl Clearance {
         self.own.iter_mut().for_each(|own| own.is_outdated = true);
     }
 
-    pub fn note_verdict(&mut self, relay: RelayId, value: Hash, agrees: bool) {
-        self.verdicts[relay.index()] = Some((value, agrees));
+    pub fn note_verdict(&mut self, relay: RelayId, value: Hash, finding: Finding) {
+        self.verdicts[relay.index()] = Some((value, finding));
+    }
+
+    fn verdict(&self, relay: RelayId, value: Hash) -> Option<Finding> {
+        self.verdicts[relay.index()].filter(|(checked, _)| *checked == value).map(|(_, finding)| finding)
     }
 }
 
@@ -70,27 +76,42 @@ impl<H: Host> Group<'_, H> {
             return true;
         }
         self.start_check(choice.value);
-        let is_agreed = self.is_agreed(choice);
-        if !is_agreed {
+        let is_cleared = self.is_agreed(choice) && self.has_fourth_word(choice);
+        if !is_cleared {
             self.tell_if_doubted(choice.value, from);
         }
-        is_agreed
+        is_cleared
+    }
+
+    /// The three that agree may be a liar and two that have missed a revocation. So a fourth must hold none either,
+    /// unless both others are silent.
+    fn has_fourth_word(&mut self, choice: &Choice) -> bool {
+        let mut others = RelayId::ALL.into_iter().filter(|relay| !self.agrees(*relay, choice));
+        let (Some(one), Some(other)) = (others.next(), others.next()) else { return true };
+        let verdicts = [one, other].map(|relay| self.clearance.verdict(relay, choice.value));
+        if verdicts != [None; 2] {
+            return verdicts.contains(&Some(Finding::Disagrees));
+        }
+        let (in_touch, since) =
+            (self.host.relays_in_touch(self.id), *self.busy.clearance.agreed_at.get_or_insert(self.now));
+        !(in_touch.contains(one) || in_touch.contains(other)) || self.is_due(since + LONG_SILENCE)
     }
 
     /// One other relay alone may be lying.
     pub fn is_doubted(&self, value: Hash) -> bool {
         let me = self.host.id().relay;
-        let objects = |relay: &RelayId| self.clearance.verdicts[relay.index()] == Some((value, false));
+        let objects = |relay: &RelayId| self.clearance.verdict(*relay, value) > Some(Finding::Agrees);
         objects(&me) || me.others().filter(objects).count() > 1
     }
 
     fn is_agreed(&self, choice: &Choice) -> bool {
-        let agrees = |relay: &RelayId| {
-            self.clearance.verdicts[relay.index()] == Some((choice.value, true))
-                || self.assents.to(*choice).any(|assent| assent.relay == *relay)
-                || self.learner.tally.has_vote(*relay, choice)
-        };
-        RelayId::ALL.into_iter().filter(agrees).count() >= MAJORITY
+        RelayId::ALL.into_iter().filter(|relay| self.agrees(*relay, choice)).count() >= MAJORITY
+    }
+
+    fn agrees(&self, relay: RelayId, choice: &Choice) -> bool {
+        self.clearance.verdict(relay, choice.value) == Some(Finding::Agrees)
+            || self.assents.to(*choice).any(|assent| assent.relay == relay)
+            || self.learner.tally.has_vote(relay, choice)
     }
 
     pub fn handle_directory_answer(&mut self, check: DirectoryCheck, finding: Finding) {
@@ -99,20 +120,17 @@ impl<H: Host> Group<'_, H> {
         if !own.unanswered.remove(&check.user) {
             return;
         }
-        let had_agreed = own.worst == Finding::Agrees;
+        let is_worse = finding > own.worst;
         own.worst = own.worst.max(finding);
-        let (value, agrees, is_final) = (
-            own.value,
-            own.worst == Finding::Agrees,
-            own.unanswered.is_empty() || own.worst == Finding::Revoked,
-        );
+        let (value, finding, is_final) =
+            (own.value, own.worst, own.unanswered.is_empty() || own.worst == Finding::Revoked);
         if is_final {
             own.unanswered.clear();
             clearance.own_finding = Some((value, own.worst));
         }
-        if had_agreed && (is_final || !agrees) {
-            clearance.note_verdict(self.host.id().relay, value, agrees);
-            self.tell_peers(&EpochPeerMessage::Checked { group: self.id, value, agrees });
+        if is_worse || (is_final && finding == Finding::Agrees) {
+            clearance.note_verdict(self.host.id().relay, value, finding);
+            self.tell_peers(&EpochPeerMessage::Checked { group: self.id, value, finding });
         }
     }
 

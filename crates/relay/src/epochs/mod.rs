@@ -241,8 +241,8 @@ impl Epochs {
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))
             }
-            Message::Checked { group, value, agrees } => {
-                self.visit(host, group, |group| group.clearance.note_verdict(from.relay, value, agrees))
+            Message::Checked { group, value, finding } => {
+                self.visit(host, group, |group| group.clearance.note_verdict(from.relay, value, finding))
             }
             Message::Holds { group, epoch, value, hears } => {
                 if from != host.id() {

@@ -4,6 +4,7 @@ use rand::RngExt;
 use serde::Serialize;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::*;
+use tessellate_wire::peer::Finding;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::*;
 
@@ -93,7 +94,11 @@ impl Attacker {
                 let vote = PastVote::new(&self.proposal(Hash::ZERO), Vec::new());
                 EpochPeerMessage::Finish { vote, prepare: self.prepare() }
             }
-            _ => EpochPeerMessage::Checked { group, value: Hash::ZERO, agrees: self.pick(&[true, false]) },
+            _ => EpochPeerMessage::Checked {
+                group,
+                value: Hash::ZERO,
+                finding: self.pick(&[Finding::Agrees, Finding::Disagrees, Finding::Revoked]),
+            },
         }
     }
 

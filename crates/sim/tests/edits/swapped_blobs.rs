@@ -139,6 +139,18 @@ fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
 }
 
 #[test]
+#[should_panic(expected = "the call waits")]
+fn an_id_that_nobody_has_made_is_no_attachment() {
+    let mut world = World::new(6);
+    let ([ann], group) = team(&mut world);
+    let has_ended = |world: &mut World| {
+        world.run_for(Duration::from_secs(1));
+        world.act(ann, |core| core.attachment(group, BlobId([7; 16]))).is_err()
+    };
+    assert!(world.run_within(Duration::from_secs(60), has_ended), "the call waits");
+}
+
+#[test]
 fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
     let mut world = snapshots::world(4, 5000);
     let ([ann, bob], group) = team(&mut world);

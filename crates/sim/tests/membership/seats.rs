@@ -13,8 +13,8 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof, PastVote, Promised};
 use tessellate_wire::listing::{Endorses, Listed};
 use tessellate_wire::log::Records;
-use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId, Rng, Topic};
+use tessellate_wire::peer::{Finding, PeerMessage};
+use tessellate_wire::{GroupId, RelayId, RelaySet, Rng, Topic};
 
 use crate::devices::{make_code, revoke};
 use crate::forgotten_epochs::keep_relays_from_finishing;
@@ -625,6 +625,19 @@ fn a_false_add_that_meets_its_authors_promotion_stalls_nobody() {
     assert!(!is_seated(&mut world, bob, group, thief));
 }
 
+fn agree_to_all_at_relay_2(world: &mut World) {
+    world.make_liar(relay(2), &[Lie::Equivocate], 1.0);
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { finding, .. })) =
+            &mut packet.message
+            && packet.from.relay() == Some(relay(2))
+        {
+            *finding = Finding::Agrees;
+        }
+        Fate::Deliver
+    });
+}
+
 #[test]
 fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat() {
     let mut world = world(17);
@@ -640,19 +653,56 @@ fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat() {
     lose(&mut world, ann, lost);
     world.mark_stolen(lost);
     collude(&mut world, lost, lost);
-    world.make_liar(relay(2), &[Lie::Equivocate], 1.0);
-    world.tamper(|packet| {
-        if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { agrees, .. })) =
-            &mut packet.message
-        {
-            *agrees |= packet.from.relay() == Some(relay(2));
-        }
-        Fate::Deliver
-    });
+    agree_to_all_at_relay_2(&mut world);
     let welcomes = count_welcomes(&mut world);
     accept(&mut world, lost, &link);
     assert!(!world.run_within(seconds(20), |world| world.is_member(lost, group)), "it got a seat");
     assert!(welcomes.get() > 0, "it has tried");
+}
+
+#[test]
+fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat_in_a_new_group() {
+    let mut world = world(17);
+    let [ann] = world.add_users();
+    let lost = linked(&mut world, ann);
+    world.prefer_relay(ann, relay(0));
+    world.prefer_relay(lost, relay(4));
+    world.run_for(seconds(20));
+    keep_records_from_relays_3_and_4(&mut world);
+    lose(&mut world, ann, lost);
+    world.mark_stolen(lost);
+    collude(&mut world, lost, lost);
+    agree_to_all_at_relay_2(&mut world);
+    let voters = Rc::new(Cell::new(RelaySet::default()));
+    let seen = voters.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) = &packet.message {
+            seen.set(seen.get().iter().chain([vote.relay]).collect());
+        }
+        Fate::Deliver
+    });
+    world.create_group(lost);
+    world.run_for(seconds(20));
+    // With two, the liar's own vote would make a certificate.
+    assert!(voters.get().iter().filter(|voter| *voter != relay(2)).count() < 2, "it got a seat");
+}
+
+#[test]
+fn a_new_group_waits_only_so_long_for_a_fourth_relays_check() {
+    for (are_down, within) in [(true, seconds(2)), (false, seconds(6))] {
+        let mut world = world(18);
+        let [ann] = world.add_users();
+        world.prefer_relay(ann, relay(0));
+        world.run_for(seconds(10));
+        (3..5).filter(|_| are_down).for_each(|seat| world.kill(relay(seat)));
+        world.run_for(seconds(5));
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Epoch(_)) if packet.from.relay() >= Some(relay(3)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        let (_, change) = world.create_group(ann);
+        assert!(world.run_within(within, |world| matches!(world.outcome(ann, change), Some(Ok(_)))), "with two down: {are_down}");
+    }
 }
 
 /// Relay 4 says that it has voted for the last proposal, with the assents that it has seen if they are enough.

@@ -95,7 +95,7 @@ pub enum EpochPeerMessage {
     Checked {
         group: GroupId,
         value: Hash,
-        agrees: bool,
+        finding: crate::peer::Finding,
     },
     /// To the node of the same relay that keeps moved shards, from their new owner.
     AskKept(Subject),
