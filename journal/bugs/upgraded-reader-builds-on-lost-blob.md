@@ -9,21 +9,19 @@ Another member's board was then synced without it. Nothing is lost unless both r
 
 The same held for a blob of 0.4.0's kind that 0.5 merged, since only its author can send chunks under such an id.
 
-**Fix** (`board/old_blobs.rs`). The migration marks each board that has merged a large edit or the removal of an attachment, which a store does not tell apart. Merging an old blob does so too.
-Release 0.4.0 sent such a record only once two relays had the blob, so one of any four has it. The first round of witnesses with four answers therefore takes the mark off.
-Until then own edits are not called saved. If no fourth comes, the device publishes the whole board as one edit, and they are saved with that.
+**Fix.** The wrong answer is the reader's, and it had a [wider cause](majority-edit-behind-scarce-blob.md). A board is no longer synced while an edit waits for a blob that a missing relay may hold.
+Bob's edit is rightly called saved, since release 0.4.0 sent a large edit's record only once two relays had its blob.
 
-We had first given up, because we thought that it took a question about each blob.
+**A fix that we took back** ([patch](upgraded-reader-builds-on-lost-blob.patch)). Before that cause was known, we fixed the writer. The migration marked each board that had merged a large edit. Until four relays had answered, own edits there were saved only together with the whole board.
+The tester's script passed with Bob's edit shown, and with four relays nothing was uploaded. But a second tester upgraded six writers of a 1 MB board with three relays and a quota of 4 MB.
+Each uploaded the board, four of six one-word edits were refused, and edits stayed refused for 50 to 125 s after all five were back. The reader's rule needs no special case, so we removed this one.
 
 | Other option | Why not |
 |---|---|
 | Upload the blobs again | The chunks are gone, and their ids bind the author. |
 | Ask witnesses about each blob | The number of chunks is gone too, and no relay answers for a blob that it has freed. Each first edit would wait for a timeout. |
 | Look only at merged records that few relays hold | Another reader may have handed the record to three relays, without the blob. |
-| Always publish the board before the first edit | Every writer would upload every board. |
-| Publish after 2 s without a fourth answer | We had that first. After an upgrade all devices sync at once, and slow answers would have added their boards to the load. It now waits 20 s while four relays are in reach. |
 
-**Cost.** On a marked board, the first edit after the upgrade is saved only once the board is synced. With fewer than four relays it waits 2 s and for one upload of the board, once for each writer.
+**Cost.** The board is not synced until one of the two relays is back. The changelog tells operators to let the relays catch up before they upgrade, which avoids that wait.
 
-**Tests.** `an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too` and `an_upgraded_board_is_published_again_only_without_a_fourth_relay_and_only_once` in `crates/sim/tests/edits/synced.rs`.
-The tester's script passes with real stores of 0.4.0.
+**Test.** `no_sync_lacks_an_edit_that_builds_on_a_large_one_read_before_the_upgrade` in `crates/sim/tests/edits/synced.rs`.

@@ -134,9 +134,9 @@ impl Absence {
         !self.witnesses.is_empty()
     }
 
-    /// Whether two relays that have not been heard may have saved it.
+    /// Whether a relay that has not been heard may have saved it, with one that lies or has lost its disk.
     pub fn may_be_saved(&self) -> bool {
-        self.witnesses.len() < WITH_ONE_SIGNER
+        self.witnesses.len() < RELAYS
     }
 }
 

@@ -52,8 +52,7 @@ pub(crate) enum Table {
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.
     Wishes = b'W',
-    /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it. Or marks
-    /// a board with such edits from release 0.4.
+    /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
     Scarce = b']',
     /// By group: the notice of the own snapshot that is being uploaded.
     Draft = b'_',

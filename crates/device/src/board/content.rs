@@ -10,7 +10,6 @@ use super::dispute::Dispute;
 use super::echoes::Echoes;
 use super::journal::Journal;
 use super::kept::Kept;
-use super::old_blobs::{OldBlobs, first_behind_old_blobs};
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, Unchecked, stream_of};
 use crate::context::{Core, Errand, Standing};
@@ -33,7 +32,6 @@ pub(super) struct Content<D> {
     pub replica: Replica,
     pub kept: Kept,
     pub premises: Premises,
-    pub old_blobs: Option<OldBlobs>,
     pub echoes: Echoes,
     pub dispute: Option<Dispute>,
     /// The document holds edits that no other member will merge.
@@ -90,14 +88,12 @@ impl<D: Document> Content<D> {
             Journal::erase(&mut core.context.rows, group);
             return Content::load(core, outbox, group, document);
         };
-        let waiting = first_behind_old_blobs(&core.context.rows, outbox, group).or(outbox.held_back(group));
         let mut content = Content {
             group,
             state: BoardState::default(),
             document,
             replica,
-            premises: Premises::new(&kept, waiting),
-            old_blobs: OldBlobs::load(&core.context.rows, group),
+            premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
             echoes: Echoes::load(&core.context.rows, core.id, group),
             dispute: core.context.rows.get(&Table::Dispute.of_group(group)),
@@ -335,7 +331,7 @@ impl<D: Document> Content<D> {
 
     /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
-        if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.group, &self.kept, feed, self.old_blobs.is_some())
+        if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.group, &self.kept, feed)
             && core.standing(self.group) == Standing::Writer
             // It would wait there too, and each start would add another.
             && !outbox.has_edits_behind_quota(self.group)
@@ -411,9 +407,6 @@ impl<D: Document> Content<D> {
     }
 
     fn apply<S: Store>(&mut self, core: &mut Core<S>) {
-        if std::mem::take(&mut self.replica.has_taken_old_blob) {
-            self.old_blobs = Some(OldBlobs::begin(&mut core.context.rows, self.group));
-        }
         let unapplied = std::mem::take(&mut self.unapplied);
         self.unapplied_bytes = 0;
         self.is_checkpoint_due |= !unapplied.is_empty();
@@ -440,7 +433,7 @@ impl<D: Document> Content<D> {
         for Unchecked { digest, fenced, update } in self.replica.unchecked.clone() {
             match core.standing(self.group) {
                 _ if update.is_empty() || (is_news && self.has_update(&update)) => {}
-                Standing::Writer => _ = self.publish(core, outbox, update),
+                Standing::Writer => self.publish(core, outbox, update),
                 Standing::Reader if !self.skipped.has_read(fenced) => {
                     self.is_tainted = true;
                     continue;
@@ -526,8 +519,9 @@ impl<D: Document> Content<D> {
         }
         if self.holds_lost_edits && core.standing(self.group) == Standing::Writer && !self.is_tainted {
             tracing::warn!(group = ?self.group, "relays have lost edits, which this device publishes again");
+            self.apply(core);
             outbox.end_stream(self.group);
-            self.publish_whole(core, outbox);
+            self.publish(core, outbox, self.state.encode().into());
             self.replica
                 .pending
                 .spent
@@ -550,17 +544,11 @@ impl<D: Document> Content<D> {
         merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
     }
 
-    pub fn publish_whole<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> EditId {
-        self.apply(core);
-        self.publish(core, outbox, self.state.encode().into())
-    }
-
-    pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) -> EditId {
+    pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(core, &edits, update, false);
         self.premises.note_republished(edits.first);
         core.context.emit(Event::Republished { group: self.group, edits });
-        edits.first
     }
 }

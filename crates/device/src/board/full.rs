@@ -135,7 +135,6 @@ impl<D: Document> Full<D> {
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
         }
-        self.content.advance_old_blobs(core, outbox, witnesses);
         self.content.advance_premises(core, outbox, feed);
         if witnesses.is_asking() {
             self.content.replica.locate_fences(&feed.cursor);
@@ -323,7 +322,7 @@ impl<D: Document> Full<D> {
                     self.content.note_own(core, &edits, Bytes::new(), true);
                 }
             }
-            Finding::Lacks(update) => _ = self.content.publish(core, outbox, update.into()),
+            Finding::Lacks(update) => self.content.publish(core, outbox, update.into()),
             Finding::Unsound => tracing::warn!(group = ?self.content.group, "declined to confirm a snapshot"),
         }
         self.audit = None;

@@ -43,7 +43,7 @@ impl<D: Document> Content<D> {
         if self.state.history_wish().is_some() {
             let edit =
                 self.state.grant_history_wish().filter(|_| core.standing(self.group) == Standing::Writer);
-            edit.into_iter().for_each(|edit| _ = self.publish(core, outbox, Bytes::from(edit)));
+            edit.into_iter().for_each(|edit| self.publish(core, outbox, Bytes::from(edit)));
             self.store_history_wish(core);
         }
     }

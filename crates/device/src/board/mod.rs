@@ -12,7 +12,6 @@ mod journal;
 mod kept;
 #[cfg(feature = "light")]
 mod light;
-mod old_blobs;
 mod premises;
 mod presence;
 mod quickest;
@@ -33,7 +32,6 @@ use self::content::Content;
 use self::full::Full;
 pub(crate) use self::journal::Row as JournalRow;
 use self::kept::Kept;
-pub(crate) use self::old_blobs::{first_behind_old_blobs, note_old_blobs};
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 use self::snapshot::Offers;
@@ -160,8 +158,7 @@ impl<D: Document> Board<D> {
         is_shown: bool,
     ) {
         if let Some(full) = &mut self.full {
-            let content = &mut full.content;
-            content.premises.note_own(&content.kept, edits.first, &update, content.old_blobs.is_some());
+            full.content.premises.note_own(&full.content.kept, edits.first, &update);
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
@@ -356,7 +353,6 @@ impl<D: Document> Board<D> {
                 blob::doubt_absences(&mut core.context, self.group, Some(self.witnesses.heard));
             }
             if let Some(full) = &mut self.full {
-                full.content.review_old_blobs(core, &self.witnesses);
                 full.content.handle_confirmed(core, outbox, &self.feed.cursor);
             }
             if !was_synced && self.full.as_ref().is_some_and(|full| !full.content.is_complete()) {

@@ -71,9 +71,9 @@ impl Premises {
         unmarked.for_each(|(_, mark)| *mark = kept.mark());
     }
 
-    pub fn note_own(&mut self, kept: &Kept, edit: EditId, update: &[u8], has_old_blobs: bool) {
+    pub fn note_own(&mut self, kept: &Kept, edit: EditId, update: &[u8]) {
         self.note_held(kept.first_unless(self.held, |_| false));
-        let mut builds_on_recent = has_old_blobs || self.held < self.loaded;
+        let mut builds_on_recent = self.held < self.loaded;
         _ = outline(update, |part| {
             if let (Part::RefersTo(ids), false) = (part, builds_on_recent) {
                 builds_on_recent = self.recent.iter().any(|(recent, _)| recent.overlaps(&ids));
@@ -82,10 +82,6 @@ impl Premises {
         if builds_on_recent && self.waiting.back().is_none_or(|(_, mark)| *mark < kept.mark()) {
             self.waiting.push_back((edit, kept.mark()));
         }
-    }
-
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
     }
 
     /// The edit stands in for kept records, so it must be stored in their place.
@@ -114,13 +110,12 @@ impl Premises {
         group: GroupId,
         kept: &Kept,
         feed: &Feed,
-        has_old_blobs: bool,
     ) -> Option<Range<u64>> {
         self.note_held(self.first_unheld(kept, &feed.cursor));
         self.republished.take_if(|edit| outbox.has_receipts_through(group, *edit));
         while self
             .waiting
-            .pop_front_if(|(_, mark)| *mark <= self.held && self.republished.is_none() && !has_old_blobs)
+            .pop_front_if(|(_, mark)| *mark <= self.held && self.republished.is_none())
             .is_some()
         {
             self.delay = None;

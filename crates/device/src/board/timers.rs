@@ -13,9 +13,7 @@ pub const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
 pub const MATCH_WITHIN: Duration = Duration::from_secs(30);
 /// The device itself publishes what its edit builds on, whatever kept witnesses from showing it.
 pub const SHOWN_WITHIN: Duration = Duration::from_secs(2);
-/// The same for what release 0.4 has merged, while a sync still expects a fourth witness.
-pub const FOURTH_WITHIN: Duration = Duration::from_secs(20);
-/// Relays may be asked again what they hold of it. Each answer costs one a signature.
+/// Relays may be asked about that again. Each answer costs one a signature.
 pub const LEAST_SPACING: Duration = Duration::from_millis(20);
 /// Their answer is due, until one has been timed.
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(150);

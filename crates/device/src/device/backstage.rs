@@ -8,7 +8,7 @@ use rand::RngExt;
 use tessellate_wire::{GroupId, Time, Topic};
 
 use super::Device;
-use crate::board::{Board, first_behind_old_blobs};
+use crate::board::Board;
 use crate::context::{Backstage, Standing};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Edits, Event, Store};
@@ -35,9 +35,6 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Only an open board can find out that relays hold what its edits build on.
     pub(super) fn open_if_held_back(&mut self, group: GroupId) {
-        if let edit @ Some(_) = first_behind_old_blobs(&self.core.context.rows, &self.outbox, group) {
-            self.outbox.hold_back(&mut self.core.context, group, edit);
-        }
         if self.outbox.held_back(group).is_some() && !self.open_backstage(group, None) {
             self.core.context.agenda.wake(Topic::Board(group), self.core.context.now() + TRY_AGAIN_AFTER);
         }

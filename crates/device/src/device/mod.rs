@@ -99,7 +99,6 @@ impl<S: Store, D: Document> Device<S, D> {
                 } else {
                     context.rows.check_keys();
                 }
-                crate::board::note_old_blobs(&mut context.rows);
                 context.rows.set_version(STORE_VERSION);
             }
             found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),

@@ -36,8 +36,7 @@ struct Question {
 impl ScarceBlobs {
     pub fn load<S: Store>(context: &mut Context<S>) -> ScarceBlobs {
         let (mut blobs, keys) = (ScarceBlobs::default(), context.rows.keys(&Table::Scarce.key()));
-        let topics = keys.iter().filter_map(|key| Topic::from_key(&key[1..]));
-        topics.filter(|topic| matches!(topic, Topic::Blob(..))).for_each(|topic| blobs.add(context, topic));
+        keys.iter().filter_map(|key| Topic::from_key(&key[1..])).for_each(|topic| blobs.add(context, topic));
         blobs
     }
 

@@ -318,7 +318,7 @@ fn a_large_edit_whose_chunks_are_at_two_missing_relays_holds_up_no_sync() {
 
 #[test]
 fn a_sync_waits_for_a_blob_that_hides_an_edit_which_a_majority_holds() {
-    for is_by_its_author in [false, true] {
+    for (is_by_its_author, wipes) in [(false, false), (true, false), (false, true)] {
         let mut world = World::new(1);
         let ([ann, bob, cat], group) = team(&mut world);
         world.close(ann, group);
@@ -346,6 +346,12 @@ fn a_sync_waits_for_a_blob_that_hides_an_edit_which_a_majority_holds() {
         world.run_for(Duration::from_secs(10));
         (0..2).for_each(|seat| world.kill(relay(seat)));
         world.stop_tampering();
+        if wipes {
+            world.wipe(relay(1));
+            world.start(relay(1));
+            world.run_for(Duration::from_secs(30));
+        }
+
         world.open(ann, group);
         assert_eq!(has_when_synced(&mut world, ann, group, 60), None);
         assert!(world.device(ann).board_status(group).has_all_in_reach);
@@ -470,54 +476,21 @@ fn count_republished(world: &World, device: Dev) -> usize {
 }
 
 #[test]
-fn an_edit_that_builds_on_a_large_one_read_before_the_upgrade_is_saved_only_where_the_blob_is_too() {
+fn no_sync_lacks_an_edit_that_builds_on_a_large_one_read_before_the_upgrade() {
     // After a wait, three relays have the large edit's record.
-    for (wait_s, closes, restarts_after_ms) in [
-        (0, false, None),
-        (40, false, None),
-        (40, true, None),
-        (40, false, Some(1_000)),
-        (40, false, Some(3_000)),
-    ] {
+    for wait_s in [0, 40] {
         let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
         world.destroy(bob);
         world.run_for(Duration::from_secs(wait_s));
         upgrade(&mut world, cat);
-        world.narrow(cat, 1_000, 1_000);
-        world.set(cat, group, "other", &"y".repeat(100_000));
         let edit = world.set(cat, group, "key", "1");
-        if closes {
-            world.close(cat, group);
-        }
-        if let Some(after_ms) = restarts_after_ms {
-            world.run_for(ms(after_ms));
-            world.restart(cat);
-        }
         world.run_until("it is saved", |world| world.is_saved(edit));
         world.destroy(cat);
         world.open(ann, group);
+        assert_eq!(has_when_synced(&mut world, ann, group, 30), None);
+        world.start(relay(0));
         assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
-    }
-}
-
-#[test]
-fn an_upgraded_board_is_published_again_only_without_a_fourth_relay_and_only_once() {
-    for (down, times) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
-        let mut world = World::new(2);
-        let ([ann, bob], group) = team(&mut world);
-        world.set(bob, group, "large", &"x".repeat(200_000));
-        world.settle();
-        (5 - down..5).for_each(|seat| world.kill(relay(seat)));
-        upgrade(&mut world, ann);
-        for times in [times, 0] {
-            let before = count_republished(&world, ann);
-            let edit = world.set(ann, group, "key", "1");
-            world.run_until("it is saved", |world| world.is_saved(edit));
-            world.run_for(Duration::from_secs(10));
-            assert_eq!(count_republished(&world, ann) - before, times, "with {down} down");
-            world.restart(ann);
-        }
-        world.settle();
+        assert!(world.board(ann, group)["key"] == "1");
     }
 }
 

@@ -57,8 +57,6 @@ pub(super) struct Replica {
     stopped: Set<StreamKey>,
     /// A record waits for a blob that is on its way.
     pub is_fetching_blob: bool,
-    /// One with a blob of release 0.4's kind has been accepted since this was last cleared.
-    pub has_taken_old_blob: bool,
     pub unchecked: Vec<Unchecked>,
     /// The digests of such records whose updates every member gets anyway.
     pub settled: Set<Hash>,
@@ -130,7 +128,6 @@ impl Replica {
             lacks_blob,
             stopped: Set::default(),
             is_fetching_blob: false,
-            has_taken_old_blob: false,
             unchecked: Vec::new(),
             settled: Set::default(),
             early,
@@ -312,10 +309,7 @@ impl Replica {
         if let Some(blob) = spends {
             match (Topic::Blob(self.group, blob), update.is_empty()) {
                 (topic, true) => blob::delete(&mut core.context.rows, topic),
-                (topic, false) => {
-                    self.has_taken_old_blob |= blob::name_of(&core.context.rows, topic).is_none();
-                    blob::keep_while_scarce(&mut core.context, topic)
-                }
+                (topic, false) => blob::keep_while_scarce(&mut core.context, topic),
             }
             self.spend(blob);
         }
