@@ -28,9 +28,10 @@ Two early versions of the second proved nothing: one took any new epoch for the 
 
 A first epoch has no assents, and three relays that agreed were still enough for it. The guarantees listed that as beyond any design, until a reviewer doubted it. In the script, two relays that had missed a revocation and a liar let the thief found a group.
 
-A relay now votes for a first epoch only if a fourth holds no such revocation either. So a relay's verdict says whether it holds one, or only lacks a record. Three will do if the other two are out of touch, or have given no verdict for 4 s.
+A relay now votes for a first epoch only if a fourth holds no such revocation either. So a relay's verdict says whether it holds one, or only lacks a record. Three will do if the other two are out of touch, or have given no verdict for 2 s.
+We first waited 4 s, which is just when a quiet group leaves a relay's memory, and the creation then did not end in time.
 Counting every objection would have needed no change to that message, but two relays that only lack a new user's records would then have stopped that user's groups.
 
-**Cost.** Creating a group waits for the fourth verdict, as every later change does for the fourth assent. It waits 4 s if two relays are in touch and give none, and for as long as one lies while another is down.
+**Cost.** Creating a group waits for the fourth verdict, as every later change does for the fourth assent. It waits 2 s if two relays are in touch and give none, and for as long as one lies while another is down.
 
 **Tests.** `two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat_in_a_new_group` and `a_new_group_waits_only_so_long_for_a_fourth_relays_check`.

@@ -15,7 +15,7 @@ use tessellate_wire::{Hash, NodeId, RelayId, Time, UserId};
 
 use super::Host;
 use super::busy::Group;
-use super::timers::{LONG_SILENCE, OWN_CHECK_WITHIN};
+use super::timers::{FOURTH_CHECK_WITHIN, OWN_CHECK_WITHIN};
 
 #[derive(Default)]
 pub struct Clearance {
@@ -94,7 +94,7 @@ impl<H: Host> Group<'_, H> {
         }
         let (in_touch, since) =
             (self.host.relays_in_touch(self.id), *self.busy.clearance.agreed_at.get_or_insert(self.now));
-        !(in_touch.contains(one) || in_touch.contains(other)) || self.is_due(since + LONG_SILENCE)
+        !(in_touch.contains(one) || in_touch.contains(other)) || self.is_due(since + FOURTH_CHECK_WITHIN)
     }
 
     /// One other relay alone may be lying.

@@ -689,7 +689,7 @@ fn two_relays_that_missed_a_revocation_and_a_liar_give_the_device_no_seat_in_a_n
 
 #[test]
 fn a_new_group_waits_only_so_long_for_a_fourth_relays_check() {
-    for (are_down, within) in [(true, seconds(2)), (false, seconds(6))] {
+    for (are_down, within) in [(true, seconds(2)), (false, seconds(4))] {
         let mut world = world(18);
         let [ann] = world.add_users();
         world.prefer_relay(ann, relay(0));
@@ -700,8 +700,11 @@ fn a_new_group_waits_only_so_long_for_a_fourth_relays_check() {
             Message::Peer(PeerMessage::Epoch(_)) if packet.from.relay() >= Some(relay(3)) => Fate::Drop,
             _ => Fate::Deliver,
         });
-        let (_, change) = world.create_group(ann);
-        assert!(world.run_within(within, |world| matches!(world.outcome(ann, change), Some(Ok(_)))), "with two down: {are_down}");
+        // Its outcome also waits for relays that are in touch and never take the epoch.
+        let (group, change) = world.create_group(ann);
+        let is_certified = |world: &mut World| world.group(ann, group).is_some_and(|info| info.status != Status::Creating);
+        assert!(world.run_within(within, is_certified), "with two down: {are_down}");
+        assert!(world.await_outcome(ann, change).is_ok());
     }
 }
 
