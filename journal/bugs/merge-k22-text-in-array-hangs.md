@@ -22,5 +22,8 @@ We looked for a way round it, and found none short of a new interface. The loop 
 | Withhold text from a root that also holds values | A root with only text still hangs, and documents would differ by what came first. |
 | Ship a copy of `yrs` in the SDK | Apps that also depend on `yrs` would have two sets of types. |
 | Patch `yrs` | A patch applies only in this workspace, and not to apps that use the SDK. |
+| Hand closures a transaction of the SDK's own, whose `get_array` looks for text first | Apps that name `yrs`'s types would no longer compile. It could only hide the array's true items or fail, and an `ArrayRef` from elsewhere would get round it. |
+
+We looked once more just before the release, and built none of these. No newer `yrs` had appeared. By its source the loop compares a count of letters with a length in bytes, so any letter outside ASCII should do if another item follows it.
 
 **Test.** `text_in_an_array_is_refused_and_where_it_is_saved_not_shown` in `crates/sim/tests/edits/odd_updates.rs`.

@@ -13,5 +13,6 @@ Relays of release 0.4 raised fences of the old form, and a reader cannot tell th
 | The same, but only as far as the origin's own fence, since a relay stores no later record before it knows of the removal | A liar names a later head. Readers that can check it would have to ignore it too, and relays of 0.4 raised honest fences like that. |
 | Only a relay's first fence for a removal counts | A liar withholds its first. An honest relay that has lost its disk raises two. |
 | A fence that a snapshot hides counts for nothing | A saved edit can rest on just two fences after disks were lost in turn. The viewer would then be synced without it, which is worse than waiting. |
+| The same, once all five relays have been heard since the removal | That is rarer, but two disks that are lost in turn can still leave a saved edit with two fences and no pledge. |
 
 **Test.** `such_a_viewer_is_synced_with_nobody_else_online` in `crates/sim/tests/edits/evidence.rs`, which is expected to fail.

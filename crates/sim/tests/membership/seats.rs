@@ -702,7 +702,8 @@ fn a_new_group_waits_only_so_long_for_a_fourth_relays_check() {
         });
         // Its outcome also waits for relays that are in touch and never take the epoch.
         let (group, change) = world.create_group(ann);
-        let is_certified = |world: &mut World| world.group(ann, group).is_some_and(|info| info.status != Status::Creating);
+        let is_certified =
+            |world: &mut World| world.group(ann, group).is_some_and(|info| info.status != Status::Creating);
         assert!(world.run_within(within, is_certified), "with two down: {are_down}");
         assert!(world.await_outcome(ann, change).is_ok());
     }
