@@ -10,7 +10,7 @@
 | A document of 10,000 keys was given to a provider, and `leave()` was called at once. The work was refused. | The device holds a leave back only for what it has been given. | A change that affects the user first waits for the tab's unstored work. |
 | Refused edits were applied to a connected document, as the manual says. They were saved, and the state stayed `refused`. | Only a catch-up made the device look again, since that takes a pass over the board. | So does an update that the app has applied. Keystrokes still cost no pass. |
 | The same on a board that keeps history stayed `refused` for good. | The app's document had dropped a deleted letter, which the refused edit still had. | The content of what the board has as deleted keeps nothing refused. Sending it would publish what the user had deleted. |
-| `export()` of an open board lacked an edit that was saved 50 ms before. | It trusted the sync of the board's opening. | It asks afresh. |
+| `export()` of an open board lacked an edit that was saved 50 ms before. | It trusted the sync of the board's opening. | It asks afresh. Our first version made providers emit `sync` for that, and a model tester's app that exports on `sync` ran 586 exports in 10 s. Providers now stay synced meanwhile. |
 | With a used link code, `open()` in an empty folder said `has-device`, an offline edit stayed `local` for ever, and the app blamed a good invite link. | Each place had its own idea of a device that is turned down. | All three ask for its standing. |
 
 We first meant to mend the third in the device's store, for every app. But an id of 0.4 is a hash of its author and stream, and the stream was only in the dropped rows. So nobody can upload under that id again,

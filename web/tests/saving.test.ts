@@ -321,11 +321,18 @@ test('on a board that keeps history, a deleted letter does not keep restored wor
   await becomes(bo.page, () => provider.saveState, 'saved');
 });
 
-test('an export of an open board has an edit that was saved just before', async () => {
+test('an export of an open board has an edit that was saved just before, and its provider stays synced', async () => {
   const [ada, bo] = await pair();
   bo.line.delayMs = 300;
   await save(ada.page, 'goal', 'May');
-  assert.deepEqual(await bo.page.evaluate(exported), { goal: 'May' });
+  const outcome = await bo.page.evaluate(async () => {
+    const events: boolean[] = [];
+    provider.on('sync', (isSynced) => events.push(isSynced));
+    const copy = new lib.Y.Doc();
+    lib.Y.applyUpdate(copy, await provider.board.export());
+    return [copy.getMap('board').toJSON(), events];
+  });
+  assert.deepEqual(outcome, [{ goal: 'May' }, []]);
 });
 
 test('leaving waits for a document that was handed over just before', async () => {

@@ -55,6 +55,7 @@ export class OpenBoard {
   /** How much of any tab's work has yet to reach the disk. */
   private storing = 0;
   private reads = 0;
+  private freshReads = 0;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -163,8 +164,7 @@ export class OpenBoard {
 
   /** Syncs first, since the device may never have read the board, or not lately. */
   async export(): Promise<Uint8Array> {
-    if (this.isLoaded) this.driver.act((core) => core.syncBoard(this.id));
-    await this.read();
+    await (this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh() : this.read());
     const update = this.driver.core.exportBoard(this.id);
     if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
       throw new Error('this device has no copy of the board, and cannot read it now');
@@ -176,6 +176,19 @@ export class OpenBoard {
     if (!this.hasLiveViews) await this.read();
     const read = (core: Core) => core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
     return this.driver.act(read) ?? (await this.driver.until(read));
+  }
+
+  /** Views stay synced meanwhile. An app that exports at each `sync` event would otherwise never stop. */
+  private async readAfresh(): Promise<void> {
+    this.freshReads++;
+    this.driver.act((core) => core.syncBoard(this.id));
+    await this.read();
+    this.freshReads--;
+    this.driver.requestTurn();
+  }
+
+  private get isSyncingAgain(): boolean {
+    return this.freshReads > 0 && this.driver.isInReach;
   }
 
   /** Resolves once the board is synced, or cannot be for now. */
@@ -363,8 +376,8 @@ export class OpenBoard {
   ): ViewState {
     const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
-      synced,
-      caughtUp,
+      synced: synced || this.isSyncingAgain,
+      caughtUp: caughtUp || this.isSyncingAgain,
       writable: standing === 'writer',
       saveState,
       through,
