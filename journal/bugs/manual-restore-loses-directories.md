@@ -16,7 +16,7 @@ It doubts when witnesses hold less than they once confirmed, or when a saved rec
 **Link codes** are left out, so one that was made after the backups starts no device. We published them again for a while, and a model tester showed on the real programs that a used code then started a second device and locked out the first.
 Its maker has usually exited before the code is used. A lost code costs only another `device link`, so we undid that. `a_link_code_that_was_used_unknown_to_its_maker_starts_no_second_device` guards it.
 
-**Invitations** are lost too. A model tester followed the manual and replaced the key, and a device that the new key recovered listed no group. A replacement now invites its user to each group in which it seats the new key, which costs a record for each.
+**Invitations** are lost too. A model tester followed the manual and replaced the key, and a device that the new key recovered listed no group. A replacement now invites its user to each group in which it seats the new key, which costs a record for each. It does not wait for those, since full relays take none.
 Other members who had yet to join must be removed and added again, as the manual now says. Inviting everyone whenever a device carries epochs to a relay would not give them their Welcomes, and devices also do that for a relay that is merely behind.
 `a_later_group_is_found_by_a_new_recovery_key_and_by_a_member_who_is_added_anew` follows that procedure.
 

@@ -180,7 +180,7 @@ impl Membership {
                     {
                         group.wish(context, Goal::Act(Action::AddDevice(package)), Some(change));
                         // The key finds its seats by the inbox, which relays may have lost in a restore.
-                        context.invite_own_user(group.id(), Some(change));
+                        context.invite_own_user(group.id(), None);
                     }
                     group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
                 }

@@ -638,3 +638,13 @@ fn neither_a_second_replacement_nor_a_restart_hides_a_void_that_lacks_a_fourth_r
     world.stop_tampering();
     assert!(assert_one_wins(&mut world, found, laptop, change));
 }
+
+#[test]
+fn a_replacement_ends_while_relays_take_no_invitation() {
+    let (mut world, laptop, _, old) = with_a_diary();
+    world.tamper(|packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Inbox(_), .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    replaced(&mut world, laptop, &old);
+}
