@@ -45,3 +45,8 @@ The patch also weakens the check that guards saved edits: an unsaved edit that p
 **Cost.** At the quota, a device passes over its backlog when that has grown, and uploads one large edit at a time. A full group's usage is written for every 16 KiB. `MakeRoom` has one more field.
 
 **Tests.** `backlogs_of_several_quotas_are_saved`, in `crates/sim/tests/space_seeds.rs`, and the scripts in `crates/sim/tests/edits/at_the_limits.rs`.
+
+## A closed board's backlog
+
+A model tester suspected that small edits stall after a condensed backlog. The real programs did not show that in 64 edits, but `sync` exited with 3 in all 8 homes until some command had opened the board. Only an open board condenses.
+A device whose edits are refused for the quota now opens the board by itself, once for each growth of the backlog, as it does to confirm a snapshot. `a_backlog_past_the_quota_is_saved_while_its_board_is_closed` shows it.

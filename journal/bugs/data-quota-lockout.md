@@ -25,3 +25,11 @@ another's waits for its confirmation, or none of its own does. A device takes no
 **Test.** In `crates/sim/tests/edits/space.rs`: `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment`, `a_removal_behind_its_authors_refused_edits_makes_room` and `a_group_that_filled_up_while_its_second_writer_was_away_is_trimmed_when_that_returns`. `seeded_full_groups_make_room` passed 40 seeds, and runs two in CI.
 
 **Cost.** A request of up to 32 KiB for each refusal. A writer with changed code can store four quotas through one relay, where it could store two.
+
+## A remover whose own snapshot awaited confirmation
+
+We found this when another change moved the timing of `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment`, which then failed in 5 of 60 seeds on unchanged code. We did not try it on the real programs.
+One writer's snapshot waited for the other, whose edits were refused. The first then removed an attachment, and was promised only that blob's bytes, since a second proposal was thought to free no more than its first. With a removal it does.
+A removal now always counts the next snapshot, under the same ceiling. 300 of 300 seeds pass. `a_full_group_always_saves_the_removal_of_an_attachment` plays eight.
+
+In about 300 fresh seeds of `backlogs_of_several_quotas_are_saved`, two ended with more stored than the check allows, though all work was saved. Seed 606 does so only with this change, at 4.04 times what is live, and seed 709 with or without it, at 9.6 times. We did not trace either.

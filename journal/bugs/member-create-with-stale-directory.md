@@ -44,4 +44,4 @@ so those scripts run exactly as before, and `create_group` has the scripts and s
 | `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | The device dialled a relay during an upload at 64 kbit/s. |
 | `editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` | An editor waited 3.2 s, against 3. |
 | `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices` | It made 9 epochs in 200 s, against at least 10. |
-| `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment` | The removal was never saved, which is a bug of its own. |
+| `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment` | The removal was never saved, which was [a bug of its own](data-quota-lockout.md#a-remover-whose-own-snapshot-awaited-confirmation). |

@@ -33,9 +33,10 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// Only an open board can find out that relays hold what its edits build on.
+    /// Only an open board can find out that relays hold what its edits build on, or condense edits that a quota keeps out.
     pub(super) fn open_if_held_back(&mut self, group: GroupId) {
-        if self.outbox.held_back(group).is_some() && !self.open_backstage(group, None) {
+        let is_needed = self.outbox.held_back(group).is_some() || self.outbox.awaits_review(group);
+        if is_needed && !self.open_backstage(group, None) {
             self.core.context.agenda.wake(Topic::Board(group), self.core.context.now() + TRY_AGAIN_AFTER);
         }
     }
@@ -72,7 +73,8 @@ impl<S: Store, D: Document> Device<S, D> {
         if is_busy {
             backstage.busy_at = context.clock.now;
         }
-        let is_needed = is_busy || self.outbox.held_back(group).is_some();
+        let is_needed =
+            is_busy || self.outbox.held_back(group).is_some() || self.outbox.has_edits_behind_quota(group);
         let until = if is_needed { backstage.until } else { backstage.busy_at + LINGER };
         if context.is_due(Topic::Board(group), until) {
             self.leave_backstage(group);

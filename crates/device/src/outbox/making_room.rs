@@ -67,12 +67,18 @@ impl Outbox {
         }
     }
 
-    /// Whether relays have refused the backlog, and it has grown since this last said so.
+    /// Whether relays have refused the backlog, and it has grown since its last review.
+    pub fn awaits_review(&self, group: GroupId) -> bool {
+        let queue = self.queues.get(&Topic::Board(group));
+        queue.is_some_and(|queue| queue.room.awaits_board && queue.room.reviewed_at != queue.next_row)
+    }
+
     pub fn take_review(&mut self, group: GroupId) -> bool {
-        let queue = self.queues.get_mut(&Topic::Board(group)).filter(|queue| queue.room.awaits_board);
-        queue.is_some_and(|queue| {
-            std::mem::replace(&mut queue.room.reviewed_at, queue.next_row) != queue.next_row
-        })
+        let is_due = self.awaits_review(group);
+        if let Some(queue) = self.queues.get_mut(&Topic::Board(group)).filter(|_| is_due) {
+            queue.room.reviewed_at = queue.next_row;
+        }
+        is_due
     }
 
     /// An open board may be what another's snapshot waits for. `spent` has the blobs that it no longer needs.

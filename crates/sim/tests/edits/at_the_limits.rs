@@ -163,6 +163,23 @@ fn a_writer_makes_room_by_deleting_unsaved_content_that_could_never_fit() {
 }
 
 #[test]
+fn a_backlog_past_the_quota_is_saved_while_its_board_is_closed() {
+    let mut world = with_quota(500_000);
+    let ([ann], group) = team(&mut world);
+    world.isolate(ann);
+    let edits: Vec<_> =
+        (0..30).map(|round| world.set(ann, group, "key", &format!("{round:02}").repeat(35_000))).collect();
+    world.close(ann, group);
+    world.run_for(ms(100));
+    world.restart(ann);
+    world.heal();
+    assert!(
+        world.run_within(MINUTE, |world| edits.iter().all(|edit| world.is_saved(*edit))),
+        "they still wait"
+    );
+}
+
+#[test]
 fn a_backlog_that_was_condensed_and_then_refused_is_in_the_export() {
     let mut world = with_quota(500_000);
     let ([ann, bob], group) = team(&mut world);

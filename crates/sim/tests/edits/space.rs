@@ -182,9 +182,8 @@ fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
     assert_a_removal_makes_room(with_quota(1 << 20));
 }
 
-/// A known issue.
+/// In about one seed of twelve, the remover's own snapshot waits for the other writer.
 #[test]
-#[should_panic(expected = "the removal is not saved")]
 fn a_full_group_always_saves_the_removal_of_an_attachment() {
     for seed in 1..9 {
         let mut setup = Setup { founds_in_two_epochs: true, ..Setup::new(seed) };

@@ -81,9 +81,8 @@ impl<S: Store> Owner<S> {
         let topic_of = |blob: &BlobId| Topic::Blob(group, *blob);
         let mut freed: Set<Topic> = removed.iter().take(MAX_RELEASES).map(topic_of).collect();
         let has_removal = freed.iter().any(|topic| shared.topic_usage(*topic).charged > 0);
-        // Further proposals would free no more than the one that nobody confirms, or the one that awaits its trim.
-        let may_propose = (has_notice || has_removal)
-            && proposed.clone().all(|(author, _)| author != device)
+        // Without a removal, a further proposal would free no more than the one that nobody confirms.
+        let may_propose = (has_removal || has_notice && proposed.clone().all(|(author, _)| author != device))
             && snapshots.iter().all(|one| !shared.awaits_trim(group, one.notice.blob));
         let to_confirm = proposed.rfind(|(author, _)| shared.seconders(group, *author)(device));
         if may_propose || to_confirm.is_some() {
