@@ -159,7 +159,11 @@ impl Steps {
     }
 
     pub fn records(&self) -> impl Iterator<Item = &Bytes> {
-        self.0.values().flat_map(|steps| steps.values()).map(|(_, record)| record)
+        self.keys().flat_map(|key| self.records_of(key))
+    }
+
+    pub fn records_of(&self, key: DeviceId) -> impl Iterator<Item = &Bytes> {
+        self.0.get(&key).into_iter().flat_map(|steps| steps.values()).map(|(_, record)| record)
     }
 
     pub fn have_voided(&self, handover: &Revocation) -> bool {

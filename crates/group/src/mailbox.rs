@@ -173,7 +173,11 @@ impl Directory {
                 && other.lists.get(holder).is_none_or(|theirs| theirs.generation < list.generation)
         });
         let records = revocations.map(|held| &held.record).chain(lists.map(|(_, list)| &list.record));
-        records.filter_map(|record| Mail::in_record(record)).collect()
+        // Lookups leave these out, and relays endorse no step without all that led to it.
+        let pressing: Vec<_> = self.pressing_steps().map(|step| step.handover.device).collect();
+        let attempts = pressing.iter().flat_map(|key| self.handovers_of(*key)).map(|held| &held.record);
+        let steps = pressing.iter().flat_map(|key| self.steps.records_of(*key));
+        records.chain(attempts).chain(steps).filter_map(|record| Mail::in_record(record)).collect()
     }
 
     /// A package of each device and link code that has ever been the user's, revoked or not.

@@ -26,6 +26,7 @@ pub(super) struct Confirming {
     retry: Retry,
     /// Asked once the confirmation of a new recovery key is saved.
     check: Option<Lookup>,
+    doubted: Option<Hash>,
 }
 
 pub(super) enum Ending {
@@ -63,6 +64,13 @@ impl Confirming {
 
     fn has_work(&self, directory: &Directory) -> bool {
         !self.is_idle() || self.steps(directory).next().is_some()
+    }
+
+    /// Whether relays may lack what a step rests on, since it has not passed in the time that a sync allows.
+    /// It says so once for each step.
+    pub fn take_doubt(&mut self, directory: &Directory) -> bool {
+        let step = (self.retry.attempts() >= ATTEMPTS_IN_A_SYNC).then(|| directory.pressing_steps().next());
+        step.flatten().map(|step| step.hash()).is_some_and(|hash| self.doubted.replace(hash) != Some(hash))
     }
 
     pub fn awaits_a_new_key(&self, directory: &Directory) -> bool {

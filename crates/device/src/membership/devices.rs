@@ -87,6 +87,10 @@ impl Membership {
             let user = account.identity().user();
             account.confirming.double_check(lookups, user);
         }
+        if account.confirming.take_doubt(&account.directory) {
+            let user = account.identity().user();
+            account.handing_back.doubt(lookups, user);
+        }
         let is_fresh = !self.shared.stale.contains(&self.shared.account.keys_topic());
         while let Some((change, ending)) =
             self.shared.account.confirming.poll(host, &self.shared.account.directory, is_fresh)

@@ -1,13 +1,15 @@
 //! Publishing again what relays have lost of the user's directory, as after all five were restored from backups.
 //!
-//! Two things raise the doubt. Witnesses lack what a majority once held, or a record of the device's own is saved and
-//! has not come back, which is for a device that exits before it has asked them. A lookup then shows what is missing.
+//! Three things raise the doubt. Witnesses lack what a majority once held, or a record of the device's own is saved and
+//! has not come back, which is for a device that exits before it has asked them, or a step of a handover does not pass.
+//! A lookup then shows what is missing.
 
 use std::collections::BTreeMap;
 
-use tessellate_wire::{Hash, Time, Topic};
+use tessellate_wire::{Hash, Time, Topic, UserId};
 
 use super::account::sign_mail;
+use super::lookups::Lookups;
 use super::retry::Retry;
 use super::{Host, Lookup, Membership};
 use crate::rows::Table;
@@ -59,6 +61,10 @@ impl HandingBack {
         self.unconfirmed.entry(digest).and_modify(|has_come_back| *has_come_back = true);
     }
 
+    pub fn doubt(&mut self, lookups: &mut Lookups, user: UserId) {
+        self.lookup.get_or_insert_with(|| lookups.want_for_app(user));
+    }
+
     /// The directory is too large to look up.
     pub fn give_up(&mut self) {
         self.lookup = None;
@@ -88,7 +94,7 @@ impl Membership {
         }
         own.forget(host, |_, has_come_back| has_come_back && is_confirmed);
         if own.unconfirmed.iter().any(|(digest, is_back)| !is_back && !changes.is_posting(digest)) {
-            own.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user));
+            own.doubt(&mut self.shared.lookups, user);
         }
     }
 

@@ -14,6 +14,7 @@ use tessellate_wire::listing::Endorses;
 use tessellate_wire::{DeviceId, GroupId, Refusal, Rng, SecretKey, Topic, encode};
 
 use crate::recovery_keys::{replace, replaced, resume_recovery};
+use crate::restored_relays::back_up;
 use crate::revoking::{linked, lose};
 use crate::support::{Membership, seconds};
 
@@ -647,4 +648,25 @@ fn a_replacement_ends_while_relays_take_no_invitation() {
         _ => Fate::Deliver,
     });
     replaced(&mut world, laptop, &old);
+}
+
+#[test]
+fn a_void_is_finished_after_relays_have_lost_the_replacement_that_it_is_for() {
+    for steps_sent in 0..2 {
+        let (mut world, laptop, group, old) = with_a_diary();
+        world.settle();
+        let restore = back_up(&mut world);
+        replace(&mut world, laptop, &old).unwrap();
+        kill_at(&mut world, laptop, is_lock);
+        let (found, seen) = (world.add_device(Enrolment::Recover(old.clone())), Cell::new(0));
+        kill_at(&mut world, found, move |request| {
+            submits(request, |mail| matches!(mail, Mail::Passed(..)))
+                && seen.replace(seen.get() + 1) == steps_sent
+        });
+        restore(&mut world);
+        world.start(found);
+        world.await_accounts(&[found]);
+        let new = replaced(&mut world, found, &old);
+        assert_opens(&mut world, new, group);
+    }
 }

@@ -9,7 +9,7 @@ use crate::revoking::{is_seated, linked, lose};
 use crate::support::{Membership, seconds};
 
 /// Returns what stops every device and restores the relays.
-fn back_up(world: &mut World) -> impl FnOnce(&mut World) + use<> {
+pub fn back_up(world: &mut World) -> impl FnOnce(&mut World) + use<> {
     let backups: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
     |world| {
         world.devices().into_iter().for_each(|device| world.kill(device));
