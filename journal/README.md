@@ -388,7 +388,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
-- **Open:** [A full group refuses a removal, and three more scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
+- **Open:** [Three scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
 - **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)

@@ -22,7 +22,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 20 | A member stops changes by proposing twice | [Fixed](bugs/member-proposes-twice.md) |
 | 21 | One relay fills the others | [Open](bugs/one-relay-fills-the-others.md) for disks, and fixed for memory, quotas and the reserve |
 | 22 | Crafted Yjs updates | [Fixed](bugs/merge-k22-text-in-array-hangs.md) for crashes, and for [the order of items](bugs/crafted-orders.md). One hang is open. |
-| 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open, and so is [a removal that a full group refuses](bugs/scripts-that-fail-in-two-epochs.md). |
+| 24 | Trimming stops, and viewers wait | [Mostly fixed](bugs/trimming-stops.md). The viewer's wait is open. |
 | 25 | Unbounded growth | Partly fixed. Directories and inboxes are [open](bugs/directories-only-grow.md). |
 | 26 | Smaller hangs | [See below](#the-smaller-hangs) |
 | 27 | A removed device reads at a heal | [Fixed](bugs/removal-meets-a-heal.md) in scripts, in loads on real processes, and in three of the [rig's heals](rig-beside-other-work.md). |

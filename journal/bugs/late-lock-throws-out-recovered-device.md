@@ -33,7 +33,7 @@ A device voids what it can before it signs a replacement of its own, which would
   `neither_a_second_replacement_nor_a_restart_hides_a_void_that_lacks_a_fourth_relay` shows it.
 - A confirmation that release 0.4.0 had left unsent needs no decision, and overrode the void. Relays now refuse it, as they do a superseded one. `a_voided_confirmation_that_an_earlier_release_left_unsent_is_refused` shows it.
 
-Waiting for the decision then stalled a device for good if all five relays were restored from backups that lacked the replacement. Devices now hand back the attempts and steps of an unfinished void or lock.
+Waiting for the decision then stalled a device for good if all five relays were restored from backups that lacked the replacement. Devices now hand back the attempts and steps of an unfinished void or lock. A device that had not noticed the loss still stalled on the real programs, so a step that does not pass raises the doubt too.
 `a_void_is_finished_after_relays_have_lost_the_replacement_that_it_is_for` shows it.
 
 **Cost.** One round of witnesses for each recovery. After an unfinished replacement, three rounds of endorsements and three records, and four relays, or three once the other two are silent.

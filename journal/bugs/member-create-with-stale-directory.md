@@ -37,7 +37,7 @@ Letting relays certify an epoch 0 that seats a replaced key would cost nothing. 
 The cost is a lookup and a second epoch for a lone user's group, and its first edits wait for them.
 
 A first attempt was dropped because six scripts failed once every group took a second epoch, which moves all their timing. Three of them pass now, two because a bug in snapshots was fixed. The simulator's `group_of` now uses `create_group_with`,
-so those scripts run exactly as before, and `create_group` has the scripts and seeds that call it by name. With `group_of` on `create_group`, these four failed, and are [open](scripts-that-fail-in-two-epochs.md):
+so those scripts run exactly as before, and `create_group` has the scripts and seeds that call it by name. With `group_of` on `create_group`, these four failed, and the first three are [open](scripts-that-fail-in-two-epochs.md):
 
 | Script | How |
 |---|---|
