@@ -103,6 +103,7 @@ impl<S: Store, D: Document> Device<S, D> {
             if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
                 self.outbox.retry_overdue(&mut self.core.context);
             }
+            self.outbox.follow_reach(&mut self.core.context);
         }
     }
 

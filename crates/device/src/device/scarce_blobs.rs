@@ -62,13 +62,12 @@ impl ScarceBlobs {
 }
 
 impl<S: Store, D: Document> Device<S, D> {
-    /// Whether own edits must wait. With a single relay they are not saved anyway, and must still be seen.
+    /// Whether own edits must wait.
     pub(super) fn awaits_scarce_blob(&mut self, group: GroupId) -> bool {
-        if !self.outbox.has_entries(Topic::Board(group))
-            || self.core.context.link.storing_relays().len() < SAVED_RELAYS
-        {
+        if !self.outbox.has_entries(Topic::Board(group)) {
             return false;
         }
+        let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let mut is_awaited = false;
         for (topic, question) in
             self.scarce_blobs.0.iter_mut().filter(|(topic, _)| topic.group() == Some(group))
@@ -77,7 +76,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 is_awaited |= self.outbox.awaits_upload(&self.core.context.link, *topic);
             } else if question.holders.len() < SAVED_RELAYS {
                 is_awaited = true;
-                if question.shown_by.is_none() {
+                if question.shown_by.is_none() && can_save {
                     let context = &mut self.core.context;
                     (question.shown_by, question.ask_at) =
                         (Some(context.now() + context.patience(BLOB_SHOWN_WITHIN)), Time(0));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{Clock, GroupId, Time, Topic};
 
 use super::Device;
@@ -221,7 +222,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to(&mut self, topic: Topic) {
-        let mut permit = Permit { may_seal: false, missing: Vec::new() };
+        let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false };
         match topic {
             Topic::Board(group) => {
                 self.attend_to_board(group);
@@ -287,7 +288,11 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn permit(&mut self, group: GroupId) -> Permit {
         let topic = Topic::Board(group);
-        let is_ready = self.subscriptions.knows_epoch(topic) && !self.awaits_scarce_blob(group);
+        let knows_epoch = self.subscriptions.knows_epoch(topic);
+        let awaits_blob = knows_epoch && self.awaits_scarce_blob(group);
+        // With a single relay edits are not saved anyway, and must still be seen.
+        let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
+        let is_ready = knows_epoch && !(awaits_blob && can_save);
         let missing = match self.boards.get(&group) {
             _ if !is_ready => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
@@ -298,6 +303,10 @@ impl<S: Store, D: Document> Device<S, D> {
             None => None,
         };
         let is_writer = self.core.standing(group) == Standing::Writer;
-        Permit { may_seal: missing.is_some(), missing: missing.filter(|_| is_writer).unwrap_or_default() }
+        Permit {
+            may_seal: missing.is_some(),
+            missing: missing.filter(|_| is_writer).unwrap_or_default(),
+            awaits_blob,
+        }
     }
 }

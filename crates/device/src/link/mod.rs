@@ -115,6 +115,11 @@ impl Link {
         self.reachable().iter().filter(|relay| !swamped.contains(*relay)).collect()
     }
 
+    /// Whether the own relay is the only one of those.
+    pub fn is_alone(&self) -> bool {
+        self.relay().is_some_and(|own| self.storing_relays().iter().eq([own]))
+    }
+
     /// Whether this many relays are in reach, but too many of them are swamped for as many receipts.
     pub fn is_short_of_signers(&self, wanted: usize, now: Time) -> bool {
         self.storing_relays().len() < wanted && wanted <= self.reachable().len() && !self.has_strikes(now)

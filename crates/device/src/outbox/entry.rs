@@ -50,6 +50,8 @@ pub(super) struct Entry {
     pub sent_at: Time,
     /// The number of the submission that last carried it.
     pub submission: u64,
+    /// It last left [early](super::one_relay), so receipts for it do not count.
+    pub is_early: bool,
     /// From two relays. It stays set when the entry is sealed anew.
     pub has_receipts: bool,
     /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
@@ -83,6 +85,7 @@ impl Entry {
             parcel: None,
             sent_at: Time(0),
             submission: 0,
+            is_early: false,
             has_receipts: false,
             holders: RelaySet::default(),
             has_holder_rows: false,

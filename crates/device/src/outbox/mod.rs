@@ -6,6 +6,7 @@ mod entry;
 mod gate;
 mod gesture;
 mod making_room;
+mod one_relay;
 mod pointers;
 mod queue;
 mod recall;
@@ -57,6 +58,8 @@ pub(crate) struct Outbox {
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
     set_aside: Map<GroupId, SetAside>,
+    /// At the last look, only the own relay could store.
+    is_alone: bool,
 }
 
 /// What a topic's queue may do this turn.
@@ -65,6 +68,8 @@ pub(crate) struct Permit {
     pub may_seal: bool,
     /// Those records, if it is their turn.
     pub missing: Vec<Bytes>,
+    /// Edits may build on another writer's blob that two relays have yet to show.
+    pub awaits_blob: bool,
 }
 
 /// Where the data of a blob's chunks waits.
@@ -271,7 +276,7 @@ impl Outbox {
         self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
-            queue.held = Default::default();
+            (queue.held, queue.has_sought_confirmation) = Default::default();
             queue.opinion.restart(context.now());
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
@@ -348,6 +353,10 @@ impl Outbox {
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
         let (upload_room, barrier) = (self.upload_room(topic), self.barrier(&core.context.link, topic));
+        let is_alone = core.context.link.is_alone();
+        let wider_window = self.window_with_one_relay(topic).filter(|_| is_alone);
+        let early_from = if permit.awaits_blob { 0 } else { barrier };
+        let barrier = if is_alone { self.barrier_with_one_relay(&core.context, topic) } else { barrier };
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
@@ -359,13 +368,16 @@ impl Outbox {
             self.awaiting_disk.insert(topic);
         }
         if core.context.relay().is_some() {
+            if queue.first_early.is_some_and(|row| row < early_from) {
+                queue.rewind();
+            }
             queue.follow_link(&core.context.carrier);
             queue.check_receipts(&mut core.context);
             // Edits that would only wait for the link may as well wait here, where they are merged.
             let is_link_full = !queue.starts_pass()
                 && core.context.carrier.has_waiting(topic)
                 && matches!(topic, Topic::Board(_));
-            let window = upload_room.unwrap_or_else(|| queue.window(&core.context));
+            let window = wider_window.or(upload_room).unwrap_or_else(|| queue.window(&core.context));
             let is_window_full = upload_room.is_none() && queue.in_flight >= window;
             if (queue.has_unsent() || !permit.missing.is_empty())
                 && !(is_link_full || is_window_full)
@@ -388,9 +400,21 @@ impl Outbox {
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
                     let unsealed = (hold == Hold::Unsealed).then(|| queue.first_unsealed()).flatten();
                     let barrier = unsealed.map_or(barrier, |row| row.min(barrier));
-                    queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
+                    queue.send(
+                        core,
+                        Clearance {
+                            key,
+                            window,
+                            barrier,
+                            early_from,
+                            awaited: &mut self.awaited,
+                        },
+                    );
                 }
                 queue.check_receipts(&mut core.context);
+            }
+            if is_alone {
+                queue.confirm_upload(&mut core.context);
             }
             queue.consult_if_unsigned(&mut core.context);
             if core.context.carrier.untaken(topic) > 0 {
@@ -435,16 +459,8 @@ impl Outbox {
 
     /// An edit that points to a blob must not be saved before the blob is.
     fn barrier(&self, link: &Link, topic: Topic) -> u64 {
-        let (Topic::Board(group), Some(queue), false) =
-            (topic, self.queues.get(&topic), self.uploads.is_empty())
-        else {
-            return u64::MAX;
-        };
-        let is_unsaved = |blob| self.awaits_upload(link, Topic::Blob(group, blob));
-        let mut entries = queue.entries.iter();
-        let blocked = entries
-            .find(|entry| matches!(entry.cargo, Cargo::Edits { blob: Some(blob), .. } if is_unsaved(blob)));
-        blocked.map_or(u64::MAX, |entry| entry.rows.start)
+        let Topic::Board(group) = topic else { return u64::MAX };
+        self.first_pointer(topic, |blob| self.awaits_upload(link, Topic::Blob(group, blob)))
     }
 
     /// Reports finished uploads, and frees what an empty queue no longer needs.

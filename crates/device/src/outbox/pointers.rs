@@ -42,6 +42,15 @@ impl Outbox {
         })
     }
 
+    /// The row of the first edit whose blob is being uploaded and passes the test.
+    pub(super) fn first_pointer(&self, topic: Topic, is_wanted: impl Fn(BlobId) -> bool) -> u64 {
+        let queue = self.queues.get(&topic).filter(|_| !self.uploads.is_empty());
+        let mut entries = queue.into_iter().flat_map(|queue| &queue.entries);
+        let found = entries
+            .find(|entry| matches!(entry.cargo, Cargo::Edits { blob: Some(blob), .. } if is_wanted(blob)));
+        found.map_or(u64::MAX, |entry| entry.rows.start)
+    }
+
     /// Each unsettled edit that travels in a blob or removes an attachment, with that blob.
     pub fn spending_edits(&self, group: GroupId) -> impl Iterator<Item = (EditId, BlobId)> {
         let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);

@@ -62,6 +62,10 @@ pub(super) struct Queue {
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
+    /// In this session, and with [one relay](super::one_relay).
+    pub has_sought_confirmation: bool,
+    /// The first row that has left early in this pass.
+    pub first_early: Option<u64>,
     pub opinion: Opinion,
     /// See [`super::Outbox::held`]. It is of this session.
     pub held: Heads,
@@ -89,6 +93,8 @@ pub(super) struct Clearance<'a> {
     pub window: usize,
     /// Entries from this row on must wait.
     pub barrier: u64,
+    /// Edits from this row on would wait for a blob, if it could be saved.
+    pub early_from: u64,
     pub awaited: &'a mut Awaited,
 }
 
@@ -112,6 +118,8 @@ impl Queue {
             later_blobs: None,
             has_backlog: false,
             recall: Recall::default(),
+            has_sought_confirmation: false,
+            first_early: None,
             opinion: Opinion::default(),
             held: Vec::new(),
             sent: 0,
@@ -189,7 +197,7 @@ impl Queue {
     /// Starts a new pass from the first unsettled record.
     pub fn rewind(&mut self) {
         (self.sent, self.in_flight, self.starts_pass) = (0, 0, true);
-        self.recall = Recall::default();
+        (self.recall, self.first_early) = Default::default();
     }
 
     /// Takes entries out, with their rows.
@@ -226,7 +234,7 @@ impl Queue {
     ) -> Option<&mut Entry> {
         let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
         let entry = &mut self.entries[index];
-        let parcel = entry.parcel.as_mut()?;
+        let parcel = entry.parcel.as_mut().filter(|_| !entry.is_early)?;
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
         let (earlier, signers) = (entry.holders, parcel.signers);
         entry.holders = earlier.iter().chain(signers.iter()).collect();
@@ -352,7 +360,12 @@ impl Queue {
             }
             self.failures = self.failures.saturating_add(1);
             self.window.note_timeout(self.in_flight);
-            self.rewind();
+            if self.is_too_long_to_repeat(context) {
+                self.progress_at = context.now();
+                context.agenda.touch(self.topic);
+            } else {
+                self.rewind();
+            }
         }
     }
 
@@ -441,6 +454,9 @@ impl Queue {
                 continue;
             }
             entry.sent_at = core.context.now();
+            entry.is_early =
+                entry.rows.start >= clearance.early_from && entry.edits().is_some() && !entry.has_receipts;
+            self.first_early = self.first_early.or(entry.is_early.then_some(entry.rows.start));
             if !is_held && let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
                 clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));

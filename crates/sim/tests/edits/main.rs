@@ -25,6 +25,7 @@ mod new_operator;
 mod odd_updates;
 mod office;
 mod old_keys;
+mod one_relay;
 mod outbox;
 mod overlaps;
 mod overload;

@@ -316,16 +316,3 @@ fn nobody_comes_home_to_a_node_that_has_yet_to_recover_its_groups() {
     office.world.stop_tampering();
     office.world.run_until("it is home", |world| relay_of(world, native) == Some(relay(0)));
 }
-
-/// A known issue: the edit waits until its blob is saved.
-#[test]
-#[should_panic(expected = "the later edit stayed unseen")]
-fn one_relay_passes_on_edits_behind_a_large_one() {
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    (1..5).for_each(|seat| world.kill(relay(seat)));
-    world.set(ann, group, "large", &"x".repeat(100_000));
-    world.set(ann, group, "later", "1");
-    let is_seen = |world: &mut World| world.board(bob, group).contains_key("later");
-    assert!(world.run_within(Duration::from_secs(20), is_seen), "the later edit stayed unseen");
-}

@@ -1,0 +1,99 @@
+//! Large edits and backlogs are seen where only one relay can store, and are not called saved too soon.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Topic};
+
+use crate::full_disks::set_full;
+use crate::{await_key, move_to, team};
+
+fn with_one_relay(are_others_full: bool) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, bob, relay(0));
+    for seat in 1..5 {
+        if are_others_full { set_full(&mut world, seat, group, true) } else { world.kill(relay(seat)) }
+    }
+    (world, [ann, bob], group)
+}
+
+fn assert_later_edit_is_seen(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
+    world.set(ann, group, "later", "1");
+    let is_seen = |world: &mut World| world.board(bob, group).contains_key("later");
+    assert!(world.run_within(Duration::from_secs(5), is_seen), "the later edit stayed unseen");
+}
+
+fn records_taken(world: &World, group: GroupId) -> u64 {
+    world.status(world.federation().owner(relay(0), group.shard())).unwrap().records_taken
+}
+
+#[test]
+fn one_relay_passes_on_edits_behind_a_large_one() {
+    for (are_others_full, bytes) in [(false, 100_000), (false, 1_000_000), (true, 1_000_000)] {
+        let (mut world, pair, group) = with_one_relay(are_others_full);
+        let edit = world.set(pair[0], group, "large", &"x".repeat(bytes));
+        assert_later_edit_is_seen(&mut world, pair, group);
+        world.kill(pair[1]);
+        let taken = records_taken(&world, group);
+        world.run_for(Duration::from_secs(120));
+        assert_eq!(records_taken(&world, group), taken, "it was stored again");
+        world.end_faults();
+        assert!(world.run_within(Duration::from_secs(8), |world| world.is_saved(edit)));
+        world.settle();
+    }
+}
+
+#[test]
+fn one_relay_passes_on_edits_behind_a_backlog_of_over_a_megabyte() {
+    let (mut world, pair, group) = with_one_relay(false);
+    for key in 0..30 {
+        world.set(pair[0], group, &key.to_string(), &"x".repeat(40_000));
+    }
+    assert_later_edit_is_seen(&mut world, pair, group);
+    world.settle();
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the later edit stayed unseen")]
+fn one_relay_passes_on_edits_behind_one_of_over_16_mib() {
+    let (mut world, pair, group) = with_one_relay(false);
+    world.set(pair[0], group, "large", &"x".repeat(17 << 20));
+    assert_later_edit_is_seen(&mut world, pair, group);
+}
+
+#[test]
+fn an_edit_that_was_passed_on_early_is_not_saved_before_its_blob() {
+    for are_edits_the_readers in [false, true] {
+        let (mut world, [ann, bob], group) = with_one_relay(true);
+        let large = world.set(ann, group, "large", &"x".repeat(100_000));
+        await_key(&mut world, bob, group, "large");
+        let edit = if are_edits_the_readers { world.set(bob, group, "large", "small") } else { large };
+        // Only the board reaches other relays, and devices take them to be full.
+        world.tamper(|packet| {
+            let is_blob = |topic: &Topic| matches!(topic, Topic::Blob(..));
+            match &mut packet.message {
+                Message::Peer(PeerMessage::Batch(batch))
+                    if batch.entries.iter().any(|it| is_blob(&it.topic)) =>
+                {
+                    return Fate::Drop;
+                }
+                Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                    pages.retain(|page| !is_blob(&page.holding.topic))
+                }
+                Message::Peer(PeerMessage::Pong(pong)) => pong.health.can_store = false,
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        world.run_for(ms(100));
+        (1..5).for_each(|seat| set_full(&mut world, seat, group, false));
+        assert!(!world.run_within(Duration::from_secs(40), |world| world.is_saved(edit)));
+        world.stop_tampering();
+        world.settle();
+        assert!(world.is_saved(edit));
+    }
+}
