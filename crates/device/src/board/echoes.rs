@@ -7,11 +7,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Header;
-use tessellate_wire::{DeviceId, GroupId, StreamId};
+use tessellate_wire::{DeviceId, GroupId, Hash, StreamId};
 
 use super::replica::{Replica, StreamKey};
 use crate::outbox::Outbox;
-use crate::reading::cursor::{Arrival, Cursor, Place};
+use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::renaming::Renaming;
 use crate::rows::{Rows, Table};
 use crate::sealing::{edits_of, parse_authored};
@@ -50,7 +50,9 @@ pub(super) struct Echoes {
     confirmed: BTreeMap<StreamId, Echoed>,
     has_changed: bool,
     /// The edits in records beyond that part, which is read again after a restart.
-    unconfirmed: Vec<(StreamId, Range<u64>, Place)>,
+    unconfirmed: Vec<(StreamId, Range<u64>, Arrival)>,
+    /// Such records that the own relay has turned out to lack. Readers there can merge no later edit without them.
+    missed: Vec<(Hash, Bytes)>,
     /// How many had left the outbox before witnesses were asked.
     settled: Vec<(StreamId, u64)>,
 }
@@ -58,7 +60,8 @@ pub(super) struct Echoes {
 impl Echoes {
     pub fn load<S: Store>(rows: &Rows<S>, author: DeviceId, group: GroupId) -> Echoes {
         let confirmed = rows.get(&Table::Echoes.of_group(group)).unwrap_or_default();
-        Echoes { author, confirmed, has_changed: false, unconfirmed: Vec::new(), settled: Vec::new() }
+        let (unconfirmed, missed, settled) = Default::default();
+        Echoes { author, confirmed, has_changed: false, unconfirmed, missed, settled }
     }
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId) {
@@ -73,10 +76,19 @@ impl Echoes {
         self.confirmed.entry(edits.first.stream).or_insert(echoed);
     }
 
-    pub fn handle_arrival(&mut self, Arrival { record, place, .. }: &Arrival) {
-        if let Some(edits) = self.awaited_in(record) {
-            self.unconfirmed.push((edits.first.stream, edits.sequences(), *place));
+    pub fn handle_arrival(&mut self, arrival: &Arrival) {
+        if let Some(edits) = self.awaited_in(&arrival.record) {
+            self.missed.retain(|(digest, _)| *digest != arrival.digest);
+            self.unconfirmed.push((edits.first.stream, edits.sequences(), arrival.clone()));
         }
+    }
+
+    /// The records that the own relay lacks, and that the outbox will not send again.
+    pub fn missed<'a>(&'a self, outbox: &'a Outbox) -> impl Iterator<Item = &'a Bytes> {
+        self.missed
+            .iter()
+            .filter(|(digest, _)| outbox.sent_record(digest).is_none())
+            .map(|(_, record)| record)
     }
 
     /// The records that a snapshot covers are never read. It has either merged them or holds them `waiting`.
@@ -97,18 +109,20 @@ impl Echoes {
 
     pub fn handle_confirmed(&mut self, cursor: &Cursor, replica: &Replica) {
         let echoes: Vec<_> =
-            self.unconfirmed.extract_if(.., |(.., place)| cursor.is_confirmed(*place)).collect();
+            self.unconfirmed.extract_if(.., |(.., echo)| cursor.is_confirmed(echo.place)).collect();
+        self.missed = Vec::new();
         echoes.into_iter().for_each(|(stream, sequences, _)| self.confirm(stream, sequences));
         self.unconfirmed.shrink_to(2 * self.unconfirmed.len());
         self.confirmed.retain(|stream, echoed| echoed.count < replica.next(&(self.author, *stream)));
     }
 
     pub fn handle_retreat(&mut self, cursor: &Cursor) {
-        self.unconfirmed.retain(|(.., place)| cursor.has_read(*place));
+        let unread = self.unconfirmed.extract_if(.., |(.., echo)| !cursor.has_read(echo.place));
+        self.missed.extend(unread.map(|(.., echo)| (echo.digest, echo.record)));
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
-        self.unconfirmed.iter_mut().for_each(|(.., (log, _))| renaming.apply(log));
+        self.unconfirmed.iter_mut().for_each(|(.., echo)| renaming.apply(&mut echo.place.0));
     }
 
     /// Call it before the witnesses of a sync are asked.

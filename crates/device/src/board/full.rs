@@ -113,7 +113,9 @@ impl<D: Document> Full<D> {
         self.content.replica.forget_unread(&feed.cursor);
         self.content.echoes.handle_retreat(&feed.cursor);
         self.audit = None;
-        if self.content.kept.has_orphans() && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
+        let lacks_some =
+            self.content.kept.has_orphans() || self.content.echoes.missed(outbox).next().is_some();
+        if lacks_some && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
             outbox.rewind(feed.topic);
         }
     }

@@ -217,6 +217,11 @@ impl<D: Document> Board<D> {
         }
     }
 
+    /// Own records that three relays have signed for, and that the relay lacks.
+    pub fn own_missing_at_relay<'a>(&'a self, outbox: &'a Outbox) -> impl Iterator<Item = &'a Bytes> {
+        self.full.iter().flat_map(|full| full.content.echoes.missed(outbox))
+    }
+
     pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{Clock, GroupId, Time, Topic};
 
@@ -296,7 +297,13 @@ impl<S: Store, D: Document> Device<S, D> {
         let missing = match self.boards.get(&group) {
             _ if !is_ready => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
-            Some(board) => board.missing_at_relay(),
+            Some(board) => board.missing_at_relay().map(|mut missing| {
+                // A relay that hears a majority fetches them by itself.
+                if self.core.context.link.reachable().len() < MAJORITY {
+                    missing.extend(board.own_missing_at_relay(&self.outbox).cloned());
+                }
+                missing
+            }),
             None if self.outbox.has_entries(topic) => {
                 Some(Board::<D>::stored_kept(&self.core.context.rows, group, &self.outbox.held(topic)))
             }

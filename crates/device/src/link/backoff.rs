@@ -26,6 +26,10 @@ impl Backoff {
         (self.last_at, self.pause) = (now, jittered((lasted / SHARE).min(LONGEST_BACKOFF), rng));
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.first_at.is_some()
+    }
+
     /// A dial that is turned away at once has cost next to nothing.
     pub fn note_refusal(&mut self) {
         self.pause = Duration::ZERO;

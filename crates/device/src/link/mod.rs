@@ -390,7 +390,10 @@ impl Link {
         // Nobody tells a device when a relay stops being busy, or goes on being so.
         let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());
         let better_is_busy = (self.was_in_use(now) && self.is_better_relay_busy(now)).then_some(now);
-        let poll = own_is_busy.into_iter().chain(better_is_busy);
+        // Only a prompt pong ends a reader's backoff, and one that keeps getting records has no other cause to ping.
+        let has_backoff = (self.was_in_use(now) && self.backoff.has_begun())
+            .then_some(session.connection.pinged_at + CALM_AFTER);
+        let poll = own_is_busy.into_iter().chain(better_is_busy).chain(has_backoff);
         Some(poll.map(|at| at.max(session.connection.pinged_at + PING_IN_USE)).fold(due, Time::min))
     }
 

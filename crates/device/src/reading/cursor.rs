@@ -16,6 +16,7 @@ pub(crate) const WITH_ONE_HONEST: usize = 2;
 pub(crate) type Place = (LogId, u64);
 
 /// A record that the cursor has just passed.
+#[derive(Clone)]
 pub(crate) struct Arrival {
     pub record: Bytes,
     pub digest: Hash,

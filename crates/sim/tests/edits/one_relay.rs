@@ -8,7 +8,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::full_disks::set_full;
-use crate::{await_key, move_to, team};
+use crate::{await_key, cut_from_peers, move_to, pin, team};
 
 fn with_one_relay(are_others_full: bool) -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(1);
@@ -96,4 +96,17 @@ fn an_edit_that_was_passed_on_early_is_not_saved_before_its_blob() {
         world.settle();
         assert!(world.is_saved(edit));
     }
+}
+
+#[test]
+fn an_author_hands_in_its_settled_edits_that_the_one_relay_in_reach_has_missed() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    cut_from_peers(&mut world, relay(1));
+    pin(&mut world, bob, relay(1));
+    world.set(ann, group, "settled", "1");
+    world.run_for(Duration::from_secs(2));
+    pin(&mut world, ann, relay(1));
+    assert_later_edit_is_seen(&mut world, [ann, bob], group);
+    world.settle();
 }

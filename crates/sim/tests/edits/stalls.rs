@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Fate, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::Rng;
 use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
@@ -315,4 +315,22 @@ fn nobody_comes_home_to_a_node_that_has_yet_to_recover_its_groups() {
     }
     office.world.stop_tampering();
     office.world.run_until("it is home", |world| relay_of(world, native) == Some(relay(0)));
+}
+
+#[test]
+fn a_viewer_meets_a_cut_without_the_backoff_of_its_last_failover() {
+    let mut office = Office::new(0);
+    let [viewer] = office.world.add_users();
+    let add = Change::Add { users: vec![office.world.user(viewer)], role: Role::Viewer };
+    office.world.commit(office.editors[0].0, office.group, add);
+    office.world.open(viewer, office.group);
+    office.longest_stall(4);
+    let own = relay_of(&office.world, viewer).unwrap();
+    cut_from_peers(&mut office.world, own);
+    office.longest_stall(14);
+    office.world.isolate(viewer);
+    office.world.take_traffic(viewer);
+    office.longest_stall(6);
+    let dials = office.world.take_traffic(viewer).dials;
+    assert!(dials >= 4, "it dialled {dials} relays");
 }
