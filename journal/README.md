@@ -345,10 +345,11 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A starved node was never level while boards were in use](bugs/starved-node-never-level.md)
 - [A wiped node and an empty heir filled each other in](bugs/wiped-node-fills-heir.md)
 - [Full relays that had rebooted blocked every revocation](bugs/full-relays-never-end-a-repair.md)
+- [Edits stayed unseen for a whole cut to one relay](bugs/edits-unseen-through-a-cut.md)
 - [Gateways tried stand-ins one by one](bugs/stand-ins-tried-one-by-one.md)
 - **Open:** [Stalls that the audit and the lab saw under heavy load](bugs/stalls-under-heavy-load.md)
 - [Two seeds whose changes still waited a minute after the last fault](bugs/changes-wait-for-a-spent-allowance.md)
-- **Open:** [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
+- [A sync reached no relay after all five had been paused](bugs/sync-reached-no-relay-after-a-pause.md)
 - **Partly open:** [Where only one relay could store, two kinds of edit were not passed on](bugs/one-storing-relay-hides-edits.md)
 - [With four full disks, edits stayed unseen while devices tried one relay after another](bugs/four-full-disks-hide-edits.md)
 - [A download used two thirds of a far, narrow line](bugs/short-part-halves-a-narrow-line.md)

@@ -16,8 +16,24 @@ Waits are measured in steps of 0.2 s. The real runs had hundreds to thousands of
 | A narrow line beside a liar | All 1,365 such seeds from 7,832,000 to 7,852,000 pass. The slowest rests after 41.5 s. | The seeds |
 
 With all five relays on 0.2% of a processor, editors wait 1.2 to 2.4 s with no fault at all. Faults then break the limit of 3 s: ten quick kills gave 5 s, and three paused relays 6.8 s. One silent relay breaks it too.
-Those three scripts are in `starved_majorities.rs`, and are expected to fail. We have not traced them, nor shown that their causes are those of the real runs.
-The device that never caught up, the new node's 64 s and the working day have no script that fails.
+Those three scripts are in `starved_majorities.rs`, and are expected to fail. We have not shown that their causes are those of the real runs.
+So are two scripts with a like stall to the storm of readers and to the new node.
+
+## Spacing batches by the length of turns
+
+A trace of the silent relay shows no step that repeats or waits for a timer. A node on 0.2% of a processor is busy all the time with batches, in turns of 100 to 300 ms, and a failover is six requests that each wait for two or three turns.
+It reports no wait, since it reads all that has come in each turn, so nobody spaces batches. The table gives the median of eight runs' longest stall, in seconds.
+
+| Change | No fault | Two of three starved | After an outage | Ten kills | Three paused | One silent |
+|---|---|---|---|---|---|---|
+| None | 1.6 | 4.3 | 6.8 | 5.3 | 6.1 | 6.3 |
+| A: spacing by the reported wait, up to 500 ms | 1.4 | 4.2 | 6.8 | 5.3 | 6.3 | 6.2 |
+| B: fewer questions to witnesses while answers queue | 1.5 | 4.2 | 7.6 | 6.5 | 6.4 | 5.3 |
+| C: batches twice the longest recent turn apart | 0.6 | 4.3 | 6.7 | 4.0 | 5.4 | 3.7 |
+| B and C | 0.6 | 4.3 | 6.7 | 3.7 | 5.5 | 3.6 |
+| A, B, four turns apart, and 250 ms for a slow peer that is needed | 0.6 | 3.7 | 5.7 | 3.9 | 4.6 | 2.7 |
+
+None makes any script pass. With C, one slow turn on a healthy node would delay its edits for seconds afterwards, and we could not measure that at the peak. So all are kept as [a patch](stalls-under-heavy-load.patch), with a variable of the environment for each.
 
 ## One relay in reach
 

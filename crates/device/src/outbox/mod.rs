@@ -402,13 +402,7 @@ impl Outbox {
                     let barrier = unsealed.map_or(barrier, |row| row.min(barrier));
                     queue.send(
                         core,
-                        Clearance {
-                            key,
-                            window,
-                            barrier,
-                            early_from,
-                            awaited: &mut self.awaited,
-                        },
+                        Clearance { key, window, barrier, early_from, awaited: &mut self.awaited },
                     );
                 }
                 queue.check_receipts(&mut core.context);

@@ -6,9 +6,9 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Fate, Message, Packet, Place, World, ms, relay};
-use tessellate_wire::Rng;
 use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{RelayId, Rng};
 
 use crate::office::{ALL, Fault, Office};
 use crate::{cut_from_peers, meter, move_to, relay_of, team};
@@ -324,13 +324,28 @@ fn a_viewer_meets_a_cut_without_the_backoff_of_its_last_failover() {
     let add = Change::Add { users: vec![office.world.user(viewer)], role: Role::Viewer };
     office.world.commit(office.editors[0].0, office.group, add);
     office.world.open(viewer, office.group);
-    office.longest_stall(4);
+    office.world.run_for(Duration::from_secs(30));
+    office.longest_stall(2);
     let own = relay_of(&office.world, viewer).unwrap();
-    cut_from_peers(&mut office.world, own);
+    office.world.pause(own);
     office.longest_stall(14);
     office.world.isolate(viewer);
     office.world.take_traffic(viewer);
     office.longest_stall(6);
     let dials = office.world.take_traffic(viewer).dials;
     assert!(dials >= 4, "it dialled {dials} relays");
+}
+
+#[test]
+fn six_copies_of_a_device_sync_after_all_relays_were_paused() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    RelayId::ALL.into_iter().for_each(|relay| world.pause(relay));
+    let copies = [(); 6].map(|()| world.copy_device(ann));
+    world.run_for(Duration::from_secs(11));
+    RelayId::ALL.into_iter().for_each(|relay| world.resume(relay));
+    copies.into_iter().for_each(|copy| world.open(copy, group));
+    let are_synced =
+        |world: &mut World| copies.iter().all(|copy| world.device(*copy).board_status(group).is_synced);
+    assert!(world.run_within(Duration::from_secs(10), are_synced));
 }

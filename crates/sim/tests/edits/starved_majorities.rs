@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_sim::{Message, Setup, World, relay};
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Message, Setup, World, relay};
 use tessellate_wire::Rng;
 use tessellate_wire::peer::PeerMessage;
 
@@ -148,4 +149,49 @@ fn editors_carry_on_when_one_of_five_starved_relays_goes_silent() {
         office.strike(World::pause, &seats[..1]);
         office.carries_on_for(10);
     }
+}
+
+/// A known issue. It signs for no edit before it has the group's epochs and the board's history.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_when_a_new_starved_node_becomes_the_only_other_relay() {
+    let stall = |share| {
+        let mut office = Office::new(0);
+        office.longest_stall(5);
+        office.world.starve(relay(4), share);
+        office.strike(World::wipe, &[4]);
+        office.strike(World::start, &[4]);
+        office.longest_stall(2);
+        office.strike(World::kill, &[1, 2, 3]);
+        office.longest_stall(40)
+    };
+    eprintln!("RES new {:?} {:?}", stall(1.0), stall(SHARE));
+    assert!(stall(1.0) < Duration::from_secs(3), "even a node with time is too slow");
+    let stall = stall(SHARE);
+    assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+}
+
+/// A known issue. These relays have time enough for the editors, and for the kill alone.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_when_a_relay_is_killed_in_a_storm_of_readers() {
+    let stall = |has_storm: bool| {
+        let mut office = Office::new(0);
+        let readers: [Dev; 30] = office.world.add_users();
+        let users = readers.map(|reader| office.world.user(reader)).into();
+        office.world.commit(office.editors[0].0, office.group, Change::Add { users, role: Role::Viewer });
+        office.longest_stall(3);
+        readers.into_iter().for_each(|reader| office.world.kill(reader));
+        office.strike(|world, seat| world.starve(seat, 2.0 * SHARE), &ALL);
+        office.longest_stall(3);
+        office.strike(World::kill, &[0]);
+        for reader in readers.into_iter().filter(|_| has_storm) {
+            office.world.start(reader);
+            office.world.open(reader, office.group);
+        }
+        office.longest_stall(8)
+    };
+    assert!(stall(false) < Duration::from_secs(3), "the kill alone is too much");
+    let stall = stall(true);
+    assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
 }
