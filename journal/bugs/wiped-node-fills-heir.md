@@ -12,6 +12,9 @@ That covers an old copy and a reboot too, since an old copy looks like a reboot.
 
 **What lost.** The tester proposed to call every node unfilled that knows of a loss. That misses an old copy after a reboot, and five relays that are restored from backups would wait for each other for ever.
 
+**A regression.** A second model tester replaced two relays' nodes without their keepers, and rebooted a third. Those three then waited for each other for ever, with all five up.
+So an heir that has copied all four other relays counts one that has only rebooted. It still does not count one that knows of a loss, since that and two silent keepers could hide what three relays stored.
+
 **Cost.** An heir whose keeper is gone waits while one other relay is down and a third has rebooted, and so does that third. Changes already waited in that case.
 
-**Test.** `an_empty_heir_and_a_node_that_has_lost_data_do_not_fill_each_other_in`.
+**Test.** `an_empty_heir_and_a_node_that_has_lost_data_do_not_fill_each_other_in`, and `two_heirs_whose_keepers_are_gone_and_a_rebooted_node_fill_each_other_in_once_all_five_are_up`.

@@ -89,8 +89,10 @@ pub struct Changes {
 pub enum Fill {
     #[default]
     Filled,
-    /// Its disk is empty or old, or may be, and its repair has not ended.
+    /// Its disk may be an old copy, as after a reboot, and its repair has not ended.
     Doubted,
+    /// The same, on a disk that is known to be empty or old.
+    Lost,
     /// They have moved to it, and what their last owner held has yet to follow.
     Unfilled,
 }

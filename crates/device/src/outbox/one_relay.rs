@@ -24,9 +24,6 @@ impl Outbox {
         let is_alone = context.link.is_alone();
         if std::mem::replace(&mut self.is_alone, is_alone) != is_alone {
             self.touch_waiting(context);
-            if !is_alone {
-                self.retry_overdue(context);
-            }
         }
     }
 

@@ -226,3 +226,20 @@ fn an_empty_heir_and_a_node_that_has_lost_data_do_not_fill_each_other_in() {
         world.settle();
     }
 }
+
+#[test]
+fn two_heirs_whose_keepers_are_gone_and_a_rebooted_node_fill_each_other_in_once_all_five_are_up() {
+    let mut world = World::new(8);
+    let ([_, bob], group) = team(&mut world);
+    world.settle();
+    (0..2).for_each(|seat| world.kill(relay(seat)));
+    world.power_off(relay(2));
+    (0..2).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    world.start(relay(2));
+    world.run_for(Duration::from_secs(10));
+    world.act(bob, |core| core.sync_board(group));
+    assert!(
+        world.run_within(Duration::from_secs(10), |world| world.device(bob).board_status(group).is_synced)
+    );
+}

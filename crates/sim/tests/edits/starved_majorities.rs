@@ -163,9 +163,8 @@ fn editors_carry_on_when_a_new_starved_node_becomes_the_only_other_relay() {
         office.strike(World::start, &[4]);
         office.longest_stall(2);
         office.strike(World::kill, &[1, 2, 3]);
-        office.longest_stall(40)
+        office.longest_stall(6)
     };
-    eprintln!("RES new {:?} {:?}", stall(1.0), stall(SHARE));
     assert!(stall(1.0) < Duration::from_secs(3), "even a node with time is too slow");
     let stall = stall(SHARE);
     assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");

@@ -12,7 +12,8 @@ use crate::owner::rows::Table;
 pub struct Filling {
     /// Shards that another node has owned, until their keeper or three other relays have filled this one in.
     unfilled: StoredShards,
-    /// The same for all shards, after a start on a disk that may have lost something.
+    /// The same for all shards, after a start on a disk that has lost something, or that may have.
+    lost: StoredShards,
     doubted: StoredShards,
 }
 
@@ -24,16 +25,19 @@ struct StoredShards {
 impl Filling {
     /// `boot` is about the disk alone. `arrived` are the shards that have moved to it since it last ran.
     pub fn open(store: &mut impl Store, boot: Boot, arrived: &[Range<u16>]) -> Filling {
-        let doubted = 0..if boot.may_have_lost_data() { SHARDS } else { 0 };
+        let all_if = |is_so: bool| [0..if is_so { SHARDS } else { 0 }];
         Filling {
             unfilled: StoredShards::open(store, b"unfilled", arrived),
-            doubted: StoredShards::open(store, b"doubted", &[doubted]),
+            lost: StoredShards::open(store, b"lost", &all_if(boot == Boot::Lost)),
+            doubted: StoredShards::open(store, b"doubted", &all_if(boot.may_have_lost_data())),
         }
     }
 
     pub fn of(&self, shards: &Range<u16>) -> Fill {
         if overlaps(&self.unfilled.ranges, shards) {
             Fill::Unfilled
+        } else if overlaps(&self.lost.ranges, shards) {
+            Fill::Lost
         } else if overlaps(&self.doubted.ranges, shards) {
             Fill::Doubted
         } else {
@@ -41,15 +45,22 @@ impl Filling {
         }
     }
 
-    /// Whether a peer's listing counts towards the end of a repair. Doubted nodes count each other, since all five may
-    /// reboot at once. An empty heir must not count one: that one would count the heir in turn.
-    pub fn counts(&self, peers_fill: Fill, shards: &Range<u16>) -> bool {
-        peers_fill == Fill::Filled || peers_fill.max(self.of(shards)) == Fill::Doubted
+    /// Whether a peer's listing counts towards the end of a repair. Repairing nodes count each other, since all five may
+    /// reboot or be restored at once. An empty heir must not count one, which would count the heir in turn. Only if it
+    /// `has_copied_all` four relays is nobody left to wait for, and then it takes a reboot for no more than that.
+    pub fn counts(&self, peers_fill: Fill, shards: &Range<u16>, has_copied_all: bool) -> bool {
+        match peers_fill {
+            Fill::Filled => true,
+            Fill::Doubted if has_copied_all => true,
+            Fill::Doubted | Fill::Lost => self.of(shards) != Fill::Unfilled,
+            Fill::Unfilled => false,
+        }
     }
 
     /// The disk has all that this relay had of these shards.
     pub fn note_filled(&mut self, store: &mut impl Store, shards: &Range<u16>) {
         self.unfilled.remove(store, shards);
+        self.lost.remove(store, shards);
         self.doubted.remove(store, shards);
     }
 }
@@ -58,7 +69,9 @@ impl StoredShards {
     fn open(store: &mut impl Store, row: &'static [u8], added: &[Range<u16>]) -> StoredShards {
         let all = [&Table::Repairing.get::<Vec<_>>(store, row).unwrap_or_default(), added].concat();
         let ranges = runs(|shard| overlaps(&all, &(shard..shard + 1)));
-        Table::Repairing.put(store, row, &ranges);
+        if !ranges.is_empty() {
+            Table::Repairing.put(store, row, &ranges);
+        }
         StoredShards { row, ranges }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tessellate_storage::Store;
-use tessellate_wire::ids::{MAJORITY, SHARDS};
+use tessellate_wire::ids::{MAJORITY, RELAYS, SHARDS};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
 use tessellate_wire::{NodeId, RelayId, Shard, Time, encode};
@@ -229,6 +229,8 @@ impl Follower {
         changes: Changes,
     ) {
         let (now, patience) = (shared.cx.now(), patience(&shared.cx));
+        let has_copied_all =
+            self.repairing_since.is_some_and(|since| self.caught_up_with(RELAYS - 1) >= Some(since));
         let Some(source) = self.sources.get_mut(&from) else { return };
         let mut open = source.question.iter().chain(&source.superseded);
         let Some(&(id, asked_at)) = open.find(|(id, _)| *id == changes.id) else { return };
@@ -247,7 +249,7 @@ impl Follower {
         pulls.want_listed(from, in_shards);
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
-        source.is_listing_unfilled |= !self.filling.counts(changes.fill, &source.shards);
+        source.is_listing_unfilled |= !self.filling.counts(changes.fill, &source.shards, has_copied_all);
         if let Some(age_us) = changes.complete_age_us {
             source.was_listed_unfilled = std::mem::take(&mut source.is_listing_unfilled);
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
