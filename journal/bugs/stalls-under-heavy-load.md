@@ -19,6 +19,12 @@ With all five relays on 0.2% of a processor, editors wait 1.2 to 2.4 s with no f
 Those three scripts are in `starved_majorities.rs`, and are expected to fail. We have not shown that their causes are those of the real runs.
 So are two scripts with a like stall to the storm of readers and to the new node.
 
+## The working day
+
+It has no script that fails. A quiet run with seed 32 stalled for 15.1 s, and its report shows that poor links are not the cause: the two slowest saves, of 13.6 and 15.1 s, were on Wi-Fi and on a wire, and no edit took over 1.5 s to be seen.
+All such figures so far lie under 17 s, so we suspect a save that waits for the next routine round of witnesses. A script of six people who edit, drag, switch boards, move and go away showed no save over 2.5 s in about two simulated hours.
+It had no light boards, which most of the lab's devices use. The next step is a quiet run with `--history`.
+
 ## Spacing batches by the length of turns
 
 A trace of the silent relay shows no step that repeats or waits for a timer. A node on 0.2% of a processor is busy all the time with batches, in turns of 100 to 300 ms, and a failover is six requests that each wait for two or three turns.
