@@ -356,9 +356,7 @@ fn steady_typing_beside_an_upload_of_any_size_keeps_its_allowance() {
     assert_steady_typing_keeps_its_allowance(false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "dials: 1")]
 fn an_upload_to_a_group_that_was_founded_in_two_epochs_dials_no_other_relay() {
     assert_steady_typing_keeps_its_allowance(true);
 }

@@ -39,9 +39,7 @@ fn editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_o
     assert_editors_carry_on_through_restarts(false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "an editor waited")]
 fn editors_of_a_group_that_was_founded_in_two_epochs_carry_on_through_such_restarts() {
     assert_editors_carry_on_through_restarts(true);
 }
