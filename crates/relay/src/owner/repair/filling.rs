@@ -25,7 +25,7 @@ struct StoredShards {
 impl Filling {
     /// `boot` is about the disk alone. `arrived` are the shards that have moved to it since it last ran.
     pub fn open(store: &mut impl Store, boot: Boot, arrived: &[Range<u16>]) -> Filling {
-        let all_if = |is_so: bool| [0..if is_so { SHARDS } else { 0 }];
+        let all_if = |is_so: bool| Vec::from_iter(is_so.then_some(0..SHARDS));
         Filling {
             unfilled: StoredShards::open(store, b"unfilled", arrived),
             lost: StoredShards::open(store, b"lost", &all_if(boot == Boot::Lost)),
