@@ -62,6 +62,17 @@ Three things were built and taken out.
 **Our first form harmed lossy links,** which the trunk's benchmark showed over 150 ms. With 2% loss in runs of 16 packets, the p99 of a frame's extra delay went from 0.4 to 2.6 s, since one run passed for a narrow line.
 On a line of 2 Mbit/s the window fell to 9 KB, a quarter of what the path holds. Loss without a queue now needs four times the evidence, and no cut goes below what has just got through. That p99 is now 0.4 to 0.9 s, against 0.3 to 0.5 before any change.
 
+**A model tester then found two regressions on real processes.**
+
+| Case | Editors' longest stall: before any change, with the fix, now | Repair |
+|---|---|---|
+| The route grows by 100 ms, and loses 30% at random. | 0.5, 7.4, 0.7 s | Loss and delay looked just like a full line. A path now becomes narrow only within 30 s of a backlog of 128 KB. |
+| Jitter of 120 ms reorders packets, and 3% are lost. | 0.5, 40, 0.9 s | The same |
+| A steady route loses 50%. | 1.1, 21, 2.6 s, and 3.8 s at the onset | The same. We did not trace the rest. |
+| One slow operator has three nodes. | 0.7 to 2.0, 2.3 to 3.3, 1.6 s | It made all five relays congested. We now count relays, and it takes two. |
+
+Each last figure is one run. A backlog that meets heavy random loss can still make a path narrow for a while. With this rule the burst's slowest edit took 21 to 41 s in three runs.
+
 quinn sends no acknowledgements while its window is full, so we show it 128 KB at least, and hold live frames back ourselves.
 
 **Tests.** `audit/narrow.py`, which needs root, so CI does not run it. `edits/late_receipts.rs` in the simulator, and `the_window_fits_a_narrow_line_and_opens_when_that_is_wide_again`.
@@ -110,5 +121,8 @@ The relay hangs up after 30 s without a hello. Each device dials every 8 to 16 s
 |---|---|---|
 | Patience doubles with each answered connection that is given up. | 278 s, perhaps by chance | Unfinished |
 | Answered candidates are kept, the stagger is longer, or the backoff is. | 295 to 380 s | |
+| [The pause between dials, and the silence that is borne, both grow with the latest answer](full-lines-patience.patch), by up to 24 s. | 210 s, which passes | 643 s |
+
+The last also passed the simulator's scripts, 2,000 seeds and `audit/narrow.py`. We left it out because one late answer can then delay a later failover by 24 s, and nobody had tried that on real processes.
 
 **Test.** `a_tenfold_overload_clears_as_quickly_for_its_size` is expected to fail.

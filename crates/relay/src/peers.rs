@@ -185,10 +185,12 @@ impl Peers {
             || self.peers.get(&node).is_some_and(|peer| peer.is_up && has_queue(peer))
     }
 
-    /// Then it is this node's own line that is full, or everyone's.
+    /// Then it is this node's own line that is full, or everyone's. No one operator can make it so beside another.
     pub fn are_mostly_congested(&self) -> bool {
-        let congested = self.peers.keys().filter(|node| self.is_trunk_full(**node)).count();
-        congested > 0 && 2 * congested >= self.peers.values().filter(|peer| peer.is_up).count()
+        let up = || self.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node);
+        let relays: RelaySet = up().map(|node| node.relay).collect();
+        let full: RelaySet = up().filter(|node| self.is_trunk_full(*node)).map(|node| node.relay).collect();
+        full.len() >= relays.len().clamp(1, 2)
     }
 
     /// Whether some batches have to go to a slow peer that has asked for none.

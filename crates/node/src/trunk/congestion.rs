@@ -18,8 +18,8 @@ use quinn_proto::{Connection, RttEstimator};
 
 use super::burst::Burst;
 use super::timers::{
-    CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OTHERS_QUEUE, OVERLOAD_MEMORY, STANDING_QUEUE,
-    WARY,
+    BACKLOG_MEMORY, CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OTHERS_QUEUE, OVERLOAD_MEMORY,
+    STANDING_QUEUE, WARY,
 };
 
 /// Assumed of a path until it shows otherwise.
@@ -28,7 +28,7 @@ const MIN_BYTES_PER_S: f64 = 4e5;
 /// The window aims at this many times what is in flight.
 const HEADROOM: f64 = 3.0;
 /// quinn is never shown less, since a connection at its window sends neither acknowledgements nor heartbeats.
-const NARROW_WINDOW_BYTES: f64 = 128e3;
+pub const NARROW_WINDOW_BYTES: f64 = 128e3;
 const MIN_WINDOW_BYTES: f64 = 4e3;
 const MAX_WINDOW_BYTES: f64 = 128e6;
 const LOCAL_PATH_BYTES: f64 = 1e6;
@@ -82,6 +82,8 @@ impl Path {
 #[derive(Default, Clone, Copy, PartialEq)]
 pub struct Sending {
     pub has_bulk: bool,
+    /// More live frames wait, or are unacknowledged, than a narrow window holds.
+    pub has_backlog: bool,
     /// Of the two nodes together.
     pub turns: Duration,
 }
@@ -100,6 +102,8 @@ struct Limits {
     wary_until: Instant,
     /// When it last lost heavily, or used a narrow window.
     filled_at: Instant,
+    /// Until then loss may make the path narrow.
+    backlogged_until: Instant,
     overloaded_until: Instant,
     path: f64,
     /// The round trip with no queue. `None` before the first round.
@@ -170,6 +174,7 @@ impl Limits {
             window: HEADROOM * LOCAL_PATH_BYTES,
             wary_until: now,
             filled_at: now,
+            backlogged_until: now,
             overloaded_until: now,
             path: LOCAL_PATH_BYTES,
             base: None,
@@ -234,12 +239,19 @@ impl Limits {
 
         self.least_rtt = self.least_rtt.min(base);
         let has_queue = round.delivered > 0 && round.least_rtt - self.least_rtt > LONG_QUEUE;
-        let keeps_losing = self.take_keeps_losing(has_queue);
+        let Sending { has_bulk, has_backlog, turns } =
+            *self.sending.lock().expect("nothing panics under this lock");
+        if has_backlog {
+            self.backlogged_until = now + BACKLOG_MEMORY;
+        }
+        // A path that carries all that it is given is not full, whatever it loses and however its delay varies.
+        let may_be_full = now < self.backlogged_until;
+        let keeps_losing = self.take_keeps_losing(has_queue) && (may_be_full || self.is_narrow());
         let is_lossy = keeps_losing || round.is_lossy(self.packet_bytes);
         if is_lossy {
             // One spell of loss may have been an outage.
             let was_just_cut = now < self.wary_until && self.window < 2.0 * NARROW_WINDOW_BYTES;
-            let least = match keeps_losing && was_just_cut || self.is_narrow() {
+            let least = match may_be_full && (keeps_losing && was_just_cut || self.is_narrow()) {
                 // What has just got through fits the path.
                 true => round.delivered as f64 * self.least_rtt.div_duration_f64(length).min(1.0),
                 false => NARROW_WINDOW_BYTES,
@@ -261,7 +273,6 @@ impl Limits {
         self.window = self.window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
 
         let is_telling = round.delivered >= TELLING_BYTES && base >= LOCAL;
-        let Sending { has_bulk, turns } = *self.sending.lock().expect("nothing panics under this lock");
         let queue = if is_telling { round.least_rtt.saturating_sub(base + turns) } else { Duration::ZERO };
         if is_lossy || queue > LONG_QUEUE {
             self.overloaded_until = now + round.least_rtt + OVERLOAD_MEMORY;
@@ -392,7 +403,7 @@ mod tests {
 
     #[test]
     fn delay_that_bulk_has_not_caused_leaves_the_estimate() {
-        let long_turns = Sending { has_bulk: true, turns: Duration::from_millis(32) };
+        let long_turns = Sending { has_bulk: true, has_backlog: false, turns: Duration::from_millis(32) };
         for sending in [Sending::default(), long_turns] {
             let (mut limits, mut now) = settled();
             let path = limits.path;
@@ -438,6 +449,7 @@ mod tests {
     fn the_window_fits_a_narrow_line_and_opens_when_that_is_wide_again() {
         let (mut limits, mut now) = settled();
         limits.on_mtu_update(1_400);
+        limits.sending.lock().unwrap().has_backlog = true;
         let lost = fill_line(&mut limits, &mut now, 50e3);
         assert!(lost < 0.15 && limits.is_full(now), "{lost} is lost");
         play(&mut limits, &mut now, |_| 0, 0);
@@ -453,6 +465,19 @@ mod tests {
         assert_eq!(limits.window, NARROW_WINDOW_BYTES);
         play(&mut limits, &mut now, |_| 0, 5_000);
         assert!(!limits.is_narrow());
+    }
+
+    #[test]
+    fn a_lossy_route_that_has_grown_longer_is_not_narrow_while_it_carries_its_load() {
+        let (mut limits, mut now) = settled();
+        for _ in 0..200 {
+            now += Duration::from_millis(200);
+            let sent = now - Duration::from_millis(200);
+            limits.note_ack(now, sent, 4_000);
+            limits.on_congestion_event(now, sent, false, 3_000);
+            limits.on_end_acks(now, 7_000, false, None);
+            assert!(!limits.is_narrow());
+        }
     }
 
     #[test]

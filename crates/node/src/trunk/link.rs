@@ -14,7 +14,7 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
 
-use super::congestion::Path;
+use super::congestion::{NARROW_WINDOW_BYTES, Path};
 use super::live::Live;
 use super::ration::BulkRation;
 use super::socket::Socket;
@@ -218,7 +218,8 @@ impl Link {
             self.close(now, reason);
         }
         socket.send_all(now, &mut self.connection);
-        self.ration.note_flushed(self.writer.has_unwritten_bulk(), &self.connection);
+        let has_backlog = self.writer.held_bytes(Channel::Lane(Lane::Live)) as f64 > NARROW_WINDOW_BYTES;
+        self.ration.note_flushed(self.writer.has_unwritten_bulk(), has_backlog, &self.connection);
         let bulk = self.writer.has_unwritten_bulk().then(|| self.ration.deadline(now));
         let deadlines = [self.connection.poll_timeout(), self.live.deadline(&self.connection), bulk];
         self.deadline = deadlines.into_iter().flatten().min();

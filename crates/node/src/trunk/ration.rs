@@ -57,9 +57,9 @@ impl BulkRation {
         self.given as usize
     }
 
-    pub fn note_flushed(&mut self, has_bulk: bool, connection: &Connection) {
+    pub fn note_flushed(&mut self, has_bulk: bool, has_backlog: bool, connection: &Connection) {
         let turns_ms = if has_bulk { u16::from(self.own_turn_ms) + u16::from(self.peer_turn_ms) } else { 0 };
-        let sending = Sending { has_bulk, turns: Duration::from_millis(turns_ms.into()) };
+        let sending = Sending { has_bulk, has_backlog, turns: Duration::from_millis(turns_ms.into()) };
         if std::mem::replace(&mut self.sending, sending) != sending {
             sending.tell(connection);
         }

@@ -47,6 +47,8 @@ pub const LONG_QUEUE: Duration = Duration::from_millis(60);
 pub const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 /// After heavy loss: the window grows at full speed again. News of an overshoot comes late.
 pub const WARY: Duration = Duration::from_secs(4);
+/// After the last backlog of live frames: loss no longer makes or keeps a path narrow.
+pub const BACKLOG_MEMORY: Duration = Duration::from_secs(30);
 /// A narrow window has had room to spare: a delay no longer shows that the path is full, since it may be a new route.
 pub const OTHERS_QUEUE: Duration = Duration::from_secs(20);
 /// Near its last cut, the estimate gains in a round trip only as much as the path carries in this time.

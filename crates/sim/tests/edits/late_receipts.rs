@@ -86,6 +86,23 @@ fn nothing_is_sent_twice_while_it_waits_in_a_full_trunk() {
 }
 
 #[test]
+fn one_slow_relay_makes_no_other_congested_even_if_few_are_up() {
+    let mut world = World::new(5);
+    let ([ann, _], group) = team(&mut world);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(_) if packet.from.relay() == Some(relay(2)) => Fate::Delay(ms(1000)),
+        _ => Fate::Deliver,
+    });
+    let told = meter(&mut world, |packet| {
+        (packet.from.relay() == Some(relay(0)) && packet.message == Message::ToDevice(ToDevice::Congested))
+            .into()
+    });
+    type_for(&mut world, &[ann], group, 3000, 15);
+    assert_eq!((told.get(), relay_of(&world, ann)), (0, Some(relay(0))));
+}
+
+#[test]
 fn a_relay_that_only_claims_a_full_network_is_left() {
     let mut world = World::new(3);
     let ([ann, _], group) = team(&mut world);
