@@ -9,6 +9,7 @@
 | `inviteSecret(invite)` in place of `invite.id` never settled. The core trapped 32 times in 20 s, and another tab's edit was lost. | The glue of `wasm-bindgen` takes the length of whatever it is given for a string, unless it is built with `debug`. Each new host was sent the call again. | The glue is built with its checks. |
 
 We first thought of letting a removed member's last copy overwrite a file if it is not empty. But that copy may be older than the file, or hold only edits that were made without reading.
+The rule then failed a test that exports into an empty file which it has just made, as scripts do. An empty file is now overwritten.
 
 A call that traps the core for another reason is still sent to the next host. We know of no such call. The image that was cut before it had loaded is still gone once its attachment is freed, and the message says that it was left out.
 

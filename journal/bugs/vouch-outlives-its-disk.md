@@ -9,3 +9,5 @@
 **Fix.** It lies inside the store, so it goes with one that is wiped, replaced by an earlier backup or set aside.
 
 **Test.** `a_vouch_does_not_outlive_its_store`.
+
+**A fault in the fix.** Another model tester backed up the store between the vouch and the next start. Restored later, it was vouched for again. A vouch now also needs a mark beside `node.toml`, which the next start removes.

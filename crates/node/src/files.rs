@@ -22,6 +22,8 @@ pub const FIRST_BOOT: &str = "first-boot";
 /// In the data folder until the next start: the shards for which the operator has vouched. It lies inside the store, and
 /// so goes with one that is lost, replaced or set aside.
 pub const VOUCHED: &str = "store/vouched.toml";
+/// Beside `node.toml` for as long. A backup that holds a vouch does not bring this back.
+pub const VOUCH_UNUSED: &str = "vouch-unused";
 
 const KEYS_VERSION: u32 = 1;
 

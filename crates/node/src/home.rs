@@ -118,7 +118,12 @@ impl Home {
     pub fn take_vouched_shards(&self) -> anyhow::Result<Option<Range<u16>>> {
         let path = self.dir.join(&self.config.disk.data).join(files::VOUCHED);
         let shards = path.exists().then(|| toml_file::read(&path, toml_file::parse)).transpose()?;
-        shards.map(|shards| files::remove(&path).map(|()| shards)).transpose()
+        let mark = self.dir.join(files::VOUCH_UNUSED);
+        let is_unused = mark.exists();
+        if is_unused || shards.is_some() {
+            files::remove(&mark).and_then(|()| files::remove(&path))?;
+        }
+        Ok(shards.filter(|_| is_unused))
     }
 
     /// Whether the key that the node started with has been retired.

@@ -91,3 +91,8 @@ pub fn printable(text: &str) -> String {
 pub fn name(variant: impl std::fmt::Debug) -> String {
     format!("{variant:?}").to_lowercase()
 }
+
+/// Whether writing there would lose something. A script may name an empty file that it has just made.
+pub fn has_content(file: &Path) -> bool {
+    file.metadata().is_ok_and(|file| file.is_file() && file.len() > 0)
+}

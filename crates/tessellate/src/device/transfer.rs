@@ -56,7 +56,7 @@ pub async fn export(
     );
     let board = session.client.group(group).open_board()?;
     let mut synced = session.sync_board(&board).await;
-    if synced.is_err() && file.is_some_and(Path::is_file) {
+    if synced.is_err() && file.is_some_and(output::has_content) {
         eprintln!("note: this device's copy may be incomplete, so the file that is there was left alone");
         return synced;
     }

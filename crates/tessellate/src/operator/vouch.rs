@@ -23,6 +23,7 @@ impl Arguments {
         let data = dir.join(NodeFile::load(&self.config)?.disk.data);
         ensure!(data.join("store").exists(), "{} has no store to vouch for", data.display());
         files::replace(&data.join(files::VOUCHED), toml::to_string(&self.shards)?.as_bytes())?;
+        files::replace(&dir.join(files::VOUCH_UNUSED), b"")?;
         println!(
             "At its next start the node will take its votes for shards {:?} as your relay's.",
             self.shards

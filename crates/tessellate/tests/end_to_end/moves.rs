@@ -75,6 +75,18 @@ fn a_vouch_does_not_outlive_its_store() {
         relays.wait_until_repaired();
         assert_eq!(count(), 1, "the vouch was taken without {lost:?}");
     }
+
+    relays.kill([0]);
+    operator(&dir, "vouch --config node.toml --shards 0..4096").expect(0);
+    let vouch = dir.join("data/store/vouched.toml");
+    let backup = std::fs::read(&vouch).unwrap();
+    for _ in 0..2 {
+        std::fs::write(&vouch, &backup).unwrap();
+        relays.restart([0]);
+        relays.wait_until_repaired();
+        assert_eq!(count(), 2, "a restored vouch was taken");
+        relays.kill([0]);
+    }
 }
 
 #[test]
