@@ -18,8 +18,8 @@ That left two gaps.
 ## In the package
 
 A model tester found that `resumeRecovery` took such a key while a group waited for a member, as it does a replaced key whose seats may help. Only a key that was once admitted has seats, so others are now refused.
-A device that has yet to read its directory still cannot tell, and the call does not wait for the network. Nothing that the key signs is sent before it can.
+It also took one just after `open()`. The call now waits for the directory if the device does not know the key, and for no other.
 
 `client.recoveryKey` also went on offering a new user's first key, if its replacement had ended after the page had closed. The core no longer gives a key that is replaced.
 
-**Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.
+**Tests.** `a_key_that_never_took_over_is_refused_while_a_group_waits_for_a_member`, and "a key that never took over is refused just after open()" and "a key that was replaced after its page had closed is no longer offered" in `web/tests/node-store.test.ts`.

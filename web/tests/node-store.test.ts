@@ -111,6 +111,17 @@ test('a key that was replaced after its page had closed is no longer offered', a
   assert.deepEqual(printed, ['false', 'true']);
 });
 
+test('a key that never took over is refused just after open()', async () => {
+  const printed = await output(`
+    let client = await open('never');
+    const next = await client.nextRecoveryKey(client.recoveryKey);
+    await client.close();
+    client = await open('never');
+    console.log(await client.resumeRecovery(next).catch((error) => error.message));
+    await client.close();`);
+  assert.match(printed.join(), /not the user's current one/);
+});
+
 test('signOut() erases its own folder, wherever the process has gone', async () => {
   const printed = await output(`
     import { existsSync, mkdirSync } from 'node:fs';

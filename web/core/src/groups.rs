@@ -189,6 +189,12 @@ impl Core {
         let key = key.parse()?;
         Ok(self.device.with_membership(|membership, host| membership.resume_recovery(host, &key))?)
     }
+
+    /// False while the device cannot tell. It throws for a key whose replacement has not happened.
+    #[wasm_bindgen(js_name = knowsRecoveryKey)]
+    pub fn knows_recovery_key(&self, key: &str) -> Result<bool> {
+        Ok(self.device.membership().judge_key(&key.parse()?).transpose()?.is_some())
+    }
 }
 
 fn revoking(keep: Option<Vec<String>>, key: Option<String>) -> Result<Revoking> {

@@ -212,6 +212,12 @@ impl Membership {
         verdict.flatten().unwrap_or(Ok(()))
     }
 
+    /// The same, but `None` while the device does not know the key and has yet to read its directory.
+    pub fn judge_key(&self, key: &RecoveryKey) -> Option<Result<(), Error>> {
+        let is_read = !self.shared.stale.contains(&self.shared.account.keys_topic());
+        self.check_took_over(&key.0.credential).filter(|verdict| verdict.is_ok() || is_read)
+    }
+
     /// Relays endorse nothing that such a key signs. `None` while its replacement is locked and undecided.
     pub(super) fn check_took_over(&self, key: &Credential) -> Option<Result<(), Error>> {
         let directory = &self.shared.account.directory;

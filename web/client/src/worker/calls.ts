@@ -81,7 +81,10 @@ export function makeCalls(
     replaceRecoveryKey: async (current: string, next: string) => {
       await driver.outcome(once((core) => core.replaceRecoveryKey(current, next)));
     },
-    resumeRecovery: (key: string) => driver.act((core) => core.resumeRecovery(key)),
+    resumeRecovery: async (key: string) => {
+      driver.act((core) => core.resumeRecovery(key));
+      await driver.until((core) => core.knowsRecoveryKey(key) || undefined);
+    },
 
     createBoard: (title: string) => stored(() => once((core) => core.createGroup(title))),
     join: (invite: string) => committed(once((core): unknown => core.join(invite))),
