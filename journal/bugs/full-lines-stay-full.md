@@ -71,7 +71,11 @@ On a line of 2 Mbit/s the window fell to 9 KB, a quarter of what the path holds.
 | A steady route loses 50%. | 1.1, 21, 2.6 s, and 3.8 s at the onset | The same. We did not trace the rest. |
 | One slow operator has three nodes. | 0.7 to 2.0, 2.3 to 3.3, 1.6 s | It made all five relays congested. We now count relays, and it takes two. |
 
-Each last figure is one run. A backlog that meets heavy random loss can still make a path narrow for a while. With this rule the burst's slowest edit took 21 to 41 s in three runs.
+Each last figure is one run. A backlog that meets heavy random loss can still make a path narrow for a while. With this rule the burst's slowest edit took 21 to 44 s in six runs.
+
+The rule has a price. Lines of 1.5 Mbit/s, which had held in most runs, now fail in three of three: trunks went down in the one that we examined, and the backlog was not saved within 100 s.
+A threshold of 64 KB saved faster there but still failed, and brought back stalls of 11 s under random loss. So the margin is thin on both sides. A better sign would be whether a cut lowers the share that is lost, which we have not tried.
+Our other figures for 1.5 and 1.2 Mbit/s, for no merging and for 60 times are from before this rule.
 
 quinn sends no acknowledgements while its window is full, so we show it 128 KB at least, and hold live frames back ourselves.
 

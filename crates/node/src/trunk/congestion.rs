@@ -469,7 +469,19 @@ mod tests {
 
     #[test]
     fn a_lossy_route_that_has_grown_longer_is_not_narrow_while_it_carries_its_load() {
+        assert_a_lossy_and_longer_route_is_not_narrow(false);
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "is_narrow")]
+    fn a_lossy_route_that_has_grown_longer_is_not_narrow_behind_a_backlog() {
+        assert_a_lossy_and_longer_route_is_not_narrow(true);
+    }
+
+    fn assert_a_lossy_and_longer_route_is_not_narrow(has_backlog: bool) {
         let (mut limits, mut now) = settled();
+        limits.sending.lock().unwrap().has_backlog = has_backlog;
         for _ in 0..200 {
             now += Duration::from_millis(200);
             let sent = now - Duration::from_millis(200);
