@@ -110,3 +110,20 @@ fn an_author_hands_in_its_settled_edits_that_the_one_relay_in_reach_has_missed()
     assert_later_edit_is_seen(&mut world, [ann, bob], group);
     world.settle();
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it was stored again")]
+fn one_relay_stores_a_directorys_record_once() {
+    let (mut world, [ann, bob], group) = with_one_relay(false);
+    world.kill(bob);
+    world
+        .act(ann, |device| {
+            device.with_membership(|membership, host| membership.rename_device(host, "Laptop"))
+        })
+        .unwrap();
+    world.run_for(Duration::from_secs(60));
+    let taken = records_taken(&world, group);
+    world.run_for(Duration::from_secs(300));
+    assert_eq!(records_taken(&world, group), taken, "it was stored again");
+}

@@ -59,7 +59,18 @@ fn no_other_member_gets_the_turn_meanwhile() {
 
 #[test]
 fn a_board_is_synced_although_that_relay_is_its_fourth_witness() {
-    let mut world = World::new(40);
+    assert_syncs_take_two_writes(40);
+}
+
+/// A known issue: the test above holds in only about half of all worlds.
+#[test]
+#[should_panic(expected = "the board is not synced")]
+fn every_sync_beside_a_slow_fourth_witness_takes_two_writes() {
+    (0..16).for_each(assert_syncs_take_two_writes);
+}
+
+fn assert_syncs_take_two_writes(seed: u64) {
+    let mut world = World::new(seed);
     let [ann, bob] = world.add_users();
     let group = world.group_of(ann, &[bob]);
     world.kill(relay(4));
