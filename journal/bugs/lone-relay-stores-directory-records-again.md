@@ -2,7 +2,7 @@
 
 **Open.** We noticed it in the simulator while large edits were made to pass through one relay.
 
-**How it showed.** With four relays down, a device was renamed. Its relay then took 37 or 38 more records in every five minutes. Nothing is lost, but a directory is never trimmed, and stops at 200,000 records. One waiting record would reach that in 18 days.
+**How it showed.** With four relays down, a device was renamed. Its relay then took 37 or 38 more records in every five minutes. Nothing is lost, but a directory is never trimmed, and a relay takes only 200,000 records a month from its user. One waiting record would use those up in 18 days.
 
 **Cause.** A device sends a record again until it is saved. `take_again` finds repeats only of edits and chunks, and `submit_keys_mail` does not call it.
 

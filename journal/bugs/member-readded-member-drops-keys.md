@@ -30,3 +30,14 @@ A member cannot bring that about, since only a copy of a store rejoins afresh.
 **Tests.** `a_removed_device_shares_the_skipped_keys_that_no_member_has`, `a_member_whose_leave_waited_for_the_backup_hands_back_the_skipped_keys` and `mailed_keys_wait_for_a_device_that_has_yet_to_join`.
 
 **Cost.** Up to 32 small records, once, from a device that is removed while it holds a skipped key.
+
+## A command that exited before the mail had left
+
+**How it showed.** The script of the case above failed in about one run in twenty on real processes, before and after the last changes. The leaver's `sync` exited with 0, and the edit stayed unreadable until its next command, which a former member may never give.
+
+**Cause.** The device learns of its removal during the sync, and nothing waited for the mail that this makes.
+
+**Fix.** Mail counts as upkeep, for which every command waits up to 3 s. So does one that ends with "not a member". We did not make it part of a settled account, since a revocation waits for that, and full relays take no such mail.
+The script then passed 60 times in a row, against 40 of 42 before.
+
+**Test.** `a_removed_device_that_runs_for_only_a_moment_hands_back_the_skipped_keys`.

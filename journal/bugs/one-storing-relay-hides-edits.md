@@ -19,3 +19,9 @@
 **Cost.** If the one relay loses its disk after passing on the record and before the blob, and the author never returns, the board takes no snapshot until that author is removed. A command that exits and is run again can store the blob once more.
 
 **Tests.** `a_writer_that_restarts_is_still_seen_at_the_one_relay_that_has_room`, and `crates/sim/tests/edits/one_relay.rs`. There `one_relay_passes_on_edits_behind_one_of_over_16_mib` is expected to fail.
+
+**A fault in the fix, still open.** A model tester let the other four return, and stopped the first relay 5 s later. They had copied the early record and an edit behind it, but not its blob of 12 MB. With the author offline, no member could sync until that relay was back.
+If it lost its disk instead, syncs passed and the board got no snapshot. Readers cannot tell an early record from one whose blob was saved, and they [wait for five denials](../../docs/guarantees.md#what-holds) of such a blob.
+
+We kept the fix. The old stall came in every spell with one relay and a large edit. The new one takes the same spell, an author who leaves, and a failure of that very relay while the blob is copied.
+A mark on early records would end it, but their author would then have to seal them anew. `four_relays_sync_a_board_whose_early_edit_has_its_blob_only_at_the_fifth` is expected to fail.

@@ -1,4 +1,4 @@
-//! Work that no call of the app's waits for, and without which relays could drop nothing.
+//! Work that no call of the app's waits for, and that relays or other members need.
 
 use tessellate_wire::limits::SETTLED_RELAYS;
 
@@ -7,13 +7,15 @@ use crate::board::Board;
 use crate::{Document, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
-    /// Whether a snapshot or a checkpoint is under way, and relays are letting it go on.
+    /// Whether a snapshot, a checkpoint or mail is under way, and relays are letting it go on.
     pub fn has_upkeep(&self) -> bool {
         let is_snapshotting = |(group, board): (&_, &Board<D>)| {
             (board.is_sending_or_checking_snapshot() || self.outbox.has_notice(*group))
                 && !self.outbox.is_refused_in(*group)
         };
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
-            && (self.boards.iter().any(is_snapshotting) || self.core.membership.is_making_checkpoint())
+            && (self.boards.iter().any(is_snapshotting)
+                || self.core.membership.is_making_checkpoint()
+                || self.core.membership.is_mailing())
     }
 }

@@ -174,6 +174,11 @@ impl Changes {
 }
 
 impl Membership {
+    /// Whether mail is on its way to an inbox, such as the keys that a former member hands back.
+    pub(crate) fn is_mailing(&self) -> bool {
+        self.shared.changes.posts.values().any(|(topic, _)| matches!(topic, Topic::Inbox(_)))
+    }
+
     /// Outcomes wait if their epoch is `first` or later.
     pub(crate) fn hold_outcomes(&mut self, group: GroupId, first: Option<u64>) {
         let changes = &mut self.shared.changes;

@@ -98,6 +98,41 @@ fn an_edit_that_was_passed_on_early_is_not_saved_before_its_blob() {
     }
 }
 
+/// A known issue: readers cannot tell a record that left early from one whose blob was saved.
+#[test]
+#[should_panic(expected = "the board is not synced")]
+fn four_relays_sync_a_board_whose_early_edit_has_its_blob_only_at_the_fifth() {
+    let (mut world, [ann, bob], group) = with_one_relay(false);
+    world.kill(bob);
+    world.set(ann, group, "large", &"x".repeat(100_000));
+    world.set(ann, group, "large", "small");
+    world.run_for(Duration::from_secs(15));
+    world.kill(ann);
+    world.tamper(|packet| match &mut packet.message {
+        Message::Peer(PeerMessage::Batch(batch))
+            if batch.entries.iter().any(|it| matches!(it.topic, Topic::Blob(..))) =>
+        {
+            Fate::Drop
+        }
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+            pages.retain(|page| !matches!(page.holding.topic, Topic::Blob(..)));
+            Fate::Deliver
+        }
+        _ => Fate::Deliver,
+    });
+    (1..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(15));
+    world.kill(relay(0));
+    world.stop_tampering();
+    world.prefer_relay(bob, relay(1));
+    world.start(bob);
+    let is_synced = |world: &mut World| world.device(bob).board_status(group).is_synced;
+    let was_synced = world.run_within(Duration::from_secs(60), is_synced);
+    world.start(relay(0));
+    assert!(world.run_within(Duration::from_secs(60), is_synced), "not even five relays sync it");
+    assert!(was_synced, "the board is not synced");
+}
+
 #[test]
 fn an_author_hands_in_its_settled_edits_that_the_one_relay_in_reach_has_missed() {
     let mut world = World::new(2);

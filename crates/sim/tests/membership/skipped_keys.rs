@@ -103,6 +103,19 @@ fn a_removed_device_shares_the_skipped_keys_that_no_member_has() {
 }
 
 #[test]
+fn a_removed_device_that_runs_for_only_a_moment_hands_back_the_skipped_keys() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = reset_by_a_backup(&mut world, ann, group);
+    world.commit(backup, group, world.removing(bob));
+    world.start(bob);
+    world.run_until("Bob is out", |world| !world.is_member(bob, group) && !world.device(bob).has_upkeep());
+    world.destroy(bob);
+    world.await_key(backup, group, "after");
+}
+
+#[test]
 fn a_member_whose_leave_waited_for_the_backup_hands_back_the_skipped_keys() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();

@@ -97,7 +97,7 @@ impl Session {
             // News of a revocation can come after that of the removal.
             _ = timeout_at(self.deadline.min(Instant::now() + STANDING_WAIT), self.client.sync()).await;
         }
-        if result.is_ok() {
+        if result.is_ok() || is_outside {
             _ = timeout_at(self.deadline.min(Instant::now() + UPKEEP_WAIT), self.client.finish_upkeep())
                 .await;
         }
