@@ -17,3 +17,6 @@ A relay that has missed edits which witnesses have since confirmed gets them onl
 **Cost.** An open board holds its own records for up to 16 s longer.
 
 **Tests.** `a_viewer_meets_a_cut_without_the_backoff_of_its_last_failover` and `an_author_hands_in_its_settled_edits_that_the_one_relay_in_reach_has_missed`.
+
+**A fault in the fix.** Seven of 20,000 fresh seeds failed, each with a relay that corrupts records. An author handed in the copy of its record that such a relay had echoed, and never checked it. It now checks the signature first.
+The test is `an_author_hands_in_no_copy_of_its_edit_that_a_relay_has_spoiled`.

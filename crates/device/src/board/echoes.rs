@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Header;
-use tessellate_wire::{DeviceId, GroupId, Hash, StreamId};
+use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, Topic};
 
 use super::replica::{Replica, StreamKey};
 use crate::outbox::Outbox;
@@ -116,9 +116,14 @@ impl Echoes {
         self.confirmed.retain(|stream, echoed| echoed.count < replica.next(&(self.author, *stream)));
     }
 
-    pub fn handle_retreat(&mut self, cursor: &Cursor) {
+    pub fn handle_retreat(&mut self, topic: &Topic, cursor: &Cursor) {
         let unread = self.unconfirmed.extract_if(.., |(.., echo)| !cursor.has_read(echo.place));
-        self.missed.extend(unread.map(|(.., echo)| (echo.digest, echo.record)));
+        // No witness has confirmed these, so the last relay may have spoiled them.
+        let is_sound =
+            |record: &[u8]| parse_authored(record).is_some_and(|record| record.is_signed_for(topic));
+        self.missed.extend(
+            unread.filter(|(.., echo)| is_sound(&echo.record)).map(|(.., echo)| (echo.digest, echo.record)),
+        );
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {

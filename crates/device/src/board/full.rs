@@ -111,7 +111,7 @@ impl<D: Document> Full<D> {
     pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.content.replica.forget_unread(&feed.cursor);
-        self.content.echoes.handle_retreat(&feed.cursor);
+        self.content.echoes.handle_retreat(&feed.topic, &feed.cursor);
         self.audit = None;
         let lacks_some =
             self.content.kept.has_orphans() || self.content.echoes.missed(outbox).next().is_some();

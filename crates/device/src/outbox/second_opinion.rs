@@ -33,6 +33,8 @@ pub(super) struct Opinion {
     unsigned: Option<(u64, Time)>,
     /// A second relay is not asked again before then.
     consult_at: Time,
+    /// When an overdue record was last seen to be still on its way to the own relay.
+    on_its_way_at: Time,
 }
 
 /// To other relays, through the own one.
@@ -135,9 +137,12 @@ impl Queue {
     /// The wait does not follow the relay's speed, since it could stretch that.
     fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, since: Time) {
         let now = context.now();
+        if since + CONSULT_AFTER <= now && context.carrier.untaken(self.topic) > 0 {
+            self.opinion.on_its_way_at = now;
+        }
         if context.is_due(self.topic, self.opinion.consult_at.max(since + CONSULT_AFTER)) {
-            // A refusal explains the delay until the retry has had its time.
-            let is_unexplained = self.paused_until + CONSULT_AFTER <= now
+            // A refusal or a slow upload explains the delay until the answer has had its time.
+            let is_unexplained = self.paused_until.max(self.opinion.on_its_way_at) + CONSULT_AFTER <= now
                 && !self.is_queued(context)
                 && context.link.seems_sound(now);
             context.link.consult(group, is_unexplained, now);

@@ -31,6 +31,25 @@ fn congest(world: &mut World, seats: &[usize]) {
     world.run_for(Duration::from_secs(1));
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "it calls itself congested")]
+fn a_relay_with_two_clear_trunks_is_not_congested() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    let nodes = world.nodes();
+    let slow = nodes.iter().copied().filter(|node| node.relay.index() >= 3).collect::<Vec<_>>();
+    for node in nodes.iter().filter(|node| node.relay.index() < 3) {
+        world.feed_node(*node, |core| core.set_full_trunks(slow.clone()));
+    }
+    let said = meter(&mut world, move |packet| {
+        usize::from(matches!(packet.message, Message::ToDevice(ToDevice::Congested)))
+    });
+    world.restart(ann);
+    type_for(&mut world, &[ann], group, 200, 10);
+    assert_eq!(said.get(), 0, "it calls itself congested");
+}
+
 fn type_for(world: &mut World, typists: &[Dev], group: GroupId, gap_ms: u64, seconds: u64) -> Vec<EditId> {
     let mut edits = Vec::new();
     for _ in 0..1000 * seconds / gap_ms {

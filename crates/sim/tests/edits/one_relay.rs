@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Record;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::full_disks::set_full;
-use crate::{await_key, cut_from_peers, move_to, pin, team};
+use crate::{await_key, cut_from_peers, move_to, pin, request_from, team};
 
 fn with_one_relay(are_others_full: bool) -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(1);
@@ -144,6 +146,32 @@ fn an_author_hands_in_its_settled_edits_that_the_one_relay_in_reach_has_missed()
     pin(&mut world, ann, relay(1));
     assert_later_edit_is_seen(&mut world, [ann, bob], group);
     world.settle();
+}
+
+#[test]
+fn an_author_hands_in_no_copy_of_its_edit_that_a_relay_has_spoiled() {
+    let mut world = World::new(2);
+    let ([ann], group) = team(&mut world);
+    cut_from_peers(&mut world, relay(1));
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { topic: topic @ Topic::Board(_), records, .. }) =
+            request_from(packet, ann)
+        {
+            let is_sound =
+                |record| matches!(Record::parse(record), Ok(Record::Authored(it)) if it.is_signed_for(topic));
+            assert!(records.iter().all(is_sound), "a spoiled record was handed in");
+        }
+        Fate::Deliver
+    });
+    world.make_liar(relay(0), &[Lie::Corrupt], 1.0);
+    for key in 0..8 {
+        world.set(ann, group, &key.to_string(), &"x".repeat(1000));
+        world.run_for(ms(200));
+    }
+    pin(&mut world, ann, relay(1));
+    world.set(ann, group, "later", "1");
+    world.run_for(Duration::from_secs(10));
 }
 
 /// A known issue.
