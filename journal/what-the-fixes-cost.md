@@ -26,4 +26,17 @@ We timed 860a7dc in the same way, after the fixes that followed. Again no run wa
 The edits' tails and the changes' waits are now outside the spread, and relay CPU is higher in each pair. The medians of edits differ by under 2 ms.
 A change waits for assents, which is one more round between relays. We did not look for what lengthens the edits' tails.
 
+We timed a21a731 in the same way, which is one small fix short of the release. No run was void or had a violation.
+
+| | 6dba9c2 | a21a731 |
+|---|---|---|
+| Saved, p99 beyond the links' delays, ms | 45.8, 42.5, 41.5 | 47.6, 52.2, 57.9 |
+| Seen, p99 beyond the links' delays, ms | 35.1, 31.9, 30.6 | 37.6, 42.0, 42.5 |
+| Relay CPU for each edit, µs | 166, 162, 161 | 169, 173, 176 |
+| A change's outcome, median, ms | 602, 598, 602 | 668, 664, 672 |
+| The same, p99, ms | 877, 872, 877 | 983, 991, 991 |
+| Longest stall, ms | 351, 317, 358 | 388, 346, 431 |
+
+So the last fixes add little to the cost of 860a7dc, though the tail of saving is about 5 ms longer.
+
 The workload has no faults and uses the Rust SDK, so it says nothing of the npm package or of the costs under faults that the changelog lists.

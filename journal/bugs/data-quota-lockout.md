@@ -32,4 +32,4 @@ We found this when another change moved the timing of `a_group_whose_edits_are_r
 One writer's snapshot waited for the other, whose edits were refused. The first then removed an attachment, and was promised only that blob's bytes, since a second proposal was thought to free no more than its first. With a removal it does.
 A removal now always counts the next snapshot, under the same ceiling. 300 of 300 seeds pass. `a_full_group_always_saves_the_removal_of_an_attachment` plays eight.
 
-In about 300 fresh seeds of `backlogs_of_several_quotas_are_saved`, two ended with more stored than the check allows, though all work was saved. Seed 606 does so only with this change, at 4.04 times what is live, and seed 709 with or without it, at 9.6 times. We did not trace either.
+In about 300 fresh seeds of `backlogs_of_several_quotas_are_saved`, two ended with more stored than the check allows, though all work was saved. Seed 606 does so only with this change, at 4.04 times what is live, and seed 709 with or without it, at 9.6 times. We did not trace either. Both pass at a21a731, as do 200 fresh seeds, but no change was aimed at them.

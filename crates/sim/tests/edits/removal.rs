@@ -195,3 +195,25 @@ fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
         assert!(world.board(bob, group).contains_key("shown"), "its copy lacks an edit that it has shown");
     }
 }
+
+/// A known issue: relays tell a removed device nothing more of the board.
+#[test]
+#[should_panic(expected = "it calls a saved edit refused")]
+fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (0..5).for_each(|seat| world.kill(relay(seat)));
+    world.set(bob, group, "key", "1");
+    world.run_for(Duration::from_secs(1));
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    await_key(&mut world, ann, group, "key");
+    world.run_for(Duration::from_secs(10));
+    world.destroy(bob);
+    world.commit(ann, group, Change::Remove { user: world.user(backup) });
+    world.start(backup);
+    world.run_for(Duration::from_secs(30));
+    assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
+    assert_eq!(world.device(backup).board_status(group).refused, 0, "it calls a saved edit refused");
+}
