@@ -447,6 +447,7 @@ Those marked as open or partly open are among the [known issues](../README.md#kn
 - [A device dialled a second relay just as a slow record had arrived](bugs/second-dial-after-a-slow-record.md)
 - [A removed copy of a device calls a saved edit refused](bugs/removed-copy-calls-a-saved-edit-refused.md)
 - [The simulator remembers a gain of shards that was undone](bugs/simulator-remembers-a-gain-that-was-undone.md)
+- [A sync that a partition interrupted lacked a saved edit](bugs/sync-across-a-partition-lacks-an-edit.md)
 - [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
 - [The app erased shapes that a refused Undo had brought back](bugs/browser-refused-undo-erased.md)
 - [Undo brought back words that someone else had deleted too](bugs/app-undo-retypes-deleted-words.md)

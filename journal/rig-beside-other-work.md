@@ -21,3 +21,11 @@ The last two had been called fixed, or nearly so, on scripts that played one fau
 
 At 1cdb592, with those three fixed, editors that were left with two relays stalled for 2.9 to 5.3 s, where b09d033 had 5.5 to 14.8. The machine was also quieter, so that proves little.
 With one relay, edits took 2.2 to 4.3 s to be seen in four cuts, and 10 s in the two others. Those two are untraced.
+
+## With the machine to itself
+
+Our blame of the compilers was partly wrong. With nothing else running, `--trim --seed 1` at 1cdb592 was still void: 1% of edits were 86 to 107 ms late. Three labs take three cores each while their devices catch up, and the devices had ten in all.
+That run also ended at `grow_relay`, because [four peers never got level](bugs/starved-node-never-level.md).
+
+With 20 processors for the devices, seed 301 at a956a4a was valid even beside the tests, and every node got level, the slowest in 42.8 s. The [audit](../audit/README.md#the-latest-result) has the verdicts.
+The heals' waits there are longer than those of 0.4.0 on this rig, 13.6 s against 5.8. We did not play both releases in turn, and did not trace them, so a fix of 0.5.0 may be the cause.
