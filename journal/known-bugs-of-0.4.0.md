@@ -37,7 +37,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 38 to 40, 43, 45 | Stalls past 3 s | Open. [Two causes](bugs/a-second-cut-stalls-editors.md) of 38 are fixed. |
 | 41 | The whole peak | A gap in the evidence, which remains. The README says what was run. |
 | 42 | A key rotation stalls editors | The node is out for 0.85 s in place of 2.5. The stall itself was not reproduced. |
-| 44 | Four full disks | [Fixed](bugs/four-full-disks-hide-edits.md) in the simulator |
+| 44 | Four full disks | [Fixed](bugs/four-full-disks-hide-edits.md) in the simulator, and [open on the rig](rig-beside-other-work.md) |
 | 46 | A slow committer | [One case is fixed](bugs/change-waits-at-a-second-relay.md). The others did not show in 14,000 [fresh seeds](checks-that-were-loosened.md), which is too few to rule them out. |
 | 47 | A lone reboot | [Cannot hold](bugs/lone-reboot-passes-no-edits.md) without hardware that counts boots |
 | 48 | Four relays for a change after a reboot | Cannot hold |

@@ -29,3 +29,5 @@ That run also ended at `grow_relay`, because [four peers never got level](bugs/s
 
 With 20 processors for the devices, seed 301 at a956a4a was valid even beside the tests, and every node got level, the slowest in 42.8 s. The [audit](../audit/README.md#the-latest-result) has the verdicts.
 The heals' waits there are longer than those of 0.4.0 on this rig, 13.6 s against 5.8. We did not play both releases in turn, and did not trace them, so a fix of 0.5.0 may be the cause.
+
+The second list kept every rule at a956a4a. Yet four full disks kept an edit unseen for 40.6 s, against 33 s in a run of 0.4.0 with another seed. So [that fix](bugs/four-full-disks-hide-edits.md) holds in the simulator and not under this load. We did not trace it.
