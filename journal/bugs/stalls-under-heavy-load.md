@@ -21,6 +21,8 @@ So are two scripts with a like stall to the storm of readers and to the new node
 
 ## The working day
 
+**This was the lab's own doing,** as [its entry](lab-counts-an-absence-as-a-stall.md) explains. What follows is what we thought before, and its guess was wrong.
+
 It has no script that fails. A quiet run with seed 32 stalled for 15.1 s, and its report shows that poor links are not the cause: the two slowest saves, of 13.6 and 15.1 s, were on Wi-Fi and on a wire, and no edit took over 1.5 s to be seen.
 All such figures so far lie under 17 s, so we suspect a save that waits for the next routine round of witnesses. A script of six people who edit, drag, switch boards, move and go away showed no save over 2.5 s in about two simulated hours.
 It had no light boards, which most of the lab's devices use. The next step is a quiet run with `--history`.

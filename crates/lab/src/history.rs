@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_wire::{Hash, Map, RelayId, RelaySet, StreamId};
 
+use crate::network::added::WriteNumber;
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::Region;
 
@@ -33,6 +34,9 @@ pub struct Seat {
     pub is_away: bool,
     /// When it was a member, online, with the board open and complete.
     pub watching: Vec<Span>,
+    /// When the lab had taken it offline.
+    #[serde(default)]
+    pub absences: Vec<Span>,
     /// Whether it has the board open, and so must end up with every saved edit.
     pub is_viewer: bool,
     pub epochs: Vec<Entered>,
@@ -72,6 +76,9 @@ pub struct CursorShown {
     /// When the author's cursor was at the place that is shown.
     pub moved: Micros,
     pub at: Micros,
+    /// As in [`Arrival`].
+    #[serde(default)]
+    pub added: Micros,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -101,6 +108,15 @@ pub struct Sent {
     /// It is a frame of a drag, and not the first.
     #[serde(default)]
     pub continues_drag: bool,
+    /// What the lab's own timers and jitter added until it had reached the relay.
+    #[serde(default)]
+    pub added: Micros,
+    /// The same for the news that it was saved.
+    #[serde(default)]
+    pub added_to_receipt: Micros,
+    /// The write that first carried it, until its part of `added` is known.
+    #[serde(skip)]
+    pub write: Option<WriteNumber>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -110,6 +126,9 @@ pub struct Arrival {
     /// The epoch that they were sealed in. Zero for what came in a snapshot.
     pub epoch: u32,
     pub at: Micros,
+    /// What the lab's own timers and jitter added on the viewer's link.
+    #[serde(default)]
+    pub added: Micros,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -165,6 +184,7 @@ impl Seat {
             is_member: false,
             is_away: false,
             watching: Vec::new(),
+            absences: Vec::new(),
             is_viewer: false,
             epochs: Vec::new(),
             stays: Vec::new(),
@@ -207,10 +227,7 @@ impl Seat {
     /// The entries for these edits of the device's own, made if they are missing.
     pub fn sent_mut(&mut self, stream: StreamId, sequences: Range<u32>, now: Micros) -> &mut [Sent] {
         let (sent, end) = (self.sent.entry(stream).or_default(), sequences.end as usize);
-        sent.resize(
-            sent.len().max(end),
-            Sent { due: NEVER, made: now, saved: NEVER, bytes: 0, continues_drag: false },
-        );
+        sent.resize(sent.len().max(end), Sent::new(now));
         &mut sent[sequences.start as usize..end]
     }
 
@@ -241,9 +258,43 @@ impl Seat {
         close_span(&mut self.watching, now);
     }
 
+    pub fn leave(&mut self, now: Micros) {
+        self.is_away = true;
+        self.stop_watching(now);
+        open_span(&mut self.absences, now);
+    }
+
+    pub fn come_back(&mut self, now: Micros) {
+        self.is_away = false;
+        self.start_catching_up(now);
+        close_span(&mut self.absences, now);
+    }
+
+    /// For how much of a wait for this edit of its own the device was offline, with the edit unsaved.
+    pub fn absence_with(&self, edit: &Sent, ended: Micros) -> Micros {
+        let within = self.absences.iter().filter(|span| span.start < edit.saved && span.end <= ended);
+        within.map(|span| span.end.saturating_sub(span.start.max(edit.due))).sum()
+    }
+
     /// When it first knew of this epoch or a later one.
     pub fn reached(&self, epoch: u64) -> Micros {
         self.epochs.iter().find(|entered| entered.epoch >= epoch).map_or(NEVER, |entered| entered.at)
+    }
+}
+
+impl Sent {
+    pub fn new(made: Micros) -> Sent {
+        let (added, added_to_receipt, write) = (0, 0, None);
+        Sent {
+            due: NEVER,
+            made,
+            saved: NEVER,
+            bytes: 0,
+            continues_drag: false,
+            added,
+            added_to_receipt,
+            write,
+        }
     }
 }
 

@@ -133,11 +133,12 @@ impl Relays {
     }
 
     fn play(&mut self, workload: &Workload, clock: &RunClock, tally: &mut Tally) -> Result<()> {
-        let packets = |trunks: &Option<Trunks>| trunks.as_ref().map_or((0, 0), Trunks::packets);
+        let packets = |trunks: &Option<Trunks>| trunks.as_ref().map_or([0; 3], Trunks::packets);
         let before = packets(&self.trunks);
         self.host.play(&workload.timeline(), clock, tally)?;
         let after = packets(&self.trunks);
-        let (all, late) = (after.0 - before.0, after.1 - before.1);
+        let [all, late, added_us] = std::array::from_fn(|count| after[count] - before[count]);
+        tally.trunk_added_us = added_us.checked_div(all);
         // Lateness only adds to the measured waits, so it is worth knowing and does not void the run.
         if late * 100 > all {
             eprintln!("the link emulator held {late} of {all} packets over {:?} too long", Trunks::LATE);

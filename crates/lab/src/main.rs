@@ -1,5 +1,6 @@
 //! Loads a federation as its users would, breaks it, and checks the promises on what devices saw.
 
+mod alarm;
 mod check;
 mod cluster;
 mod commands;

@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use crate::alarm::Alarm;
+
 /// Microseconds since the first phase began. Everything in set-up happens at zero.
 pub type Micros = u32;
 pub type Span = Range<Micros>;
@@ -21,6 +23,10 @@ pub fn from_ms(ms: f64) -> Micros {
 
 pub fn duration(micros: Micros) -> Duration {
     Duration::from_micros(micros.into())
+}
+
+pub fn micros(duration: Duration) -> Micros {
+    duration.as_micros().try_into().unwrap_or(NEVER - 1)
 }
 
 pub fn overlap(a: &Span, b: &Span) -> bool {
@@ -49,8 +55,7 @@ impl RunClock {
     }
 
     pub fn at(&self, instant: Instant) -> Micros {
-        let elapsed = self.0.get().map_or(Duration::ZERO, |start| instant.saturating_duration_since(*start));
-        elapsed.as_micros().try_into().unwrap_or(NEVER - 1)
+        self.0.get().map_or(0, |start| micros(instant.saturating_duration_since(*start)))
     }
 
     /// `None` during set-up.
@@ -60,6 +65,11 @@ impl RunClock {
 
     pub async fn sleep_until(&self, at: Micros) {
         tokio::time::sleep_until(self.deadline(at).into()).await;
+    }
+
+    /// The same, and returns how much of any lateness is the timer's.
+    pub async fn wake_at(&self, at: Micros) -> Micros {
+        micros(Alarm::sleep_until(self.deadline(at)).await)
     }
 
     /// `None` if the time comes first.

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/smoke.toml");
 const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml");
+const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
 
 fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {
     lab_with(SMOKE, dir, command, arguments)
@@ -75,6 +76,25 @@ fn a_working_day_is_clean_and_reports_cursors_links_and_costs() {
     for cost in ["socket_writes", "syncs", "signatures", "checks", "bytes_to_devices", "wake_ups"] {
         assert!(figure(&format!("/per_edit/{cost}")) > 0.0, "{cost}");
     }
+    for kind in ["to_devices/presence", "to_devices/saved", "to_devices/framing", "to_nodes/batch"] {
+        assert!(figure(&format!("/{kind}/bytes_per_edit")) > 0.0, "{kind}");
+    }
     // Most cursors are shown at all, and some people switched boards or came back.
     assert!(figure("/cursor_age_ms/p50") < 60_000.0 && figure("/catch_up_ms/count") > 0.0);
+}
+
+#[test]
+fn devices_that_go_home_late_are_waited_for_and_each_fault_has_its_windows() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(GOING_HOME, scratch.path(), "run", &["--report=report.json"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+
+    let report = json(&scratch.path().join("report.json"));
+    let figure = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+    let windows = ["4s_after_start", "10s_after_start", "4s_after_end", "10s_after_end"];
+    assert_eq!(windows.map(|window| figure(&format!("/faults/1/{window}/seconds"))), [4.0, 8.0, 2.0, 2.0]);
+    assert_eq!(report["faults"][1]["10s_after_start"]["seen_ms"], report["phases"]["silent"]["seen_ms"]);
+    assert!(figure("/faults/1/4s_after_start/moves") > 0.0);
+    assert!(figure("/links/wired/longest_stall_ms") == figure("/longest_stall_ms"));
+    assert!(figure("/seen_excess_ms/p50") < figure("/seen_gross_excess_ms/p50"));
 }

@@ -26,4 +26,4 @@ mod watcher;
 pub use config::NodeFile;
 pub use home::Home;
 pub use process::run;
-pub use report::Report;
+pub use report::{Report, TrunkReport};

@@ -2,13 +2,14 @@
 
 use std::fmt::Write;
 
-use tessellate_relay::Histogram;
+use tessellate_relay::{Flow, Histogram};
 
 use crate::Report;
 
 pub fn render(report: &Report) -> String {
     let mut page = Page::default();
     describe_node(&mut page, report);
+    describe_traffic(&mut page, report);
     describe_peers(&mut page, report);
     page.0
 }
@@ -77,6 +78,20 @@ fn describe_node(page: &mut Page, report: &Report) {
         "Time until an epoch decided a membership change.",
         &core.time_to_commit,
     );
+}
+
+fn describe_traffic(page: &mut Page, report: &Report) {
+    let sent = [("devices", &report.core.to_devices), ("nodes", &report.core.to_nodes)];
+    let samples = |value: fn(&Flow) -> u64| {
+        sent.iter().flat_map(move |(to, flows)| {
+            flows
+                .0
+                .iter()
+                .map(move |(kind, flow)| (format!("{{to=\"{to}\",kind=\"{kind}\"}}"), value(flow) as f64))
+        })
+    };
+    page.family("messages_total", "Messages sent, by kind.", samples(|flow| flow.messages));
+    page.family("message_bytes_total", "Their bytes, without what carries them.", samples(|flow| flow.bytes));
 }
 
 fn describe_peers(page: &mut Page, report: &Report) {

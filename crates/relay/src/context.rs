@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::crypto::KnownKeys;
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
@@ -16,6 +17,7 @@ use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 use crate::calendar::Calendar;
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
+use crate::traffic::Meter;
 use crate::{Limits, Output, Status};
 
 /// A frame leaves early once it is this large.
@@ -46,6 +48,8 @@ pub struct Context {
     pub outputs: VecDeque<Output>,
     /// Only the counters are kept up to date here.
     pub counters: Status,
+    pub to_devices: Meter<ToDevice>,
+    pub to_nodes: Meter<PeerMessage>,
     pub frames: BTreeMap<(NodeId, Lane), Vec<u8>>,
 }
 
@@ -76,6 +80,7 @@ impl Context {
         if message.len() < FULL_FRAME_BYTES {
             return self.send_with(to, lane, |frame| frame.extend_from_slice(message));
         }
+        self.to_nodes.count(message);
         let frames = self.frames.remove(&(to, lane)).map(Bytes::from).into_iter().chain([message.clone()]);
         self.outputs.extend(frames.map(|frame| Output::Peer { to, lane, frame }));
     }
@@ -90,6 +95,7 @@ impl Context {
         let frame = self.frames.entry((to, lane)).or_default();
         let earlier_bytes = frame.len();
         write(frame);
+        self.to_nodes.count(&frame[earlier_bytes..]);
         if frame.len() >= FULL_FRAME_BYTES {
             let mut frame = Bytes::from(self.frames.remove(&(to, lane)).unwrap_or_default());
             if frame.len() > MAX_FRAME_BYTES && earlier_bytes > 0 {

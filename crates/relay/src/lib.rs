@@ -22,9 +22,11 @@ mod rows;
 mod scheduler;
 mod status;
 mod timers;
+mod traffic;
 
 pub use config::{Boot, Limits, NodeConfig};
 pub use histogram::Histogram;
 pub use job::{Job, JobDone, Pool};
 pub use node::{Node, Output, SessionId};
 pub use status::{PeerStatus, Status};
+pub use traffic::{Flow, Flows};

@@ -83,6 +83,8 @@ impl<S: Store> Node<S> {
             peers,
             outputs: VecDeque::new(),
             counters: Status::default(),
+            to_devices: Default::default(),
+            to_nodes: Default::default(),
             frames: BTreeMap::new(),
         };
         let owner = Owner::new(cx, store, config.boot);
@@ -349,7 +351,9 @@ impl<S: Store> Node<S> {
     }
 
     pub fn status(&self) -> Status {
-        Status { sessions: self.gateway.sessions.len(), ..self.owner.status() }
+        let cx = &self.owner.shared.cx;
+        let (to_devices, to_nodes) = (cx.to_devices.flows(), cx.to_nodes.flows());
+        Status { sessions: self.gateway.sessions.len(), to_devices, to_nodes, ..self.owner.status() }
     }
 
     pub fn store_mut(&mut self) -> &mut S {

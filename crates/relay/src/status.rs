@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessellate_wire::NodeId;
 
-use crate::Histogram;
+use crate::{Flows, Histogram};
 
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Status {
@@ -45,6 +45,11 @@ pub struct Status {
     /// Boards whose writers have been asked for a snapshot more than once.
     #[serde(default)]
     pub snapshots_overdue: usize,
+    /// As queued for each session, and for each other node.
+    #[serde(default)]
+    pub to_devices: Flows,
+    #[serde(default)]
+    pub to_nodes: Flows,
     pub peers: Vec<PeerStatus>,
 }
 

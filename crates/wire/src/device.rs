@@ -171,7 +171,8 @@ pub struct Pong {
     pub unix_s: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum ToDevice {
     /// The first message of a connection.
     Challenge {

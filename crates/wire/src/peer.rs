@@ -31,7 +31,8 @@ pub enum Lane {
     Bulk,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum PeerMessage {
     Ping {
         sent_us: u64,

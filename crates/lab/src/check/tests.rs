@@ -26,10 +26,16 @@ fn enter(seat: &mut Seat, epoch: u64, at: Micros) {
 fn edit(history: &mut GroupHistory, author: usize, at: Micros, epoch: u32, viewers: &[usize]) {
     let sent = history.seats[author].sent.entry(stream(author)).or_default();
     let sequence = sent.len() as u32;
-    sent.push(Sent { due: at, made: at, saved: at + 120_000, bytes: 20, continues_drag: false });
+    sent.push(Sent { due: at, saved: at + 120_000, bytes: 20, ..Sent::new(at) });
     for viewer in viewers {
         let sequences = sequence..sequence + 1;
-        history.seats[*viewer].receive(Arrival { stream: stream(author), sequences, epoch, at: at + 30_000 });
+        history.seats[*viewer].receive(Arrival {
+            stream: stream(author),
+            sequences,
+            epoch,
+            at: at + 30_000,
+            added: 0,
+        });
     }
 }
 
@@ -111,7 +117,7 @@ fn a_removed_writers_saved_edit_must_arrive_but_its_last_need_not_be_saved() {
 #[test]
 fn different_boards_and_invented_edits_are_caught() {
     assert_eq!(broken("", |history| history.seats[BOB].board = Some(Hash([9; 32]))), [Promise::SameBoard]);
-    let invented = Arrival { stream: stream(ALICE), sequences: 2..3, epoch: 2, at: 50 * SECOND };
+    let invented = Arrival { stream: stream(ALICE), sequences: 2..3, epoch: 2, at: 50 * SECOND, added: 0 };
     assert_eq!(
         broken("", |history| assert_eq!(history.seats[BOB].receive(invented), 1)),
         [Promise::SameBoard]

@@ -1,8 +1,8 @@
 //! The nodes on one machine: starts them, plays the timeline's faults on them and reads what they use.
 
 mod node;
+mod reading;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -14,14 +14,16 @@ use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
 use self::node::{FAULTS_FILE, NodeProcess};
+use self::reading::Reading;
 use crate::check::{Promise, Violation};
-use crate::process::Usage;
-use crate::report::tally::{Cost, NodeUsage, Tally, Wait};
+use crate::report::tally::{Tally, Wait};
 use crate::time::{Micros, NEVER, RunClock};
 use crate::workload::{Fault, FaultKind, Timeline, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_EVERY: Duration = Duration::from_millis(50);
+/// Nodes are read this long before each bound, so that they answer before a fault there strikes.
+const READING_LEAD: Micros = 100_000;
 
 pub struct Host {
     nodes: Vec<NodeProcess>,
@@ -29,7 +31,7 @@ pub struct Host {
 
 /// In this order when they fall at the same moment.
 enum Step<'a> {
-    Sample,
+    Read,
     Fault { fault: &'a Fault, is_on: bool },
 }
 
@@ -53,8 +55,9 @@ pub fn spread_layout(workload: &Workload, hosts: &[String], first_port: u16, see
 }
 
 pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster> {
-    let mut cluster = Layout { limits: workload.limits.clone(), owners: workload.owners_per_relay, ..layout }
-        .create(dir)?;
+    let (owners, maps_differ) = (workload.owners_per_relay, workload.maps_differ);
+    let mut cluster =
+        Layout { limits: workload.limits.clone(), owners, maps_differ, ..layout }.create(dir)?;
     for node in &mut cluster.nodes {
         node.config.tuning = workload.tuning.clone();
         node.config.disk.faults_file = Some(FAULTS_FILE.into());
@@ -89,8 +92,9 @@ impl Host {
 
     /// Returns when the last phase ends, with every fault undone.
     pub fn play(&mut self, timeline: &Timeline, clock: &RunClock, tally: &mut Tally) -> Result<()> {
-        let bounds = [0].into_iter().chain(timeline.phases.iter().map(|(span, _)| span.end));
-        let mut steps: Vec<(Micros, Step)> = bounds.map(|at| (at, Step::Sample)).collect();
+        let bounds = timeline.bounds();
+        let mut steps: Vec<(Micros, Step)> =
+            bounds.iter().map(|at| (at.saturating_sub(READING_LEAD), Step::Read)).collect();
         steps.extend(
             timeline.faults.iter().map(|(span, fault)| (span.end, Step::Fault { fault, is_on: false })),
         );
@@ -98,12 +102,16 @@ impl Host {
             timeline.faults.iter().map(|(span, fault)| (span.start, Step::Fault { fault, is_on: true })),
         );
         steps.sort_by_key(|(at, _)| *at);
-        let (mut samples, mut repairs) = (Vec::new(), Vec::new());
+        let mut readings: Vec<Vec<JoinHandle<Reading>>> = self.nodes.iter().map(|_| Vec::new()).collect();
+        let mut repairs = Vec::new();
         for (at, step) in steps {
             clock.block_until(at);
             self.note_crashes(tally);
             match step {
-                Step::Sample => samples.push(self.nodes.iter().map(sample).collect::<Vec<_>>()),
+                Step::Read => readings
+                    .iter_mut()
+                    .zip(&self.nodes)
+                    .for_each(|(taken, process)| taken.push(Reading::take(process))),
                 Step::Fault { fault, is_on } => {
                     // A kill waits for its process to end, so the last node would otherwise die late.
                     let is_fatal = is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe);
@@ -121,25 +129,24 @@ impl Host {
                 }
             }
         }
+        clock.block_until(timeline.end);
         for (began, relay, repair) in repairs {
-            let ended = repair.join().expect("asking for a status does not panic");
-            if let (Some(phase), Some(ended)) =
-                (timeline.phase_at(began).filter(|_| began < timeline.end), ended)
-            {
-                tally.phases[phase].record(
-                    Wait::Repair,
-                    relay,
-                    if ended == NEVER { NEVER } else { ended - began },
-                );
-            }
+            let Some(ended) = repair.join().expect("asking for a status does not panic") else { continue };
+            let wait = if ended == NEVER { NEVER } else { ended - began };
+            timeline
+                .periods_at(began)
+                .for_each(|period| tally.periods[period].record(Wait::Repair, relay, wait));
         }
-        let joined =
-            |sample: JoinHandle<NodeUsage>| sample.join().expect("asking for a status does not panic");
-        let samples: Vec<Vec<_>> =
-            samples.into_iter().map(|nodes| nodes.into_iter().map(joined).collect()).collect();
-        for (phase, pair) in tally.phases.iter_mut().zip(samples.windows(2)) {
-            for (process, (before, after)) in self.nodes.iter().zip(pair[0].iter().zip(&pair[1])) {
-                phase.nodes.insert(process.node.name.clone(), after.since(before));
+        for (process, taken) in self.nodes.iter().zip(readings) {
+            let taken =
+                taken.into_iter().map(|reading| reading.join().expect("asking for a status does not panic"));
+            let used = reading::steps(&taken.collect::<Vec<_>>());
+            for (span, period) in timeline.periods().zip(&mut tally.periods) {
+                let usage = period.nodes.entry(process.node.name.clone()).or_default();
+                for (_, step) in bounds.iter().zip(&used).filter(|(start, _)| span.contains(start)) {
+                    usage.add(step);
+                    (usage.rss_kib, usage.links) = (step.rss_kib, step.links);
+                }
             }
         }
         Ok(())
@@ -171,40 +178,5 @@ fn time_repair(process: &NodeProcess, clock: &RunClock, end: Micros) -> JoinHand
             }
         }
         Some(NEVER)
-    })
-}
-
-fn costs(report: &Report, usage: Usage) -> BTreeMap<Cost, u64> {
-    let effort = report.effort;
-    BTreeMap::from([
-        (Cost::Records, report.core.records_taken),
-        (Cost::SocketWrites, effort.sockets.writes),
-        (Cost::SocketReads, effort.sockets.reads),
-        (Cost::Syncs, effort.syncs),
-        (Cost::Signatures, effort.signatures_made),
-        (Cost::Checks, effort.signatures_checked),
-        (Cost::BytesToDevices, effort.sockets.written_bytes),
-        (Cost::BytesFromDevices, effort.sockets.read_bytes),
-        (Cost::TrunkPackets, report.trunks.iter().map(|trunk| trunk.sent_packets).sum()),
-        (Cost::TrunkBytes, report.trunks.iter().map(|trunk| trunk.sent_bytes).sum()),
-        (Cost::DiskBytes, usage.disk_bytes),
-        (Cost::WakeUps, usage.wake_ups),
-        (Cost::Turns, report.turns),
-    ])
-}
-
-/// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
-fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
-    let (usage, node) = (process.usage(), process.node.clone());
-    thread::spawn(move || {
-        let said = node.report().map(|report| NodeUsage {
-            links: report.trunks.len() as u64,
-            busy_us: report.busy.as_micros() as u64,
-            backfill_bytes: report.core.backfill_bytes,
-            records_repaired: report.core.records_repaired,
-            costs: costs(&report, usage),
-            ..NodeUsage::default()
-        });
-        NodeUsage { cpu_us: usage.cpu_us, rss_kib: usage.rss_kib, ..said.unwrap_or_default() }
     })
 }

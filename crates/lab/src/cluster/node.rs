@@ -58,7 +58,7 @@ impl NodeProcess {
                 self.disk.full = is_on;
                 self.write_disk_faults()
             }
-            FaultKind::Partition | FaultKind::CutTrunks => Ok(()),
+            FaultKind::Partition | FaultKind::CutTrunks | FaultKind::CutOneWay => Ok(()),
         }
     }
 

@@ -1,7 +1,9 @@
 //! The emulated wide-area network: what it should be like at each moment, and the links that make it so.
 
 pub mod access;
+pub mod added;
 pub mod carrier;
+mod lane;
 pub mod trunks;
 
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -111,12 +113,18 @@ impl Conditions {
                 }
                 FaultKind::Partition => [&mut trunk, &mut access].into_iter().for_each(|m| cut(m, struck)),
                 FaultKind::CutTrunks => cut(&mut trunk, struck),
+                FaultKind::CutOneWay => {
+                    let deaf = fault.to.as_deref().unwrap_or(&RelayId::ALL).iter();
+                    for to in deaf.filter(|to| !struck.contains(**to)) {
+                        struck.iter().for_each(|from| trunk[from.index()][to.index()] = NEVER);
+                    }
+                }
                 _ => {}
             }
             paused.extend(struck.iter().filter(|_| matches!(fault.kind, FaultKind::Pause)));
         }
 
-        // Cuts are whole and no detour beats a direct link, so a best path has at most two relays.
+        // No detour beats a direct link, and a device can go round a cut trunk, so a best path has at most two relays.
         let pairs = || working.iter().flat_map(|a| working.iter().map(move |b| (a.index(), b.index())));
         let path = |from: usize, (a, b): (usize, usize)| access[from][a].saturating_add(trunk[a][b]);
         let seen = std::array::from_fn(|from| {
@@ -134,7 +142,9 @@ impl Conditions {
             })
         });
         let saved = std::array::from_fn(|from| {
-            let round_trips = pairs().filter(|(a, b)| a != b).map(|pair| path(from, pair).saturating_mul(2));
+            let back = |(a, b): (usize, usize)| trunk[b][a].saturating_add(access[from][a]);
+            let round_trips =
+                pairs().filter(|(a, b)| a != b).map(|pair| path(from, pair).saturating_add(back(pair)));
             round_trips.min().unwrap_or(NEVER)
         });
         let has_majority = std::array::from_fn(|from| {
@@ -190,6 +200,19 @@ pub mod tests {
         // Through Tokyo to Sydney, which beats the nearer Frankfurt and its far neighbours.
         assert_eq!(during.saved[0], 176_000 + 115_000);
         assert_eq!(network.at(20_000_000).saved, before.saved);
+    }
+
+    #[test]
+    fn a_cut_one_way_leaves_the_other_and_excuses_no_relay_that_still_hears() {
+        let cut = |to: &str| {
+            let fault = format!("{{ at_s = 0, do = 'cut_one_way', relays = [0]{to} }}");
+            network("regions = true", &fault).at(1).clone()
+        };
+        let (route, relay) = (cut(", to = [1]"), cut(""));
+        assert_eq!((route.trunk[0][1], route.trunk[1][0], route.trunk[0][3]), (NEVER, 45_500, 59_000));
+        assert_eq!((route.saved[0], route.seen[0][1]), (118_000, 45_500));
+        assert_eq!(relay.trunk[0], [0, NEVER, NEVER, NEVER, NEVER]);
+        assert_eq!((relay.has_majority, relay.apart), ([true; RELAYS], RelaySet::default()));
     }
 
     #[test]

@@ -34,6 +34,7 @@ struct Shared {
     by_real_address: Map<SocketAddr, usize>,
     packets: AtomicU64,
     late_packets: AtomicU64,
+    added_us: AtomicU64,
 }
 
 struct StandIn {
@@ -46,6 +47,7 @@ struct StandIn {
 /// Packets that arrived together and leave together, in one system call each way.
 struct Train {
     due: Instant,
+    without_jitter: Instant,
     from: usize,
     bytes: Vec<u8>,
     packet_bytes: usize,
@@ -73,6 +75,7 @@ impl Trunks {
                 .collect(),
             packets: AtomicU64::new(0),
             late_packets: AtomicU64::new(0),
+            added_us: AtomicU64::new(0),
         });
         for to in 0..nodes.len() {
             let (queue, queued) = sync_channel(QUEUED_TRAINS);
@@ -93,9 +96,9 @@ impl Trunks {
         self.0.stand_ins.iter().map(|stand_in| Ok((stand_in.node, stand_in.socket.local_addr()?))).collect()
     }
 
-    /// Packets passed on so far, and how many of them were late.
-    pub fn packets(&self) -> (u64, u64) {
-        (self.0.packets.load(Relaxed), self.0.late_packets.load(Relaxed))
+    /// Packets passed on so far, how many of them were late, and the µs that jitter and lateness added to them in all.
+    pub fn packets(&self) -> [u64; 3] {
+        [&self.0.packets, &self.0.late_packets, &self.0.added_us].map(|count| count.load(Relaxed))
     }
 }
 
@@ -140,9 +143,12 @@ impl Shared {
             kept.for_each(|packet| bytes.extend_from_slice(packet));
             // Jitter comes from queues, which keep order.
             let jitter = time::from_ms(links.relay_jitter_ms * rng.random::<f64>());
-            let due = last_due[source].max(now + time::duration(delay + jitter));
+            let without_jitter = now + time::duration(delay);
+            let due = last_due[source].max(without_jitter + time::duration(jitter));
             last_due[source] = due;
-            if !bytes.is_empty() && queue.send(Train { due, from, bytes, packet_bytes: stride }).is_err() {
+            if !bytes.is_empty()
+                && queue.send(Train { due, without_jitter, from, bytes, packet_bytes: stride }).is_err()
+            {
                 return;
             }
         }
@@ -192,6 +198,7 @@ impl Shared {
         }
         let packets = train.bytes.len().div_ceil(train.packet_bytes) as u64;
         self.packets.fetch_add(packets, Relaxed);
+        self.added_us.fetch_add(packets * train.without_jitter.elapsed().as_micros() as u64, Relaxed);
         if train.due.elapsed() > Trunks::LATE {
             self.late_packets.fetch_add(packets, Relaxed);
         }

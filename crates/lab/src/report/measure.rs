@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use tessellate_wire::Map;
 
-use super::tally::{Count, PhaseTally, Wait};
+use super::tally::{Count, PeriodTally, Wait};
 use crate::check::Group;
-use crate::history::{GroupHistory, Outcome, Seat};
+use crate::history::{Arrival, GroupHistory, Outcome, Seat, Sent};
 use crate::network::{Conditions, Network};
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::{Region, Timeline};
@@ -17,7 +17,7 @@ pub const RECORD_OVERHEAD_BYTES: u64 = 142;
 pub struct Measurer<'a> {
     pub timeline: &'a Timeline,
     pub network: &'a Network,
-    pub phases: &'a mut [PhaseTally],
+    pub periods: &'a mut [PeriodTally],
 }
 
 /// A wait for an edit to be saved or seen, or for a cursor to be shown.
@@ -26,13 +26,17 @@ struct Sample {
     ended: Micros,
     /// The configured delay on the best path. `None` if at some point there was no path.
     floor: Option<Micros>,
+    /// What the lab's own timers and jitter were measured to add.
+    added: Micros,
+    /// For how long the lab kept the author offline meanwhile, with the edit unsaved.
+    absence: Micros,
     /// The worse of the two devices'.
     link_class: Option<usize>,
     /// The part of the excess that it also counts for.
     part: Option<Wait>,
 }
 
-impl Measurer<'_> {
+impl<'a> Measurer<'a> {
     pub fn add(&mut self, teams: &str, history: &GroupHistory) {
         let group = Group::new(history.seats.iter().collect(), &history.changes);
         for (device, seat) in history.seats.iter().enumerate() {
@@ -61,43 +65,53 @@ impl Measurer<'_> {
                 let sample =
                     self.sample(edit.due..edit.saved, [seat; 2], |now| now.saved[seat.region.index()]);
                 let part = if edit.continues_drag { Wait::SavedRestExcess } else { Wait::SavedFirstExcess };
-                samples.push(Sample { part: Some(part), ..sample });
+                samples
+                    .push(Sample { part: Some(part), ..sample.of_edit(seat, edit, edit.added_to_receipt) });
             }
         }
         self.record_all([Wait::Saved, Wait::SavedExcess], seat, &mut samples);
+        samples.iter().for_each(|sample| {
+            self.record_wait(Wait::SavedGrossExcess, seat.region, sample.due, sample.gross_excess())
+        });
     }
 
     fn views(&mut self, teams: &str, group: &Group, device: usize, seat: &Seat) {
-        let mut seen_at: Map<_, Vec<Micros>> = Map::default();
+        let mut first_arrivals: Map<_, Vec<Option<&Arrival>>> = Map::default();
         for arrival in seat.arrivals.iter().flatten() {
-            let (times, end) = (seen_at.entry(arrival.stream).or_default(), arrival.sequences.end as usize);
-            times.resize(times.len().max(end), NEVER);
-            times[arrival.sequences.start as usize..end].iter_mut().for_each(|at| *at = arrival.at.min(*at));
+            let (firsts, end) =
+                (first_arrivals.entry(arrival.stream).or_default(), arrival.sequences.end as usize);
+            firsts.resize(firsts.len().max(end), None);
+            firsts[arrival.sequences.start as usize..end]
+                .iter_mut()
+                .for_each(|first| _ = first.get_or_insert(arrival));
         }
         let mut samples = Vec::new();
         for (stream, (author, sent)) in group.streams.iter().filter(|(_, (author, _))| *author != device) {
-            let times = seen_at.remove(stream).unwrap_or_default();
+            let (firsts, writer) = (first_arrivals.remove(stream).unwrap_or_default(), group.seats[*author]);
             for (sequence, edit) in sent.iter().enumerate() {
-                let seen = times.get(sequence).copied().unwrap_or(NEVER);
+                let arrival = firsts.get(sequence).copied().flatten();
+                let (seen, added) = arrival.map_or((NEVER, 0), |arrival| (arrival.at, arrival.added));
                 let is_owed = || edit.saved != NEVER || group.is_owed_saving(*author, edit);
                 if seat.watched(edit.due, seen) && (seen != NEVER || is_owed()) {
-                    let sample = self.sample_between(edit.due..seen, group.seats[*author], seat);
-                    let ends = [group.seats[*author], seat];
                     let by_nearest =
-                        |now: &Conditions| now.seen_by_nearest[ends[0].region.index()][seat.region.index()];
-                    if let Some(excess) = self.sample(edit.due..seen, ends, by_nearest).excess()
-                        && let Some(phase) = self.timeline.phase_at(edit.due)
-                    {
-                        self.phases[phase].record(Wait::SeenNearestExcess, seat.region, excess);
-                    }
+                        |now: &Conditions| now.seen_by_nearest[writer.region.index()][seat.region.index()];
+                    let nearest =
+                        self.sample(edit.due..seen, [writer, seat], by_nearest).of_edit(writer, edit, added);
+                    self.record_wait(Wait::SeenNearestExcess, seat.region, edit.due, nearest.excess());
+                    let sample =
+                        self.sample_between(edit.due..seen, writer, seat).of_edit(writer, edit, added);
                     let part = if edit.continues_drag { Wait::SeenRestExcess } else { Wait::SeenFirstExcess };
                     samples.push(Sample { part: Some(part), ..sample });
                 }
             }
         }
         self.record_all([Wait::Seen, Wait::SeenExcess], seat, &mut samples);
-        for (phase, tally) in self.phases.iter_mut().enumerate() {
-            let begun = samples.iter().filter(|sample| self.timeline.phase_at(sample.due) == Some(phase));
+        for sample in &samples {
+            self.record_wait(Wait::SeenGrossExcess, seat.region, sample.due, sample.gross_excess());
+            self.record_wait(Wait::LabAdded, seat.region, sample.due, Some(sample.added));
+        }
+        for (span, tally) in self.timeline.periods().zip(self.periods.iter_mut()) {
+            let begun = samples.iter().filter(|sample| sample.due > 0 && span.contains(&sample.due));
             let latency = tally.seen_excess_by_teams.entry(teams.to_owned()).or_default();
             begun.filter_map(Sample::excess).for_each(|excess| latency.record(excess));
         }
@@ -112,9 +126,9 @@ impl Measurer<'_> {
             moves.sort_unstable();
             for moved in moves {
                 while shown.next_if(|shown| shown.moved < moved).is_some() {}
-                let at = shown.peek().map_or(NEVER, |shown| shown.at);
+                let (at, added) = shown.peek().map_or((NEVER, 0), |shown| (shown.at, shown.added));
                 if seat.watched(moved, at) && author.watched(moved, at) {
-                    let sample = self.sample_between(moved..at, author, seat);
+                    let sample = Sample { added, ..self.sample_between(moved..at, author, seat) };
                     self.record_sample([Wait::CursorAge, Wait::CursorAgeExcess], seat.region, &sample);
                 }
             }
@@ -123,13 +137,12 @@ impl Measurer<'_> {
 
     /// What others wrote between the device's leaving and its coming back.
     fn needs(&mut self, group: &Group, device: usize, seat: &Seat, returned: Micros) {
-        let last = seat.watching.iter().rfind(|span| span.start < returned);
-        let (Some(last), Some(phase)) = (last, self.timeline.phase_at(returned)) else { return };
+        let Some(last) = seat.watching.iter().rfind(|span| span.start < returned) else { return };
         let others = group.streams.values().filter(|(author, _)| *author != device);
         let missed =
             others.flat_map(|(_, sent)| sent.iter()).filter(|edit| (last.end..returned).contains(&edit.made));
         let bytes = missed.map(|edit| u64::from(edit.bytes) + RECORD_OVERHEAD_BYTES).sum();
-        self.phases[phase].count(Count::NeededBytes, bytes);
+        self.at(returned, |tally| tally.count(Count::NeededBytes, bytes));
     }
 
     fn changes(&mut self, history: &GroupHistory) {
@@ -171,6 +184,8 @@ impl Measurer<'_> {
             due: wait.start,
             ended: wait.end,
             floor: had_path.then(|| best(self.network.at(wait.start)).saturating_add(last_hops)),
+            added: 0,
+            absence: 0,
             link_class: ends[0].link_class.max(ends[1].link_class),
             part: None,
         }
@@ -181,48 +196,71 @@ impl Measurer<'_> {
         samples.sort_unstable_by_key(|sample| (sample.ended, sample.due));
         let mut last_progress = 0;
         for sample in samples {
-            let waiting_since = sample.due.max(std::mem::replace(&mut last_progress, sample.ended));
-            if let Some(tally) = self.record_sample(waits, seat.region, sample).filter(|_| seat.is_writer) {
-                tally.longest_stall = tally.longest_stall.max(wait(waiting_since, sample.ended));
+            let waiting_since = sample.began().max(std::mem::replace(&mut last_progress, sample.ended));
+            self.record_sample(waits, seat.region, sample);
+            if seat.is_writer && sample.floor.is_some() {
+                let link = self.link(sample);
+                // The longest stalls are often of edits that were in flight when the fault struck.
+                let stall = waiting_since..sample.ended;
+                for period in
+                    self.timeline.phase_at(sample.due).into_iter().chain(self.timeline.windows_during(&stall))
+                {
+                    self.periods[period].note_stall(link, wait(stall.start, stall.end));
+                }
             }
         }
     }
 
-    /// Returns the sample's phase, if it had a path.
-    fn record_sample(
-        &mut self,
-        [whole, excess]: [Wait; 2],
-        region: Region,
-        sample: &Sample,
-    ) -> Option<&mut PhaseTally> {
-        let tally = &mut self.phases[self.timeline.phase_at(sample.due)?];
-        tally.record(whole, region, wait(sample.due, sample.ended));
-        let micros = sample.excess()?;
-        for kind in [excess].into_iter().chain(sample.part) {
-            tally.record(kind, region, micros);
-            if let Some(class) = self.network.links.class(sample.link_class) {
-                tally.record_by_link(&class.name, kind, micros);
+    fn record_sample(&mut self, [whole, excess]: [Wait; 2], region: Region, sample: &Sample) {
+        let link = self.link(sample);
+        self.at(sample.due, |tally| {
+            tally.record(whole, region, wait(sample.began(), sample.ended));
+            let Some(micros) = sample.excess() else { return };
+            for kind in [excess].into_iter().chain(sample.part) {
+                tally.record(kind, region, micros);
+                link.into_iter().for_each(|link| tally.record_by_link(link, kind, micros));
             }
-        }
-        Some(tally)
+        });
+    }
+
+    fn link(&self, sample: &Sample) -> Option<&'a str> {
+        self.network.links.class(sample.link_class).map(|class| class.name.as_str())
     }
 
     fn record(&mut self, kind: Wait, region: Region, began: Micros, ended: Micros) {
-        if let Some(phase) = self.timeline.phase_at(began) {
-            self.phases[phase].record(kind, region, wait(began, ended));
-        }
+        self.record_wait(kind, region, began, Some(wait(began, ended)));
+    }
+
+    fn record_wait(&mut self, kind: Wait, region: Region, began: Micros, wait: Option<Micros>) {
+        wait.into_iter().for_each(|wait| self.at(began, |tally| tally.record(kind, region, wait)));
     }
 
     fn count(&mut self, count: Count, at: Micros) {
-        if let Some(phase) = self.timeline.phase_at(at) {
-            self.phases[phase].count(count, 1);
-        }
+        self.at(at, |tally| tally.count(count, 1));
+    }
+
+    /// For each period that holds the moment.
+    fn at(&mut self, at: Micros, mut note: impl FnMut(&mut PeriodTally)) {
+        self.timeline.periods_at(at).for_each(|period| note(&mut self.periods[period]));
     }
 }
 
 impl Sample {
+    /// `added_last` is what the lab added on the link where the wait ends.
+    fn of_edit(self, author: &Seat, edit: &Sent, added_last: Micros) -> Sample {
+        Sample { added: edit.added + added_last, absence: author.absence_with(edit, self.ended), ..self }
+    }
+
+    fn began(&self) -> Micros {
+        self.due.saturating_add(self.absence)
+    }
+
+    fn gross_excess(&self) -> Option<Micros> {
+        Some(wait(self.began().saturating_add(self.floor?), self.ended))
+    }
+
     fn excess(&self) -> Option<Micros> {
-        Some(wait(self.due.saturating_add(self.floor?), self.ended))
+        Some(wait(self.added, self.gross_excess()?))
     }
 }
 
@@ -234,17 +272,61 @@ fn wait(began: Micros, ended: Micros) -> Micros {
 mod tests {
     use super::*;
     use crate::check::tests::{SECOND, honest, stream};
-    use crate::history::{CursorShown, Sent};
+    use crate::history::CursorShown;
     use crate::network::tests::workload;
 
     const CLASSES: &str = "{ name = 'wired', share = 1 }, { name = 'mobile', share = 1, delay_ms = 15 }";
 
-    fn measured(history: &GroupHistory) -> PhaseTally {
-        let workload = workload(&format!("regions = true, device_delay_ms = 5, classes = [{CLASSES}]"), "");
-        let (timeline, mut phases) = (workload.timeline(), [PhaseTally::default()]);
+    fn measured(history: &GroupHistory) -> PeriodTally {
+        measured_with("", history).remove(0)
+    }
+
+    fn measured_with(faults: &str, history: &GroupHistory) -> Vec<PeriodTally> {
+        let workload =
+            workload(&format!("regions = true, device_delay_ms = 5, classes = [{CLASSES}]"), faults);
+        let timeline = workload.timeline();
+        let mut periods: Vec<_> = timeline.periods().map(|_| PeriodTally::default()).collect();
         let network = Network::new(&workload.links, &timeline);
-        Measurer { timeline: &timeline, network: &network, phases: &mut phases }.add("teams", history);
-        phases[0].clone()
+        Measurer { timeline: &timeline, network: &network, periods: &mut periods }.add("teams", history);
+        periods
+    }
+
+    #[test]
+    fn an_edit_counts_for_each_window_in_which_it_was_due() {
+        let periods = measured_with("{ at_s = 2, for_s = 22, do = 'slow_disk', relays = [4] }", &honest());
+        let seen = periods.iter().map(|tally| tally.latency(Wait::SeenExcess).summary()["count"].clone());
+        assert!(seen.eq([3, 2, 2, 0, 1]));
+    }
+
+    #[test]
+    fn a_stall_counts_for_each_window_that_it_reaches_into() {
+        let periods = measured_with("{ at_s = 5.1, for_s = 4, do = 'slow_disk', relays = [4] }", &honest());
+        assert!(periods.iter().map(|tally| tally.longest_stall).eq([120_000, 120_000, 120_000, 0, 0]));
+    }
+
+    #[test]
+    fn excess_leaves_out_what_the_lab_added_to_that_very_edit() {
+        let mut history = honest();
+        let edit = &mut history.seats[0].sent_mut(stream(0), 1..2, 0)[0];
+        (edit.added, edit.added_to_receipt) = (3_000, 1_000);
+        history.seats[1].arrivals.as_mut().unwrap()[1].added = 4_000;
+        let tally = measured(&history);
+        let range = |wait| [0.0, 1.0].map(|quantile| tally.latency(wait).ms_at(quantile).round());
+        assert_eq!((range(Wait::SeenExcess), range(Wait::SavedExcess)), ([13.0, 20.0], [15.0, 19.0]));
+        assert_eq!((range(Wait::SeenGrossExcess), range(Wait::LabAdded)), ([20.0; 2], [0.0, 7.0]));
+        assert_eq!(range(Wait::Seen), [30.0; 2]);
+    }
+
+    #[test]
+    fn an_authors_absence_is_no_wait_unless_the_edit_was_saved_before_it() {
+        let stall = |saved: Micros| {
+            let mut history = honest();
+            history.seats[0].sent_mut(stream(0), 1..2, 0)[0].saved = saved;
+            history.seats[0].absences.push(33 * SECOND..50 * SECOND);
+            history.seats[1].arrivals.as_mut().unwrap()[1].at = 51 * SECOND;
+            measured(&history).longest_stall / SECOND
+        };
+        assert_eq!((stall(51 * SECOND), stall(31 * SECOND)), (4, 21));
     }
 
     #[test]
@@ -278,7 +360,8 @@ mod tests {
     fn a_cursor_that_is_skipped_ages_until_a_later_one_is_shown() {
         let mut history = honest();
         history.seats[0].cursor_moves = vec![40 * SECOND, 41 * SECOND];
-        history.seats[1].cursors_shown = vec![CursorShown { author: 0, moved: 41 * SECOND, at: 43 * SECOND }];
+        history.seats[1].cursors_shown =
+            vec![CursorShown { author: 0, moved: 41 * SECOND, at: 43 * SECOND, added: 0 }];
         let ages = measured(&history).latency(Wait::CursorAge);
         assert_eq!([0.0, 1.0].map(|quantile| (ages.ms_at(quantile) / 100.0).round()), [20.0, 30.0]);
     }
@@ -286,13 +369,8 @@ mod tests {
     #[test]
     fn a_device_needs_only_what_was_written_while_it_was_away() {
         let mut history = honest();
-        history.seats[0].sent_mut(stream(0), 2..3, 0)[0] = Sent {
-            due: 50 * SECOND,
-            made: 50 * SECOND,
-            saved: 51 * SECOND,
-            bytes: 57,
-            continues_drag: false,
-        };
+        history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
+            Sent { due: 50 * SECOND, saved: 51 * SECOND, bytes: 57, ..Sent::new(50 * SECOND) };
         assert_eq!(measured(&history).total(Count::NeededBytes), 0);
         history.seats[1].stop_watching(49 * SECOND);
         history.seats[1].catch_ups.push(52 * SECOND..53 * SECOND);
@@ -303,7 +381,7 @@ mod tests {
     fn an_edit_that_never_arrives_is_the_slowest() {
         let mut history = honest();
         history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
-            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: NEVER, bytes: 20, continues_drag: false };
+            Sent { due: 50 * SECOND, ..Sent::new(50 * SECOND) };
         let tally = measured(&history);
         assert!(
             tally.latency(Wait::Seen).ms_at(1.0) > 3.6e6 && tally.latency(Wait::Saved).ms_at(1.0) > 3.6e6

@@ -11,10 +11,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use serde_json::{Map, Value, json};
 use tessellate_node::cluster::REGIONS;
+use tessellate_relay::Flows;
 
-use self::tally::{Cost, Count, NodeUsage, PhaseTally, Tally, Wait};
-use crate::nats;
+use self::tally::{Cost, Count, NodeUsage, PeriodTally, Tally, Wait};
 use crate::workload::Workload;
+use crate::{nats, time};
 
 const EXIT_VIOLATION: u8 = 1;
 const EXIT_VOID: u8 = 3;
@@ -34,14 +35,14 @@ const COLUMNS: [(&str, &str); 10] = [
 
 pub struct Report {
     keys: Value,
-    /// In the order of the timeline, which JSON objects do not keep.
-    phases: Vec<String>,
+    /// The title and the JSON pointer of each row that is printed, in the order of the timeline.
+    rows: Vec<(String, String)>,
 }
 
 impl Report {
     pub fn new(workload: &Workload, mut tally: Tally) -> Report {
-        let (mut whole, mut seconds, mut phases) = (PhaseTally::default(), 0.0, Map::new());
-        for (phase, part) in workload.phases.iter().zip(&tally.phases) {
+        let (mut whole, mut seconds, mut phases) = (PeriodTally::default(), 0.0, Map::new());
+        for (phase, part) in workload.phases.iter().zip(&tally.periods) {
             let mut keys = figures(part, phase.seconds);
             keys["violations"] = json!(tally.violations);
             phases.insert(phase.name.clone(), keys);
@@ -63,12 +64,30 @@ impl Report {
         report["void"] = json!(tally.void);
         report["set_up_s"] = json!(round(tally.set_up_s));
         report["phases"] = phases.into();
-        Report { keys: report, phases: workload.phases.iter().map(|phase| phase.name.clone()).collect() }
+        report["trunk_added_ms"] = json!(tally.trunk_added_us.map(|micros| round(micros as f64 / 1e3)));
+
+        let timeline = workload.timeline();
+        let faults = timeline.faults.iter().map(|(span, fault)| {
+            let [start_s, end_s] = [span.start, span.end].map(|at| time::duration(at).as_secs_f64());
+            json!({ "do": fault.kind, "relays": fault.relays, "node": fault.node, "start_s": start_s, "end_s": end_s })
+        });
+        report["faults"] = faults.collect();
+        let rows =
+            workload.phases.iter().map(|phase| (phase.name.clone(), format!("/phases/{}", phase.name)));
+        let mut rows: Vec<_> = rows.chain([("all measured".into(), String::new())]).collect();
+        for (window, part) in timeline.windows.iter().zip(&tally.periods[workload.phases.len()..]) {
+            let fault = &mut report["faults"][window.fault];
+            fault[&window.name] = figures(part, window.span.len() as f64 / 1e6);
+            let title = format!("{} {}", fault["do"].as_str().unwrap_or_default(), window.name);
+            rows.push((title, format!("/faults/{}/{}", window.fault, window.name)));
+        }
+        Report { keys: report, rows }
     }
 
     pub fn beside(mut self, nats: Option<nats::Figures>) -> Report {
         if let Some(figures) = nats {
             self.keys["nats"] = json!(figures);
+            self.rows.push(("NATS".into(), "/nats".into()));
         }
         self
     }
@@ -77,16 +96,14 @@ impl Report {
     pub fn publish(&self, path: &Path) -> Result<ExitCode> {
         let text = serde_json::to_string_pretty(&self.keys)?;
         std::fs::write(path, text + "\n").with_context(|| format!("writing {}", path.display()))?;
-        println!("{:<13}{}", "phase", COLUMNS.map(|(title, _)| format!("{title:>13}")).concat());
-        let phases = self.phases.iter().map(|name| (name.as_str(), &self.keys["phases"][name]));
-        for (name, keys) in phases
-            .chain([("all measured", &self.keys)])
-            .chain(self.keys.get("nats").map(|keys| ("NATS", keys)))
-        {
-            let figure = |pointer: &str| keys.pointer(pointer).and_then(Value::as_f64);
+        let width = self.rows.iter().map(|(title, _)| title.len()).max().unwrap_or(0);
+        println!("{:<width$}{}", "phase", COLUMNS.map(|(title, _)| format!("{title:>13}")).concat());
+        for (name, row) in &self.rows {
+            let figure =
+                |pointer: &str| self.keys.pointer(&format!("{row}{pointer}")).and_then(Value::as_f64);
             let cells = COLUMNS
                 .map(|(_, pointer)| figure(pointer).map_or("-".into(), |figure| format!("{figure:.1}")));
-            println!("{name:<13}{}", cells.map(|cell| format!("{cell:>13}")).concat());
+            println!("{name:<width$}{}", cells.map(|cell| format!("{cell:>13}")).concat());
         }
         let listed = |key: &str| self.keys[key].as_array().map_or(&[][..], Vec::as_slice);
         listed("void").iter().for_each(|reason| eprintln!("void: {reason}"));
@@ -100,14 +117,20 @@ impl Report {
     }
 }
 
-fn figures(tally: &PhaseTally, seconds: f64) -> Value {
+fn figures(tally: &PeriodTally, seconds: f64) -> Value {
     let total = |count| tally.total(count) as f64;
     let over_nodes = |part: fn(&NodeUsage) -> u64| tally.nodes.values().map(part).sum::<u64>() as f64;
     // Null where nobody watched the nodes, as with a federation that the lab did not start.
     let of_nodes = |figure: f64| (!tally.nodes.is_empty()).then(|| round(figure));
     let nodes = tally.nodes.iter().map(|(name, usage)| {
-        let (cores, rss_mib) = (usage.cpu_us as f64 / 1e6 / seconds, usage.rss_kib as f64 / 1024.0);
-        (name.clone(), json!({ "cores": round(cores), "main_thread_busy": round(usage.busy_us as f64 / 1e6 / seconds), "rss_mib": round(rss_mib) }))
+        let cores = |micros: u64| round(micros as f64 / 1e6 / seconds);
+        let keys = json!({
+            "cores": cores(usage.cpu_us),
+            "main_thread_busy": cores(usage.busy_us),
+            "busiest_thread": cores(usage.thread_cpu_us.values().copied().max().unwrap_or(0)),
+            "rss_mib": round(usage.rss_kib as f64 / 1024.0),
+        });
+        (name.clone(), keys)
     });
     let regions = REGIONS.iter().enumerate().map(|(region, name)| {
         let of = |wait| tally.waits.get(&wait).map(|all| all[region].clone()).unwrap_or_default().summary();
@@ -119,7 +142,10 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
     let teams = tally.seen_excess_by_teams.iter();
     let teams = teams.map(|(name, latency)| (name.clone(), json!({ "seen_excess_ms": latency.summary() })));
     let links = tally.waits_by_link.iter().map(|(name, waits)| {
-        (name.clone(), waits.iter().map(|(wait, latency)| (wait.key(), latency.summary())).collect())
+        let mut keys: Value = waits.iter().map(|(wait, latency)| (wait.key(), latency.summary())).collect();
+        keys["longest_stall_ms"] =
+            json!(tally.longest_stall_by_link.get(name).map_or(0.0, |stall| f64::from(*stall) / 1e3));
+        (name.clone(), keys)
     });
     let mut per_edit = BTreeMap::<Cost, f64>::new();
     for (cost, amount) in tally.nodes.values().flat_map(|node| &node.costs) {
@@ -127,6 +153,7 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
     }
     per_edit.values_mut().for_each(|figure| *figure = (*figure * 1e3).round() / 1e3);
     let mut keys = json!({
+        "seconds": seconds,
         "groups": tally.total(Count::Groups),
         "devices_connected": tally.total(Count::DevicesConnected),
         "devices_away": tally.total(Count::DevicesAway),
@@ -152,6 +179,8 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
         "worker_cores": round(total(Count::WorkerCpuUs) / 1e6 / seconds),
         "regions": regions.collect::<Map<_, _>>(),
         "per_edit": (!per_edit.is_empty()).then_some(per_edit),
+        "to_devices": by_kind(tally, |node| &node.to_devices, Cost::BytesToDevices),
+        "to_nodes": by_kind(tally, |node| &node.to_nodes, Cost::TrunkBytes),
         "links": links.collect::<Map<_, _>>(),
         "teams": teams.collect::<Map<_, _>>(),
         "nodes": nodes.collect::<Map<_, _>>(),
@@ -160,6 +189,20 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
         keys[wait.key()] = tally.latency(wait).summary();
     }
     keys
+}
+
+/// `carried` counts the same bytes on the wire. What it has beyond the messages is their `framing`.
+fn by_kind(tally: &PeriodTally, sent: fn(&NodeUsage) -> &Flows, carried: Cost) -> Option<Map<String, Value>> {
+    let mut flows = Flows::default();
+    tally.nodes.values().for_each(|node| flows.add(sent(node)));
+    let per_edit = |bytes: u64| round(bytes as f64 / tally.total(Count::EditsSaved).max(1) as f64);
+    let carried: u64 = tally.nodes.values().filter_map(|node| node.costs.get(&carried)).sum();
+    let framing = carried.saturating_sub(flows.0.values().map(|flow| flow.bytes).sum());
+    let kinds = flows.0.into_iter().map(|(kind, flow)| {
+        (kind, json!({ "messages": flow.messages, "bytes_per_edit": per_edit(flow.bytes) }))
+    });
+    let kinds = kinds.chain([("framing".into(), json!({ "bytes_per_edit": per_edit(framing) }))]);
+    (!tally.nodes.is_empty()).then(|| kinds.collect())
 }
 
 /// A verdict on part of the groups is no verdict.
@@ -190,8 +233,8 @@ mod tests {
         for index in workers {
             let mut tally = Tally::new(&workload);
             tally.shares.push((1, Share { index: *index, count: 2 }));
-            tally.phases[0].count(Count::EditsSaved, 500);
-            tally.phases[0].record(Wait::GeneratorLag, RelayId::ALL[*index], lag);
+            tally.periods[0].count(Count::EditsSaved, 500);
+            tally.periods[0].record(Wait::GeneratorLag, RelayId::ALL[*index], lag);
             all.add(serde_json::from_value(json!(tally)).unwrap()).unwrap();
         }
         Report::new(&workload, all).keys

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessellate_relay::Flows;
 use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
@@ -14,7 +15,7 @@ use crate::plan::Share;
 use crate::time::Micros;
 use crate::workload::{Region, Workload};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// Keeps a result small when everything goes wrong.
 const LISTED_VIOLATIONS: usize = 100;
 
@@ -30,11 +31,14 @@ pub struct Tally {
     /// Why the figures cannot be trusted.
     pub void: Vec<String>,
     pub set_up_s: f64,
-    pub phases: Vec<PhaseTally>,
+    /// What the lab's jitter and timers added to a packet between relays, on average.
+    pub trunk_added_us: Option<u64>,
+    /// As in [`Timeline::periods`](crate::workload::Timeline::periods).
+    pub periods: Vec<PeriodTally>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct PhaseTally {
+pub struct PeriodTally {
     pub waits: BTreeMap<Wait, [Latency; RELAYS]>,
     /// `seen_excess_ms` for each class of teams.
     pub seen_excess_by_teams: BTreeMap<String, Latency>,
@@ -42,6 +46,7 @@ pub struct PhaseTally {
     pub waits_by_link: BTreeMap<String, BTreeMap<Wait, Latency>>,
     pub counts: BTreeMap<Count, u64>,
     pub longest_stall: Micros,
+    pub longest_stall_by_link: BTreeMap<String, Micros>,
     pub nodes: BTreeMap<String, NodeUsage>,
 }
 
@@ -53,6 +58,11 @@ pub enum Wait {
     Saved,
     SeenExcess,
     SavedExcess,
+    /// With what the lab's own timers and jitter added left in.
+    SeenGrossExcess,
+    SavedGrossExcess,
+    /// What they added to a wait for an edit to be seen.
+    LabAdded,
     /// Over the path through the working relay nearest to each device.
     SeenNearestExcess,
     /// Of edits that stand alone or begin a drag, and of a drag's later frames.
@@ -93,17 +103,20 @@ pub enum Count {
     WorkerCpuUs,
 }
 
-/// CPU and bytes over a phase; memory and links at its end.
+/// CPU and bytes over a period; memory and links at its end.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct NodeUsage {
     pub cpu_us: u64,
     /// How long the main thread worked, by its own account.
     pub busy_us: u64,
+    pub thread_cpu_us: BTreeMap<u32, u64>,
     pub rss_kib: u64,
     pub links: u64,
     pub backfill_bytes: u64,
     pub records_repaired: u64,
     pub costs: BTreeMap<Cost, u64>,
+    pub to_devices: Flows,
+    pub to_nodes: Flows,
 }
 
 /// Each is a key of the report's `per_edit`.
@@ -135,7 +148,8 @@ impl Tally {
             violation_count: 0,
             void: Vec::new(),
             set_up_s: 0.0,
-            phases: vec![PhaseTally::default(); workload.phases.len()],
+            trunk_added_us: None,
+            periods: vec![PeriodTally::default(); workload.timeline().periods().count()],
         }
     }
 
@@ -170,12 +184,12 @@ impl Tally {
         self.add_violations(other.violations);
         self.void.extend(other.void);
         self.set_up_s = self.set_up_s.max(other.set_up_s);
-        self.phases.iter_mut().zip(&other.phases).for_each(|(ours, theirs)| ours.add(theirs));
+        self.periods.iter_mut().zip(&other.periods).for_each(|(ours, theirs)| ours.add(theirs));
         Ok(())
     }
 }
 
-impl PhaseTally {
+impl PeriodTally {
     #[inline]
     pub fn record(&mut self, wait: Wait, region: Region, micros: Micros) {
         self.waits.entry(wait).or_default()[region.index()].record(micros);
@@ -183,6 +197,14 @@ impl PhaseTally {
 
     pub fn record_by_link(&mut self, link: &str, wait: Wait, micros: Micros) {
         self.waits_by_link.entry(link.to_owned()).or_default().entry(wait).or_default().record(micros);
+    }
+
+    pub fn note_stall(&mut self, link: Option<&str>, stall: Micros) {
+        self.longest_stall = self.longest_stall.max(stall);
+        if let Some(link) = link {
+            let longest = self.longest_stall_by_link.entry(link.to_owned()).or_default();
+            *longest = stall.max(*longest);
+        }
     }
 
     pub fn count(&mut self, count: Count, amount: u64) {
@@ -201,7 +223,7 @@ impl PhaseTally {
     }
 
     /// Adds what another process measured at the same time.
-    pub fn add(&mut self, other: &PhaseTally) {
+    pub fn add(&mut self, other: &PeriodTally) {
         for (wait, regions) in &other.waits {
             self.waits
                 .entry(*wait)
@@ -218,21 +240,13 @@ impl PhaseTally {
             waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
         }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
-        self.longest_stall = self.longest_stall.max(other.longest_stall);
-        for (name, theirs) in &other.nodes {
-            let ours = self.nodes.entry(name.clone()).or_default();
-            ours.cpu_us += theirs.cpu_us;
-            ours.busy_us += theirs.busy_us;
-            ours.backfill_bytes += theirs.backfill_bytes;
-            ours.records_repaired += theirs.records_repaired;
-            theirs.costs.iter().for_each(|(cost, amount)| *ours.costs.entry(*cost).or_default() += amount);
-            ours.rss_kib = ours.rss_kib.max(theirs.rss_kib);
-            ours.links = ours.links.max(theirs.links);
-        }
+        self.note_stall(None, other.longest_stall);
+        other.longest_stall_by_link.iter().for_each(|(link, stall)| self.note_stall(Some(link), *stall));
+        other.nodes.iter().for_each(|(name, theirs)| self.nodes.entry(name.clone()).or_default().add(theirs));
     }
 
     /// Adds a later phase: flows add up, and sizes keep their peak.
-    pub fn extend(&mut self, later: &PhaseTally) {
+    pub fn extend(&mut self, later: &PeriodTally) {
         let sizes =
             [Count::Groups, Count::DevicesConnected, Count::DevicesAway, Count::Boards, Count::FullBoards];
         let peaks = sizes.map(|size| (size, self.total(size).max(later.total(size))));
@@ -242,18 +256,20 @@ impl PhaseTally {
 }
 
 impl NodeUsage {
-    /// A node's own counters start again when it does.
-    pub fn since(&self, before: &NodeUsage) -> NodeUsage {
-        let growth = |now: u64, before: u64| now.checked_sub(before).unwrap_or(now);
-        let earlier = |cost| before.costs.get(cost).copied().unwrap_or(0);
-        NodeUsage {
-            costs: self.costs.iter().map(|(cost, now)| (*cost, growth(*now, earlier(cost)))).collect(),
-            cpu_us: self.cpu_us.saturating_sub(before.cpu_us),
-            busy_us: growth(self.busy_us, before.busy_us),
-            backfill_bytes: growth(self.backfill_bytes, before.backfill_bytes),
-            records_repaired: growth(self.records_repaired, before.records_repaired),
-            ..*self
-        }
+    /// Flows add up, and sizes keep their peak.
+    pub fn add(&mut self, more: &NodeUsage) {
+        self.cpu_us += more.cpu_us;
+        self.busy_us += more.busy_us;
+        self.backfill_bytes += more.backfill_bytes;
+        self.records_repaired += more.records_repaired;
+        more.thread_cpu_us
+            .iter()
+            .for_each(|(id, cpu_us)| *self.thread_cpu_us.entry(*id).or_default() += cpu_us);
+        more.costs.iter().for_each(|(cost, amount)| *self.costs.entry(*cost).or_default() += amount);
+        self.to_devices.add(&more.to_devices);
+        self.to_nodes.add(&more.to_nodes);
+        self.rss_kib = self.rss_kib.max(more.rss_kib);
+        self.links = self.links.max(more.links);
     }
 }
 
@@ -262,11 +278,14 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 17] = [
+    pub const ALL: [Wait; 20] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
         Wait::SavedExcess,
+        Wait::SeenGrossExcess,
+        Wait::SavedGrossExcess,
+        Wait::LabAdded,
         Wait::SeenNearestExcess,
         Wait::SeenFirstExcess,
         Wait::SeenRestExcess,

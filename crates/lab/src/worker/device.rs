@@ -10,7 +10,6 @@ use tessellate_wire::{GroupId, Map};
 
 use super::recorder::{Recorder, cursor_state};
 use super::{Run, background, edits, lock};
-use crate::history::Seat;
 use crate::network::access::Access;
 use crate::network::carrier;
 use crate::time::Micros;
@@ -52,8 +51,8 @@ impl Device {
         enrolment: Enrolment,
         processors: Processors,
     ) -> Result<Arc<Device>> {
-        let recorder =
-            Arc::new(Recorder::new(Access::new(run.network.clone(), run.clock.clone(), region, seed)));
+        let access = Access::new(run.network.clone(), run.clock.clone(), region, seed);
+        let recorder = Arc::new(Recorder::new(access, processors != Processors::Contended));
         lock(&run.recorders).push(recorder.clone());
         let (observer, access) = (recorder.clone(), recorder.access.clone());
         let dialer: Dialer = Arc::new(move |node, address| {
@@ -148,10 +147,7 @@ impl Device {
     }
 
     pub fn come_back(&self, due: Micros) {
-        for seat in self.recorder.record().seats.values_mut() {
-            seat.is_away = false;
-            seat.start_catching_up(due);
-        }
+        self.recorder.record().seats.values_mut().for_each(|seat| seat.come_back(due));
         let _ = self.client.set_online(true);
     }
 
@@ -169,17 +165,9 @@ impl Device {
         self.recorder.access.is_cut.load(Relaxed)
     }
 
-    /// Ends the record of a group.
-    pub fn take_seat(&self, group: GroupId) -> Seat {
-        self.recorder.record().seats.remove(&group).unwrap_or_else(|| self.recorder.empty_seat())
-    }
-
     pub fn mark_away(&self) {
         let now = self.recorder.access.clock.now();
-        for seat in self.recorder.record().seats.values_mut() {
-            seat.is_away = true;
-            seat.stop_watching(now);
-        }
+        self.recorder.record().seats.values_mut().for_each(|seat| seat.leave(now));
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Writer {
     rng: SmallRng,
     /// A light device's side of a board that full devices read.
     drafts: Map<usize, Doc>,
+    /// How late the timer rang for the next edit.
+    woken_late: Micros,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -50,7 +52,7 @@ pub async fn write(team: Arc<Team>, device: usize) {
     }
     let (per_s, ready) = (team.edits_per_writer_s(), run.clock.now());
     for due in Arrivals::new(&run.timeline, class, per_s, seed).skip_while(|due| *due < ready) {
-        run.clock.sleep_until(due).await;
+        writer.wait_until(due).await;
         writer.edit(due);
     }
 }
@@ -85,7 +87,11 @@ pub fn digest(transaction: &Transaction) -> Hash {
 
 impl Writer {
     pub fn new(team: Arc<Team>, device: usize, seed: u64) -> Writer {
-        Writer { team, device, rng: SmallRng::seed_from_u64(seed), drafts: Map::default() }
+        Writer { team, device, rng: SmallRng::seed_from_u64(seed), drafts: Map::default(), woken_late: 0 }
+    }
+
+    pub async fn wait_until(&mut self, due: Micros) {
+        self.woken_late = self.team.run.clock.wake_at(due).await;
     }
 
     async fn saturate(&mut self, window: i64) {
@@ -133,11 +139,10 @@ impl Writer {
             device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
             return None;
         };
-        device.recorder.unsaved.fetch_add(1, Relaxed);
-        device.recorder.with_seat(group, |seat| {
-            let sent = &mut seat.sent_mut(stream, sequence as u32..sequence as u32 + 1, made)[0];
+        device.recorder.with_sent(group, stream, sequence as u32..sequence as u32 + 1, |sent| {
             (sent.due, sent.made, sent.bytes, sent.continues_drag) =
                 (due, made, bytes as u32, continues_drag);
+            sent.added += self.woken_late;
         });
         Some(edit)
     }

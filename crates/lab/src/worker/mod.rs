@@ -10,6 +10,7 @@ mod person;
 mod recorder;
 mod team;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -28,7 +29,7 @@ use crate::history::GroupHistory;
 use crate::network::Network;
 use crate::plan::{self, Share};
 use crate::report::measure::Measurer;
-use crate::report::tally::{Count, PhaseTally, Tally};
+use crate::report::tally::{Count, PeriodTally, Tally};
 use crate::time::{self, Micros, RunClock};
 use crate::workload::{Timeline, Workload};
 
@@ -107,7 +108,7 @@ pub async fn work(
     });
     run.has_start.send_replace(true);
 
-    run.watch_phases(&mut tally.phases).await;
+    run.watch_periods(&mut tally.periods).await;
     let mut histories = Vec::new();
     let (mut ended, deadline) = (Vec::new(), run.timeline.audited + LAST_WORD);
     while let Some(team) = run.clock.by(deadline, teams.join_next()).await.flatten() {
@@ -165,27 +166,29 @@ impl Run {
         let _ = self.has_start.subscribe().wait_for(|has_start| *has_start).await;
     }
 
-    /// Reads the counters at each phase's bounds.
-    async fn watch_phases(&self, phases: &mut [PhaseTally]) {
-        self.clock.sleep_until(0).await;
-        let mut before = self.flows();
-        for ((span, _), tally) in self.timeline.phases.iter().zip(phases) {
-            self.clock.sleep_until(span.end).await;
-            let after = self.flows();
-            after
-                .iter()
-                .zip(before)
-                .for_each(|((count, after), (_, before))| tally.count(*count, after - before));
-            before = after;
-            tally.count(Count::Groups, self.groups.load(Relaxed));
-            tally.count(
-                Count::DevicesConnected,
-                self.sum(|recorder| recorder.is_connected.load(Relaxed).into()),
-            );
-            tally.count(Count::DevicesAway, self.sum(|recorder| recorder.is_away().into()));
-            tally.count(Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed)));
-            tally.count(Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed)));
+    /// Reads the counters at each period's bounds.
+    async fn watch_periods(&self, periods: &mut [PeriodTally]) {
+        let mut readings = BTreeMap::new();
+        for bound in self.timeline.bounds() {
+            self.clock.sleep_until(bound).await;
+            readings.insert(bound, (self.flows(), self.sizes()));
         }
+        for (span, tally) in self.timeline.periods().zip(periods) {
+            let ((before, _), (after, sizes)) = (readings[&span.start], readings[&span.end]);
+            let grown =
+                after.into_iter().zip(before).map(|((count, after), (_, before))| (count, after - before));
+            grown.chain(sizes).for_each(|(count, amount)| tally.count(count, amount));
+        }
+    }
+
+    fn sizes(&self) -> [(Count, u64); 5] {
+        [
+            (Count::Groups, self.groups.load(Relaxed)),
+            (Count::DevicesConnected, self.sum(|recorder| recorder.is_connected.load(Relaxed).into())),
+            (Count::DevicesAway, self.sum(|recorder| recorder.is_away().into())),
+            (Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed))),
+            (Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed))),
+        ]
     }
 
     fn flows(&self) -> [(Count, u64); 6] {
@@ -206,7 +209,7 @@ impl Run {
 
     fn judge(&self, class: &str, history: GroupHistory, tally: &mut Tally) -> GroupHistory {
         tally.add_violations(check::check(&history, &self.network));
-        Measurer { timeline: &self.timeline, network: &self.network, phases: &mut tally.phases }
+        Measurer { timeline: &self.timeline, network: &self.network, periods: &mut tally.periods }
             .add(class, &history);
         history
     }

@@ -71,11 +71,13 @@ pub async fn live(team: Arc<Team>, index: usize) {
         if due >= run.timeline.end {
             return;
         }
-        run.clock.sleep_until(due).await;
         if next == gesture_at {
             free_at = person.perform(due).await;
             gesture_at = starts.next().unwrap_or(NEVER);
-        } else if next == switch_at {
+            continue;
+        }
+        run.clock.sleep_until(due).await;
+        if next == switch_at {
             person.switch_board(due);
             switch_at = person.after(due, habits.board_s);
         } else {
@@ -120,7 +122,7 @@ impl Person<'_> {
             cursor_moves(start..if is_drag { gesture.end } else { start }, self.habits, &mut self.rng);
         let edits = async {
             for due in gesture.edits.iter().copied().take_while(|due| *due < run.timeline.end) {
-                run.clock.sleep_until(due).await;
+                self.writer.wait_until(due).await;
                 self.writer.edit_in(self.board, due, gesture.kind, is_drag && due != start);
             }
         };

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, Status};
-use tessellate_wire::{GroupId, Map, NodeId};
+use tessellate_wire::{GroupId, Map, NodeId, RelayId, StreamId};
 use tokio::sync::Notify;
 
 use super::lock;
-use crate::history::{Arrival, CursorShown, Entered, Seat, Stay};
+use crate::history::{Arrival, CursorShown, Entered, Seat, Sent, Stay};
 use crate::network::access::Access;
 use crate::time::{Micros, NEVER};
 
@@ -25,7 +25,9 @@ pub struct Recorder {
     pub cursor_moves: AtomicU64,
     pub boards: AtomicU64,
     pub full_boards: AtomicU64,
-    /// Edits made and not yet saved.
+    /// Whether the device's own task reads and writes its link. Otherwise no event can be matched with its bytes.
+    polls_link: bool,
+    /// The edits in the record that are not yet saved.
     pub unsaved: AtomicI64,
     pub some_saved: Notify,
     record: Mutex<Record>,
@@ -41,7 +43,7 @@ pub struct Record {
 }
 
 impl Recorder {
-    pub fn new(access: Access) -> Recorder {
+    pub fn new(access: Access, polls_link: bool) -> Recorder {
         Recorder {
             access: Arc::new(access),
             is_connected: false.into(),
@@ -50,6 +52,7 @@ impl Recorder {
             cursor_moves: 0.into(),
             boards: 0.into(),
             full_boards: 0.into(),
+            polls_link,
             unsaved: 0.into(),
             some_saved: Notify::new(),
             record: Mutex::default(),
@@ -73,6 +76,22 @@ impl Recorder {
         )
     }
 
+    /// The entries for these edits of the device's own. Whoever is first to name one, it counts as unsaved from then on.
+    pub fn with_sent(
+        &self,
+        group: GroupId,
+        stream: StreamId,
+        sequences: Range<u32>,
+        change: impl FnMut(&mut Sent),
+    ) {
+        let now = self.access.clock.now();
+        self.with_seat(group, |seat| {
+            let known = seat.sent.get(&stream).map_or(0, Vec::len);
+            self.unsaved.fetch_add((sequences.end as usize).saturating_sub(known) as i64, Relaxed);
+            seat.sent_mut(stream, sequences, now).iter_mut().for_each(change);
+        });
+    }
+
     pub fn empty_seat(&self) -> Seat {
         Seat { link_class: self.access.link_class, ..Seat::new(self.access.region) }
     }
@@ -80,21 +99,26 @@ impl Recorder {
     pub fn observe(&self, event: &Event) {
         let now = self.access.clock.now();
         match event {
-            Event::Merged { group, edits, epoch, .. } => self.receive(*group, edits, *epoch, now),
+            Event::Merged { group, edits, epoch, .. } => {
+                self.receive(*group, edits, *epoch, now, self.added_to_last_read())
+            }
             Event::SnapshotMerged { group, streams } => self.note_held(*group, streams),
             Event::Sent { group, edits, .. } => {
-                self.with_seat(*group, |seat| seat.sent_mut(edits.first.stream, sequences(edits), now).len());
+                let write = self.timed_relay().and_then(|relay| self.access.added().last_write(relay));
+                self.with_sent(*group, edits.first.stream, sequences(edits), |edit| {
+                    edit.write = edit.write.or(write).filter(|_| edit.saved == NEVER);
+                });
             }
             Event::Edits { group, edits, state: EditState::Saved } => self.saved(*group, edits, now),
-            Event::Edits { group, edits, state: EditState::Refused } => self.with_seat(*group, |seat| {
-                let refused = seat.sent_mut(edits.first.stream, sequences(edits), now).to_vec();
-                seat.edits_refused.extend(refused.iter().map(|edit| edit.made));
-            }),
+            Event::Edits { group, edits, state: EditState::Refused } => {
+                let mut refused = Vec::new();
+                self.with_sent(*group, edits.first.stream, sequences(edits), |edit| refused.push(edit.made));
+                self.with_seat(*group, |seat| seat.edits_refused.extend(refused));
+            }
             Event::Presence { group, state, .. } => {
                 if let Some((author, moved)) = parse_cursor(state) {
-                    self.with_seat(*group, |seat| {
-                        seat.cursors_shown.push(CursorShown { author, moved, at: now })
-                    });
+                    let shown = CursorShown { author, moved, at: now, added: self.added_to_last_read() };
+                    self.with_seat(*group, |seat| seat.cursors_shown.push(shown));
                 }
             }
             Event::Rebuilt { group } => self.with_seat(*group, |seat| seat.got.clear()),
@@ -116,23 +140,39 @@ impl Recorder {
 
     /// Edits that came with a snapshot, or that the device merged while the board was closed.
     pub fn note_held(&self, group: GroupId, streams: &[Edits]) {
-        streams.iter().for_each(|edits| self.receive(group, edits, 0, self.access.clock.now()));
+        streams.iter().for_each(|edits| self.receive(group, edits, 0, self.access.clock.now(), 0));
     }
 
-    fn receive(&self, group: GroupId, edits: &Edits, epoch: u64, at: Micros) {
-        let arrival =
-            Arrival { stream: edits.first.stream, sequences: sequences(edits), epoch: epoch as u32, at };
+    fn receive(&self, group: GroupId, edits: &Edits, epoch: u64, at: Micros, added: Micros) {
+        let arrival = Arrival {
+            stream: edits.first.stream,
+            sequences: sequences(edits),
+            epoch: epoch as u32,
+            at,
+            added,
+        };
         self.deliveries.fetch_add(self.with_seat(group, |seat| seat.receive(arrival)).into(), Relaxed);
     }
 
     fn saved(&self, group: GroupId, edits: &Edits, now: Micros) {
-        self.with_seat(group, |seat| {
-            for edit in seat.sent_mut(edits.first.stream, sequences(edits), now) {
-                self.unsaved.fetch_sub((edit.saved == NEVER).into(), Relaxed);
-                edit.saved = edit.saved.min(now);
+        let added_to_receipt = self.added_to_last_read();
+        self.with_sent(group, edits.first.stream, sequences(edits), |edit| {
+            if edit.saved == NEVER {
+                self.unsaved.fetch_sub(1, Relaxed);
+                (edit.saved, edit.added_to_receipt) = (now, added_to_receipt);
+                edit.added += edit.write.take().map_or(0, |write| self.access.added().to_write(write));
             }
         });
         self.some_saved.notify_one();
+    }
+
+    fn added_to_last_read(&self) -> Micros {
+        self.timed_relay().map_or(0, |relay| self.access.added().to_last_read(relay))
+    }
+
+    /// The relay in use, if events can be matched with the bytes on its connection.
+    fn timed_relay(&self) -> Option<RelayId> {
+        self.record().node.filter(|_| self.polls_link).map(|node| node.relay)
     }
 
     /// A device that enters several epochs in one turn shows the last. Its fingerprint covers the others.
@@ -185,4 +225,26 @@ fn parse_cursor(state: &[u8]) -> Option<(u32, Micros)> {
 fn sequences(edits: &Edits) -> Range<u32> {
     let Range { start, end } = edits.sequences();
     start as u32..end as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_sdk::EditId;
+    use tessellate_wire::DeviceId;
+
+    use super::*;
+    use crate::network::tests::network;
+    use crate::time::RunClock;
+
+    #[test]
+    fn an_edit_that_no_writer_made_does_not_hide_one_that_is_in_flight() {
+        let access = Access::new(Arc::new(network("", "")), RunClock::default(), RelayId::ALL[0], 1);
+        let (recorder, group, stream) = (Recorder::new(access, true), GroupId([1; 32]), StreamId([2; 8]));
+        let edits = Edits { first: EditId { author: DeviceId([3; 32]), stream, sequence: 0 }, count: 1 };
+        for _ in 0..2 {
+            recorder.observe(&Event::Edits { group, edits, state: EditState::Saved });
+        }
+        recorder.with_sent(group, stream, 1..2, |edit| edit.due = 1);
+        assert_eq!(recorder.unsaved.load(Relaxed), 1);
+    }
 }

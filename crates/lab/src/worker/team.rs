@@ -1,7 +1,7 @@
 //! One team's life: set-up, the timeline, draining and the audit.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::device::{Device, Opening, Processors, step};
+use super::recorder::Record;
 use super::{Run, changes, edits, lock, person};
 use crate::check;
 use crate::history::{Change, ChangeKind, GroupHistory, Outcome, Seat};
@@ -51,8 +52,7 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
         run.clock.sleep_until(span.start + (span.len() as f64 * progress) as Micros).await;
         let team = Team::set_up(run.clone(), plan).await?;
         run.late_teams.fetch_add((run.clock.now() > span.end).into(), Relaxed);
-        team.settle(run.timeline.drained).await;
-        return Ok(team.histories());
+        return Ok(team.hand_in(run.timeline.drained).await);
     }
 
     let team = Arc::new(Team::set_up(run.clone(), plan).await?);
@@ -76,10 +76,12 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
     run.clock.by(quiet, tasks.join_all()).await;
     run.clock.sleep_until(quiet).await;
     let mut team = Arc::unwrap_or_clone(team);
-    if team.settle(run.timeline.drained).await {
+    let is_audited = team.plan.groups.iter().any(|group| group.is_audited);
+    if is_audited && team.settle(run.timeline.drained).await {
         team.audit().await?;
+        return Ok(team.hand_in(run.timeline.audited).await);
     }
-    Ok(team.histories())
+    Ok(team.hand_in(run.timeline.drained).await)
 }
 
 impl Team {
@@ -180,9 +182,6 @@ impl Team {
     async fn audit(&mut self) -> Result<()> {
         let audited: Vec<usize> =
             (0..self.plan.groups.len()).filter(|group| self.plan.groups[*group].is_audited).collect();
-        if audited.is_empty() {
-            return Ok(());
-        }
         let elsewhere: Vec<_> = self.plan.regions[0].others().collect();
         let auditor = self.devices.len();
         let region = elsewhere[self.plan.seed as usize % elsewhere.len()];
@@ -201,15 +200,38 @@ impl Team {
                 self.run.clock.now(),
             ));
         }
-        self.settle(self.run.timeline.audited).await;
         Ok(())
     }
 
-    /// Whether nothing is outstanding.
+    /// Ends the record at a moment when nothing is outstanding in it, or else at the deadline. Devices run on after their
+    /// group has settled, and one that goes home to its relay then begins another catch-up.
+    async fn hand_in(&self, deadline: Micros) -> Vec<GroupHistory> {
+        loop {
+            self.settle(deadline).await;
+            let changes: Vec<_> = self.groups.iter().map(|group| self.update_record(group)).collect();
+            let mut records = self.records();
+            let mut groups = self.groups.iter().zip(&changes);
+            if self.run.clock.now() < deadline
+                && !groups.all(|(group, changes)| self.is_settled(group.id, changes, &records))
+            {
+                continue;
+            }
+            let histories = self.groups.iter().zip(changes).map(|(group, changes)| {
+                let seats = records.iter_mut().zip(&self.devices).map(|(record, device)| {
+                    record.seats.remove(&group.id).unwrap_or_else(|| device.recorder.empty_seat())
+                });
+                let name = format!("{}/{}/{}", self.class().name, self.plan.number, group.id);
+                GroupHistory { name, seats: seats.collect(), changes }
+            });
+            return histories.collect();
+        }
+    }
+
+    /// Whether each group has had a moment with nothing outstanding.
     async fn settle(&self, deadline: Micros) -> bool {
         let mut unsettled: Vec<_> = self.groups.iter().collect();
         loop {
-            unsettled.retain(|group| !self.is_settled(group));
+            unsettled.retain(|group| !self.is_settled(group.id, &self.update_record(group), &self.records()));
             if unsettled.is_empty() || self.run.clock.now() >= deadline {
                 return unsettled.is_empty();
             }
@@ -217,14 +239,23 @@ impl Team {
         }
     }
 
-    fn is_settled(&self, group: &TeamGroup) -> bool {
+    /// Notes what no event tells, and returns the group's changes.
+    fn update_record(&self, group: &TeamGroup) -> Vec<Change> {
         self.devices.iter().for_each(|device| device.record_board(group.id));
-        let outsider = Seat::new(self.plan.regions[0]);
         let changes = lock(&group.changes).clone();
         self.record_unreported_seats(group.id, &changes);
-        let records: Vec<_> = self.devices.iter().map(|device| device.recorder.record()).collect();
-        let seats = records.iter().map(|record| record.seats.get(&group.id).unwrap_or(&outsider));
-        check::Group::new(seats.collect(), &changes).outstanding().next().is_none()
+        changes
+    }
+
+    /// No device adds to its record while these are held.
+    fn records(&self) -> Vec<MutexGuard<'_, Record>> {
+        self.devices.iter().map(|device| device.recorder.record()).collect()
+    }
+
+    fn is_settled(&self, group: GroupId, changes: &[Change], records: &[MutexGuard<Record>]) -> bool {
+        let outsider = Seat::new(self.plan.regions[0]);
+        let seats = records.iter().map(|record| record.seats.get(&group).unwrap_or(&outsider));
+        check::Group::new(seats.collect(), changes).outstanding().next().is_none()
     }
 
     /// An add can commit without its asker hearing of it. The added device's own word would prove nothing.
@@ -238,14 +269,5 @@ impl Team {
             let epoch = others.filter_map(|other| other.client.group(group).seated_in(id).ok()?).max();
             added.recorder.with_seat(group, |seat| seat.seated_in = epoch);
         }
-    }
-
-    fn histories(&self) -> Vec<GroupHistory> {
-        let histories = self.groups.iter().map(|group| GroupHistory {
-            name: format!("{}/{}/{}", self.class().name, self.plan.number, group.id),
-            seats: self.devices.iter().map(|device| device.take_seat(group.id)).collect(),
-            changes: lock(&group.changes).clone(),
-        });
-        histories.collect()
     }
 }

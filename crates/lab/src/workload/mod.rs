@@ -15,7 +15,7 @@ use tessellate_relay::Limits;
 use crate::processors::Shares;
 
 pub use habits::Habits;
-pub use links::{LinkClass, Links};
+pub use links::Links;
 pub use teams::{EditMix, TeamClass};
 pub use timeline::{Action, Fault, FaultKind, Phase, Region, Timeline};
 
@@ -26,6 +26,9 @@ pub struct Workload {
     pub nodes_per_relay: usize,
     /// So many of those own all shards and take no devices. If not given, every node does both.
     pub owners_per_relay: Option<usize>,
+    /// Whether each operator divides the shards among its nodes in its own way.
+    #[serde(default)]
+    pub maps_differ: bool,
     /// Load processes in a local run.
     #[serde(default = "one")]
     pub workers: usize,
@@ -86,6 +89,9 @@ pub struct Overrides {
     /// Replaces the workload's `owners_per_relay`.
     #[arg(long)]
     pub owners: Option<usize>,
+    /// Pauses the nodes that the workload kills, so that they go silent with their sockets open.
+    #[arg(long)]
+    pub pause_for_kill: bool,
 }
 
 impl WorkloadArguments {
@@ -103,6 +109,11 @@ impl Workload {
         workload.owners_per_relay = overrides.owners.or(workload.owners_per_relay);
         workload.teams.iter_mut().for_each(|class| class.scale(overrides.scale));
         workload.phases.iter_mut().for_each(|phase| phase.scale(overrides.time_scale));
+        for fault in workload.phases.iter_mut().flat_map(|phase| &mut phase.faults) {
+            if overrides.pause_for_kill && fault.kind == FaultKind::Kill {
+                fault.kind = FaultKind::Pause;
+            }
+        }
         workload.validate()?;
         Ok(workload)
     }
@@ -151,18 +162,19 @@ impl Default for DeviceSettings {
 #[cfg(test)]
 impl Default for Overrides {
     fn default() -> Overrides {
-        Overrides { seed: 1, scale: 1.0, time_scale: 1.0, nodes: None, owners: None }
+        Overrides { seed: 1, scale: 1.0, time_scale: 1.0, nodes: None, owners: None, pause_for_kill: false }
     }
 }
 
 impl Overrides {
     pub fn to_arguments(&self) -> Vec<String> {
-        let Overrides { seed, scale, time_scale, nodes, owners } = self;
+        let Overrides { seed, scale, time_scale, nodes, owners, pause_for_kill } = self;
         let always =
             [format!("--seed={seed}"), format!("--scale={scale}"), format!("--time-scale={time_scale}")];
         let given = [
             nodes.map(|nodes| format!("--nodes={nodes}")),
             owners.map(|owners| format!("--owners={owners}")),
+            pause_for_kill.then(|| "--pause-for-kill".to_owned()),
         ];
         always.into_iter().chain(given.into_iter().flatten()).collect()
     }

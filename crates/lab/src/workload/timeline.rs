@@ -1,5 +1,7 @@
 //! Phases, and what happens in them.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{NodeId, RelayId};
@@ -7,6 +9,9 @@ use tessellate_wire::{NodeId, RelayId};
 use super::teams::yes;
 use super::{Workload, one};
 use crate::time::{self, Micros, NEVER, Span};
+
+/// The lengths of the windows after each fault's start and end. No option scales them.
+const WINDOWS_S: [u32; 2] = [4, 10];
 
 /// Each region has one relay, and is named by its seat.
 pub type Region = RelayId;
@@ -41,6 +46,8 @@ pub struct Fault {
     pub relays: Vec<RelayId>,
     /// One node of each of those relays. All their nodes if not given.
     pub node: Option<u16>,
+    /// For `cut_one_way`: the relays that no longer hear those. All others if not given.
+    pub to: Option<Vec<RelayId>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +63,8 @@ pub enum FaultKind {
     Partition,
     /// The same between relays, but devices still reach all five.
     CutTrunks,
+    /// What these relays send to others is lost, and what others send still arrives.
+    CutOneWay,
     SlowDisk,
     FullDisk,
 }
@@ -98,10 +107,21 @@ pub struct Timeline {
     pub phases: Vec<(Span, Phase)>,
     /// Every fault is over when the last phase ends.
     pub faults: Vec<(Span, Fault)>,
+    pub windows: Vec<Window>,
     pub end: Micros,
     pub drained: Micros,
     /// The audit gets as long again as draining.
     pub audited: Micros,
+}
+
+/// The first seconds after a fault has begun or ended, as far as the last phase reaches.
+#[derive(Debug, Clone)]
+pub struct Window {
+    /// An index into the timeline's faults.
+    pub fault: usize,
+    /// As in `4s_after_start`.
+    pub name: String,
+    pub span: Span,
 }
 
 impl Timeline {
@@ -117,13 +137,49 @@ impl Timeline {
             }));
         }
         faults.iter_mut().for_each(|(span, _)| span.end = span.end.min(end));
+        let mut windows = Vec::new();
+        for (fault, (span, _)) in faults.iter().enumerate() {
+            for (edge, at) in
+                [("start", span.start), ("end", span.end)].into_iter().filter(|(_, at)| *at < end)
+            {
+                windows.extend(WINDOWS_S.map(|seconds| Window {
+                    fault,
+                    name: format!("{seconds}s_after_{edge}"),
+                    span: at..end.min(at + time::from_seconds(seconds.into())),
+                }));
+            }
+        }
         let drain = time::from_seconds(drain_s);
-        Timeline { phases, faults, end, drained: end + drain, audited: end + 2 * drain }
+        Timeline { phases, faults, windows, end, drained: end + drain, audited: end + 2 * drain }
     }
 
     /// `None` in set-up and while draining.
     pub fn phase_at(&self, at: Micros) -> Option<usize> {
         self.phases.iter().position(|(span, _)| at > 0 && span.contains(&at))
+    }
+
+    /// The stretches of time that have figures of their own: the phases, and then the windows.
+    pub fn periods(&self) -> impl Iterator<Item = &Span> {
+        self.phases.iter().map(|(span, _)| span).chain(self.windows.iter().map(|window| &window.span))
+    }
+
+    /// The indexes of the periods that hold a moment. There are none in set-up and while draining.
+    pub fn periods_at(&self, at: Micros) -> impl Iterator<Item = usize> {
+        self.periods()
+            .enumerate()
+            .filter(move |(_, span)| at > 0 && span.contains(&at))
+            .map(|(index, _)| index)
+    }
+
+    /// The indexes of the periods that are windows, and share a moment with the span.
+    pub fn windows_during(&self, span: &Span) -> impl Iterator<Item = usize> {
+        let windows = self.periods().enumerate().skip(self.phases.len());
+        windows.filter(|(_, window)| time::overlap(window, span)).map(|(index, _)| index)
+    }
+
+    /// The moments at which a period begins or ends, in order.
+    pub fn bounds(&self) -> BTreeSet<Micros> {
+        self.periods().flat_map(|span| [span.start, span.end]).collect()
     }
 
     /// In order, with their times.
@@ -166,6 +222,10 @@ impl Phase {
             ensure!(fault.for_s.is_none_or(|seconds| seconds > 0.0), "`for_s` must be above zero");
             let exists = fault.node.is_none_or(|node| usize::from(node) < workload.nodes_per_relay);
             ensure!(exists, "a fault names a node that relays do not have");
+            ensure!(
+                fault.to.is_none() || fault.kind == FaultKind::CutOneWay,
+                "only `cut_one_way` takes `to`"
+            );
         }
         for event in &self.events {
             let Some(class) = workload.teams.iter().find(|class| class.name == event.teams) else {

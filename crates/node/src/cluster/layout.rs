@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -12,7 +13,7 @@ use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::{AdmissionToken, Grant};
-use tessellate_wire::ids::RELAYS;
+use tessellate_wire::ids::{RELAYS, SHARDS};
 use tessellate_wire::{Charter, Federation, Hash, SecretKey};
 
 use super::{Cluster, MAKER_KEYS, node_name};
@@ -26,7 +27,7 @@ pub const REGIONS: [&str; RELAYS] = ["washington", "frankfurt", "tokyo", "sao-pa
 pub const PORTS_PER_NODE: u16 = 3;
 
 /// Below the range that the kernel gives to outgoing connections, so a stopped node's ports stay free.
-const LOCAL_PORTS: std::ops::Range<u16> = 10_000..32_000;
+const LOCAL_PORTS: Range<u16> = 10_000..32_000;
 
 /// Claims on places that have been handed out and belong to no [`Cluster`] yet.
 static EARLY_CLAIMS: Mutex<BTreeMap<SocketAddr, UdpSocket>> = Mutex::new(BTreeMap::new());
@@ -37,6 +38,8 @@ pub struct Layout {
     pub relays: [Vec<Place>; RELAYS],
     /// Makes each relay's first so many nodes owners only, and the rest gateways only. Otherwise all are both.
     pub owners: Option<usize>,
+    /// Shifts each relay's shares by up to a third, so that no two operators divide the shards in the same places.
+    pub maps_differ: bool,
     pub limits: Limits,
     /// Every key follows from this, so several machines can lay out the same cluster.
     pub seed: [u8; 32],
@@ -52,7 +55,7 @@ pub struct Place {
 
 impl Layout {
     pub fn new(relays: [Vec<Place>; RELAYS]) -> Layout {
-        Layout { relays, owners: None, limits: Limits::default(), seed: files::random() }
+        Layout { relays, owners: None, maps_differ: false, limits: Limits::default(), seed: files::random() }
     }
 
     /// On free loopback ports.
@@ -94,10 +97,10 @@ impl Layout {
             let nodes = places.iter().enumerate().map(|(index, place)| {
                 let node = place.gateway(index as u16);
                 match self.owners {
-                    None => NodeInfo { shards: Federation::even_shards(index, places.len()), ..node },
+                    None => NodeInfo { shards: self.shards(seat, index, places.len()), ..node },
                     Some(owners) if index >= owners => node,
                     Some(owners) => {
-                        let shards = Federation::even_shards(index, owners);
+                        let shards = self.shards(seat, index, owners);
                         NodeInfo { shards, device_address: None, browser_url: None, ..node }
                     }
                 }
@@ -110,6 +113,16 @@ impl Layout {
             federation: Federation { generation: 0, admission_key: maker.public(), relays },
             amendments: Vec::new(),
         }
+    }
+
+    fn shards(&self, seat: usize, index: usize, owners: usize) -> Range<u16> {
+        let even = Federation::even_shards(index, owners);
+        let sixths = if self.maps_differ { seat as i16 - 2 } else { 0 };
+        let shift = sixths * (usize::from(SHARDS) / owners / 6) as i16;
+        let shifted = |bound: u16| {
+            if bound.is_multiple_of(SHARDS) { bound } else { bound.saturating_add_signed(shift) }
+        };
+        shifted(even.start)..shifted(even.end)
     }
 
     fn key(&self, name: &str) -> SecretKey {

@@ -252,6 +252,7 @@ impl Sessions {
         } else {
             session.enqueue(message);
         }
+        cx.to_devices.count(message);
         session.has_live |= pace == Pace::Soon;
         let due = match pace {
             Pace::Now | Pace::Bulk => now,

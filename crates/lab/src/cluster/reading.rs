@@ -1,0 +1,91 @@
+//! What a node has used, by the kernel's account and by its own.
+
+use std::collections::BTreeMap;
+use std::thread::{self, JoinHandle};
+
+use tessellate_node::{Report, TrunkReport};
+use tessellate_relay::Flows;
+
+use super::node::NodeProcess;
+use crate::process::Usage;
+use crate::report::tally::{Cost, NodeUsage};
+
+/// A node's counters at one moment.
+pub struct Reading {
+    usage: Usage,
+    /// `None` if the node was dead or paused.
+    report: Option<Report>,
+}
+
+impl Reading {
+    /// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
+    pub fn take(process: &NodeProcess) -> JoinHandle<Reading> {
+        let (usage, node) = (process.usage(), process.node.clone());
+        thread::spawn(move || Reading { usage, report: node.report().ok() })
+    }
+}
+
+/// What the node used from each reading to the next. What it did before a reading that it missed counts for a later step.
+pub fn steps(readings: &[Reading]) -> Vec<NodeUsage> {
+    let mut last_report = None;
+    let steps = readings.windows(2).map(|pair| {
+        last_report = pair[0].report.as_ref().or(last_report);
+        let report = pair[1].report.as_ref();
+        let said = report.map(|now| said_since(now, last_report.filter(|before| before.pid == now.pid)));
+        with_usage(said.unwrap_or_default(), &pair[1].usage, &pair[0].usage)
+    });
+    steps.collect()
+}
+
+/// `before` is `None` if the node has started again since, and so have its counters.
+fn said_since(now: &Report, before: Option<&Report>) -> NodeUsage {
+    let grown = |count: fn(&Report) -> u64| growth(count(now), before.map(count));
+    let on_trunks = |count: fn(&TrunkReport) -> u64| {
+        let earlier =
+            |trunk: &TrunkReport| before?.trunks.iter().find(|other| other.node == trunk.node).map(count);
+        now.trunks.iter().map(|trunk| growth(count(trunk), earlier(trunk))).sum()
+    };
+    let flows = |of: fn(&Report) -> &Flows| {
+        before.map_or_else(|| of(now).clone(), |before| of(now).since(of(before)))
+    };
+    NodeUsage {
+        links: now.trunks.len() as u64,
+        busy_us: grown(|report| report.busy.as_micros() as u64),
+        backfill_bytes: grown(|report| report.core.backfill_bytes),
+        records_repaired: grown(|report| report.core.records_repaired),
+        to_devices: flows(|report| &report.core.to_devices),
+        to_nodes: flows(|report| &report.core.to_nodes),
+        costs: BTreeMap::from([
+            (Cost::Records, grown(|report| report.core.records_taken)),
+            (Cost::SocketWrites, grown(|report| report.effort.sockets.writes)),
+            (Cost::SocketReads, grown(|report| report.effort.sockets.reads)),
+            (Cost::Syncs, grown(|report| report.effort.syncs)),
+            (Cost::Signatures, grown(|report| report.effort.signatures_made)),
+            (Cost::Checks, grown(|report| report.effort.signatures_checked)),
+            (Cost::BytesToDevices, grown(|report| report.effort.sockets.written_bytes)),
+            (Cost::BytesFromDevices, grown(|report| report.effort.sockets.read_bytes)),
+            (Cost::TrunkPackets, on_trunks(|trunk| trunk.sent_packets)),
+            (Cost::TrunkBytes, on_trunks(|trunk| trunk.sent_bytes)),
+            (Cost::Turns, grown(|report| report.turns)),
+        ]),
+        ..NodeUsage::default()
+    }
+}
+
+fn with_usage(mut said: NodeUsage, now: &Usage, before: &Usage) -> NodeUsage {
+    let same_process = Some(before).filter(|before| before.pid == now.pid);
+    let grown = |count: fn(&Usage) -> u64| count(now).saturating_sub(same_process.map_or(0, count));
+    said.costs.extend([
+        (Cost::DiskBytes, grown(|usage| usage.disk_bytes)),
+        (Cost::WakeUps, grown(|usage| usage.wake_ups)),
+    ]);
+    let threads = now.thread_cpu_us.iter();
+    let threads = threads.map(|(id, cpu_us)| (*id, growth(*cpu_us, before.thread_cpu_us.get(id).copied())));
+    let cpu_us = now.cpu_us.saturating_sub(before.cpu_us);
+    NodeUsage { cpu_us, rss_kib: now.rss_kib, thread_cpu_us: threads.collect(), ..said }
+}
+
+/// A counter that has fallen has started again, as a trunk's does with each connection.
+fn growth(now: u64, before: Option<u64>) -> u64 {
+    now.checked_sub(before.unwrap_or(0)).unwrap_or(now)
+}
