@@ -178,3 +178,16 @@ test('signToken reads the key file as TOML, comments and all', async (context) =
   assert.equal(await sign(commented), await sign(`secrets = ["${key}"]`));
   await assert.rejects(sign(`secrets = ["${key}"`), (error: Error) => !error.message.includes(key));
 });
+
+test("on macOS an edit is stored only once the drive's cache has been flushed", async () => {
+  const printed = await output(`
+    import { open as openFile } from 'node:fs/promises';
+    const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
+    const [store, file] = [await LevelDb.claim('mac'), await openFile('mac/store/last-commit')];
+    Object.defineProperty(process, 'platform', { value: 'darwin' });
+    Object.getPrototypeOf(file).sync = async () => console.log('flushed', (await store.readKeys()).length);
+    await store.commit([[Uint8Array.of(1), Uint8Array.of(2)]]);
+    console.log('stored');
+    await Promise.all([store.close(), file.close()]);`);
+  assert.deepEqual(printed, ['flushed 1', 'stored']);
+});

@@ -100,8 +100,10 @@ impl SqliteStorage {
             std::fs::remove_file(&log_path)?;
         }
         let database = Connection::open(&path)?;
+        // On macOS a plain fsync leaves a checkpoint in the drive's cache, while its log is written over.
         database.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE;
+            "PRAGMA fullfsync = ON;
+             PRAGMA locking_mode = EXCLUSIVE;
              PRAGMA journal_mode = WAL;
              PRAGMA synchronous = NORMAL;
              PRAGMA secure_delete = ON;",
@@ -338,6 +340,13 @@ mod tests {
         let _inherited = first._lock.0.try_clone().unwrap();
         drop(first);
         SqliteStorage::open(&home).unwrap();
+    }
+
+    #[test]
+    fn checkpoints_flush_the_drives_cache_where_that_takes_a_call_of_its_own() {
+        let home = tempfile::tempdir().unwrap();
+        let store = SqliteStorage::open(&home).unwrap();
+        assert_eq!(store.database.pragma_query_value(None, "fullfsync", |row| row.get(0)), Ok(true));
     }
 
     #[test]

@@ -25,6 +25,17 @@ pub fn check_lists(index: &Path) -> Outcome<()> {
     Ok(())
 }
 
+/// Puts back the two files that hold nothing of the store's, since data enters the index only by ingestion.
+///
+/// Without a journal, fjall numbers its writes from 0 again, so that every old value beats a new one.
+pub fn restore_empty_files(index: &Path) -> io::Result<()> {
+    let entries = fs::read_dir(index)?.collect::<io::Result<Vec<_>>>()?;
+    if !entries.iter().any(|entry| entry.path().extension().is_some_and(|kind| kind == "jnl")) {
+        File::create(index.join("0.jnl"))?;
+    }
+    File::options().create(true).append(true).open(index.join("lock")).map(drop)
+}
+
 /// Reads every table, which is too slow for each start.
 pub fn check_tables(index: &Path) -> Outcome<()> {
     for tree in TREES.map(|tree| index.join(tree)) {

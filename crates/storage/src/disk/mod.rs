@@ -201,6 +201,7 @@ fn open_table(home: &Path, options: &Options) -> Outcome<DiskTable> {
     let (table, note) = (home.join("table"), home.join(SUSPECT_NOTE));
     let index = table.join(table::INDEX);
     inspection::check_lists(&index)?;
+    inspection::restore_empty_files(&index)?;
     if note.exists() {
         inspection::check_tables(&index)?;
     }

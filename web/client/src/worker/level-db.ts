@@ -126,6 +126,8 @@ export class LevelDb implements Database {
       { type: 'put', key: keyOf(COMMIT, next), value: next },
     );
     await this.level.batch(operations, { sync: true });
+    // LevelDB's sync stops at the drive's cache there. Node.js flushes all of that, whichever file it is given.
+    if (process.platform === 'darwin') await this.lastCommit.sync();
     // It needs no sync of its own: an older number only notices less.
     writeSync(this.lastCommit.fd, next, 0, NUMBER_BYTES, 0);
     // Writes to a deleted file succeed.
