@@ -32,7 +32,7 @@ fn time(name: &str, records: usize, mut work: impl FnMut()) {
 }
 
 fn signatures() {
-    let (key, topic) = (SecretKey::generate(&mut Rng::from_seed([0; 32])), Topic::Board(GroupId([0; 32])));
+    let (key, topic) = (SecretKey::generate(&mut Rng::from_seed([0; 32])), Topic::of_group(GroupId([0; 32])));
     let (author, stream) = (DeviceId(key.public().0), StreamId([0; 8]));
     let sign = |sequence| {
         let header = Header { kind: Kind::Edit, epoch: 1, author, stream, sequence: sequence as u64 };

@@ -4,7 +4,7 @@
 //! have signed for. Those of a group that the device has left stay, since relays would no longer hand them over.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, GroupId, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, Set, Topic};
 
 use crate::context::Core;
 use crate::rows::{Table, or_default};
@@ -82,19 +82,19 @@ impl<S: Store> Core<S> {
         self.context.rows.delete(Table::Cached.of_topic(topic));
     }
 
-    pub fn last_uploaded_attachment(&self, group: GroupId) -> Option<Topic> {
-        let listed = self.listed_of(group).into_iter();
+    pub fn last_uploaded_attachment(&self, board: BoardId) -> Option<Topic> {
+        let listed = self.listed_of(board).into_iter();
         let own = listed.filter(|(topic, _)| blob::is_own_attachment(&self.context.rows, *topic));
         own.max_by_key(|(_, listing)| listing.listed_at).map(|(topic, _)| topic)
     }
 
-    pub fn doubted_attachments(&self, group: GroupId) -> Vec<Topic> {
-        let doubted = self.listed_of(group).into_iter().filter(|(_, listing)| listing.is_doubted);
+    pub fn doubted_attachments(&self, board: BoardId) -> Vec<Topic> {
+        let doubted = self.listed_of(board).into_iter().filter(|(_, listing)| listing.is_doubted);
         doubted.map(|(topic, _)| topic).collect()
     }
 
-    pub fn doubt_attachments(&mut self, group: GroupId) {
-        self.listed_of(group).into_iter().for_each(|(topic, _)| _ = self.set_doubted(topic, true));
+    pub fn doubt_attachments(&mut self, board: BoardId) {
+        self.listed_of(board).into_iter().for_each(|(topic, _)| _ = self.set_doubted(topic, true));
     }
 
     /// Returns whether it was in doubt before.
@@ -119,8 +119,8 @@ impl<S: Store> Core<S> {
         prefixes.flat_map(|prefix| self.context.rows.keys(&prefix)).collect()
     }
 
-    fn listed_of(&self, group: GroupId) -> Vec<(Topic, Listing)> {
-        let any = Table::Cached.of_topic(Topic::Blob(group, BlobId([0; 16])));
+    fn listed_of(&self, board: BoardId) -> Vec<(Topic, Listing)> {
+        let any = Table::Cached.of_topic(Topic::Blob(board, BlobId([0; 16])));
         self.listed(&any[..any.len() - size_of::<BlobId>()])
     }
 
@@ -131,7 +131,7 @@ impl<S: Store> Core<S> {
     }
 
     fn may_fetch_again(&self, topic: Topic) -> bool {
-        topic.group().is_some_and(|group| self.epoch(group).is_some())
+        topic.board().is_some_and(|board| self.epoch(board.group).is_some())
     }
 
     /// It makes a tenth of the room free, so that the list is not gone through for each new attachment.

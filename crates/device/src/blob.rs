@@ -11,7 +11,7 @@ use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
 use crate::blob_name::{Name, proved_data};
@@ -91,10 +91,10 @@ pub(crate) fn keep_while_scarce<S: Store>(context: &mut Context<S>, topic: Topic
 }
 
 /// A confirmed snapshot stands in for these. Relays may free them, and then bear no witness.
-pub(crate) fn drop_if_scarce<S: Store>(context: &mut Context<S>, group: GroupId, blobs: &[BlobId]) {
+pub(crate) fn drop_if_scarce<S: Store>(context: &mut Context<S>, board: BoardId, blobs: &[BlobId]) {
     let kept = context.rows.keys(&Table::Scarce.key());
     for topic in kept.iter().filter_map(|key| Topic::from_key(&key[1..])) {
-        if matches!(topic, Topic::Blob(of, blob) if of == group && blobs.contains(&blob)) {
+        if matches!(topic, Topic::Blob(of, blob) if of == board && blobs.contains(&blob)) {
             delete(&mut context.rows, topic);
             context.agenda.touch(topic);
         }
@@ -146,9 +146,9 @@ pub(crate) fn is_nowhere<S: Store>(context: &Context<S>, topic: Topic) -> bool {
 }
 
 /// A sync needs fresh word that a blob is absent, from all the relays that it has `heard`. `None` as it begins.
-pub(crate) fn doubt_absences<S: Store>(context: &mut Context<S>, group: GroupId, heard: Option<RelaySet>) {
+pub(crate) fn doubt_absences<S: Store>(context: &mut Context<S>, board: BoardId, heard: Option<RelaySet>) {
     context.absent_blobs.retain(|blob, absence| {
-        blob.group() != Some(group)
+        blob.group() != Some(board.group)
             || !absence.is_witnessed()
             || heard.is_some_and(|relays| relays.iter().all(|relay| absence.witnesses.contains(relay)))
     });
@@ -159,7 +159,7 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
     let (key, left_out) = (Table::Chunk.of_topic(topic), context.rows.left_out());
     if let Some(count) = context.rows.get_bytes(&key) {
         if !context.rows.is_at_hand(&key) {
-            context.awaiting_rows.extend(topic.group().map(Topic::Board));
+            context.awaiting_rows.extend(topic.board().map(Topic::Board));
             return Availability::Fetching;
         }
         let rows = context.rows.scan_bytes(&key);
@@ -288,8 +288,8 @@ impl Download {
         }
     }
 
-    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, runs: &[Run]) {
-        self.unopened.take().into_iter().for_each(|page| _ = self.open(core, group, page));
+    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, runs: &[Run]) {
+        self.unopened.take().into_iter().for_each(|page| _ = self.open(core, board, page));
         if self.is_deleted(&core.context.rows) {
             return;
         }
@@ -300,7 +300,7 @@ impl Download {
             self.unopened = Some(page);
             return self.feed.end_fetch(&mut core.context, true, None);
         }
-        let has_helped = self.open(core, group, page);
+        let has_helped = self.open(core, board, page);
         if self.is_awaited() && self.is_overdue() && !has_helped {
             // A second relay has no more of it either, so its author has yet to upload the rest.
             self.feed.postpone_fetch(&mut core.context);
@@ -337,15 +337,15 @@ impl Download {
                 reachable: context.link.reachable(),
             };
             context.absent_blobs.insert(self.feed.topic, absence);
-            self.feed.topic.group().into_iter().for_each(|group| context.agenda.touch(Topic::Board(group)));
+            self.feed.topic.board().into_iter().for_each(|board| context.agenda.touch(Topic::Board(board)));
         }
         self.feed.end_fetch(context, false, Some(refusal));
     }
 
-    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, group: GroupId) -> Progress {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) -> Progress {
         let topic = self.feed.topic;
         let is_later_turn = |page: &mut Page| core.context.is_due(topic, Time(page.came_at.0 + 1));
-        self.unopened.take_if(is_later_turn).into_iter().for_each(|page| _ = self.open(core, group, page));
+        self.unopened.take_if(is_later_turn).into_iter().for_each(|page| _ = self.open(core, board, page));
         let context = &mut core.context;
         if self.is_deleted(&context.rows) {
             Progress::NotFound
@@ -368,7 +368,7 @@ impl Download {
     }
 
     /// Stores the page's chunks with the cursor. Returns whether it has helped.
-    fn open<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, page: Page) -> bool {
+    fn open<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, page: Page) -> bool {
         if self.is_deleted(&core.context.rows) {
             return false;
         }
@@ -376,7 +376,7 @@ impl Download {
         let (read, mut has_keys) = (self.feed.cursor.heads(), true);
         for Arrival { record, place: (log, position), .. } in &page.arrivals {
             let held = self.held.len();
-            has_keys &= self.take_chunk(core, group, record);
+            has_keys &= self.take_chunk(core, board, record);
             if self.held.len() > held && head_of(&self.sources, *log).position < *position {
                 // The rest of the page may have contradicted it, and then no witness bears it out.
                 let head = Some(head_of(&read, *log)).filter(|head| head.position >= *position);
@@ -444,7 +444,7 @@ impl Download {
     }
 
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.
-    fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, record: &[u8]) -> bool {
+    fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, record: &[u8]) -> bool {
         let topic @ Topic::Blob(_, blob) = self.feed.topic else { return true };
         let signed = parse_authored(record).filter(|record| record.is_signed_for(&topic));
         self.has_seen_forgery |= signed.is_none();
@@ -457,11 +457,11 @@ impl Download {
             && count <= MAX_BLOB_BYTES.div_ceil(PLAINTEXT_BYTES) as u64
             && self.count.is_none_or(|known| known == count)
             && !self.held.contains(&header.sequence);
-        if !is_wanted || core.authority(group, &header) == Authority::Never {
+        if !is_wanted || core.authority(board.group, &header) == Authority::Never {
             return true;
         }
-        core.hear_of_epoch(group, header.epoch, None);
-        let Some(key) = core.content_key(group, header.epoch) else { return false };
+        core.hear_of_epoch(board.group, header.epoch, None);
+        let Some(key) = core.content_key(board.group, header.epoch) else { return false };
         let is_bound = !header.is_of_unbound(blob);
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
             true => {

@@ -10,8 +10,8 @@ use tessellate_wire::device::Request;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
-    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set, StreamId,
-    Time, Topic,
+    BoardId, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set,
+    StreamId, Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -52,7 +52,7 @@ pub struct Context<S> {
 
 /// A board that the device has opened by itself. The app sees nothing of it.
 pub(crate) struct Backstage {
-    pub group: GroupId,
+    pub board: BoardId,
     /// The signed notice, until the check begins.
     pub notice: Option<Bytes>,
     pub until: Time,
@@ -75,9 +75,9 @@ pub(crate) enum Errand {
     /// Finds out which relays hold the blob of a large edit that has been merged.
     Trace(Topic),
     /// The board's document holds edits that were refused.
-    Taint(GroupId),
+    Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.
-    Doubt(GroupId),
+    Doubt(BoardId),
     /// The edits and attachments that a change was waiting for are saved or refused.
     Sent(GroupId),
 }
@@ -89,18 +89,18 @@ impl<S: Store> Context<S> {
 
     pub(crate) fn emit(&mut self, event: Event) {
         match event {
-            Event::Merged { group, .. }
-            | Event::SnapshotMerged { group, .. }
-            | Event::Rebuilt { group }
-            | Event::Synced { group }
-            | Event::Presence { group, .. }
-                if self.is_backstage(group) => {}
+            Event::Merged { board, .. }
+            | Event::SnapshotMerged { board, .. }
+            | Event::Rebuilt { board }
+            | Event::Synced { board }
+            | Event::Presence { board, .. }
+                if self.is_backstage(board) => {}
             event => self.events.push_back(event),
         }
     }
 
-    pub(crate) fn is_backstage(&self, group: GroupId) -> bool {
-        self.backstage.as_ref().is_some_and(|backstage| backstage.group == group)
+    pub(crate) fn is_backstage(&self, board: BoardId) -> bool {
+        self.backstage.as_ref().is_some_and(|backstage| backstage.board == board)
     }
 
     /// Whether `at` has come. If not, the topic is attended to then.

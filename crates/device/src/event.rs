@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, DeviceId, GroupId, NodeId, Refusal, RelaySet, StreamId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, NodeId, Refusal, RelaySet, StreamId};
 
 use crate::{StoreError, membership};
 
@@ -38,20 +38,20 @@ pub enum Event {
     },
     /// Own edits left the device, sealed in `epoch`. Repeated for each retry.
     Sent {
-        group: GroupId,
+        board: BoardId,
         edits: Edits,
         epoch: u64,
     },
     /// Own edits reached a new state.
     Edits {
-        group: GroupId,
+        board: BoardId,
         edits: Edits,
         state: EditState,
     },
     /// Edits from elsewhere, sealed in `epoch`, are now in the document. Each is reported once, unless
     /// the board is rebuilt, the device restarts before it has stored them, or they were in doubt.
     Merged {
-        group: GroupId,
+        board: BoardId,
         edits: Edits,
         epoch: u64,
         update: Bytes,
@@ -59,50 +59,50 @@ pub enum Event {
     /// Edits of others that this device had merged might not have counted for everyone, so it has made
     /// their content an edit of its own.
     Republished {
-        group: GroupId,
+        board: BoardId,
         edits: Edits,
     },
     /// The document took in a snapshot, which holds each of these streams from its start.
     SnapshotMerged {
-        group: GroupId,
+        board: BoardId,
         streams: Vec<Edits>,
     },
     /// The document was emptied to shed edits that do not count, and is being read afresh.
     Rebuilt {
-        group: GroupId,
+        board: BoardId,
     },
     /// The document holds all that a majority of relays held when the board was opened, or at the
     /// last [`Device::sync_board`](crate::Device::sync_board) or reconnection.
     Synced {
-        group: GroupId,
+        board: BoardId,
     },
     /// A board that is not open has new records.
     Changed {
-        group: GroupId,
+        board: BoardId,
     },
     /// The relay turned a write or a subscription away for now. The device keeps the write, and tries again.
     Throttled {
-        group: GroupId,
+        board: BoardId,
         refusal: Refusal,
     },
     Presence {
-        group: GroupId,
+        board: BoardId,
         device: DeviceId,
         state: Bytes,
     },
     /// Every chunk of an attachment that this device added is saved.
     AttachmentSaved {
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
     },
     /// The device lost the right to write first. It keeps the attachment, and uploads it if it may write again.
     AttachmentRefused {
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
     },
     /// [`Device::attachment`](crate::Device::attachment) now returns it.
     AttachmentReady {
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
     },
     /// The device has stopped for good. Opening the store again resumes from what was durable.

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
+use tessellate_wire::{BoardId, StreamId, Topic, decode, encode};
 
 use crate::{Batch, Pair, Store, StoreError, census, is_chunk_key};
 
@@ -54,36 +54,36 @@ pub(crate) enum Table {
     Wishes = b'W',
     /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
     Scarce = b']',
-    /// By group: the notice of the own snapshot that is being uploaded.
+    /// By board: the notice of the own snapshot that is being uploaded.
     Draft = b'_',
-    /// Present while a group's board has edits that relays have lost, and that the device has yet to publish again.
+    /// Present while a board has edits that relays have lost, and that the device has yet to publish again.
     LostEdits = b'^',
-    /// By group: marks a board that holds rival copies of some Yjs ids.
+    /// By board: marks a board that holds rival copies of some Yjs ids.
     Dispute = b'`',
     /// By topic: attachments that may be dropped to make room.
     Cached = b'a',
-    /// A board's merged updates, by group and number.
+    /// A board's merged updates, by board and number.
     Journal = b'b',
     /// Where to resume reading, by topic.
     Cursor = b'c',
     /// A blob's chunks, by topic and index.
     Chunk = b'd',
     Charter = b'f',
-    /// By group: the snapshots that were last fetched to load and to check.
+    /// By board: the snapshots that were last fetched to load and to check.
     Fetched = b'e',
-    /// The first own edit that waits for what it builds on, by group.
+    /// The first own edit that waits for what it builds on, by board.
     Gate = b'g',
-    /// By group: the board as it was before a rebuild.
+    /// By board: the board as it was before a rebuild.
     Former = b'h',
-    /// By group: which rows make up the stored board, so that a missing one is noticed.
+    /// By board: which rows make up the stored board, so that a missing one is noticed.
     Extent = b'i',
     /// Marks a board that shows what follows a gap in an author's ids.
     Gaps = b'j',
-    /// Merged records that few relays may hold, by group and number.
+    /// Merged records that few relays may hold, by board and number.
     Kept = b'k',
-    /// By group: the kept records that begin with edits which count without them, and where the rest start.
+    /// By board: the kept records that begin with edits which count without them, and where the rest start.
     Overlaps = b'l',
-    /// By group: how many own edits have come back from the relays.
+    /// By board: how many own edits have come back from the relays.
     Echoes = b'm',
     /// How near each relay is.
     Distances = b'n',
@@ -93,22 +93,22 @@ pub(crate) enum Table {
     Proof = b'p',
     /// By name: what the driver keeps beside the device.
     Notes = b'q',
-    /// Own edits that were refused, by group and number.
+    /// Own edits that were refused, by board and number.
     Refused = b'r',
-    /// How many own edits have left the outbox saved, by group and stream.
+    /// How many own edits have left the outbox saved, by board and stream.
     Saved = b's',
     /// The relays that have signed for an entry of the outbox, once it is saved, and how a chunk was sealed, by topic and number.
     Holders = b't',
     /// Own attachments that were refused, by topic.
     RefusedUpload = b'u',
     Version = b'v',
-    /// Records that are read but not merged, by group.
+    /// Records that are read but not merged, by board.
     Waiting = b'w',
     /// Marks a board whose document holds refused edits.
     Tainted = b'x',
     /// See [`crate::census`].
     Census = b'z',
-    /// By group: the board is to keep history once it is synced, and these deletions with it.
+    /// By board: the board is to keep history once it is synced, and these deletions with it.
     HistoryWish = b'y',
 }
 
@@ -157,8 +157,8 @@ impl Table {
         [&[self as u8][..], &topic.key()].concat()
     }
 
-    pub fn of_group(self, group: GroupId) -> Vec<u8> {
-        self.of_topic(Topic::Board(group))
+    pub fn of_board(self, board: BoardId) -> Vec<u8> {
+        self.of_topic(Topic::Board(board))
     }
 
     pub fn of_stream(self, topic: Topic, stream: StreamId) -> Vec<u8> {

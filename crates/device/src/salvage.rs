@@ -43,7 +43,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     pub fn board(&self, group: GroupId) -> Result<SalvagedBoard, StoreError> {
         let (mut updates, mut is_whole) = (Vec::new(), true);
         for table in [Table::Journal, Table::Former, Table::Outbox, Table::Refused] {
-            for key in self.store.keys(&table.of_group(group))? {
+            for key in self.store.keys(&table.of_board(group.first_board()))? {
                 let found = self.updates_in(table, &key);
                 is_whole &= found.is_some();
                 updates.extend(found.into_iter().flatten().filter(|update| !update.is_empty()));
@@ -62,7 +62,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
         for topic in self.topics(&[Table::Outbox, Table::RefusedUpload])? {
             // A snapshot or a large edit has no rows of its own.
             if let Topic::Blob(owner, blob) = topic
-                && owner == group
+                && owner == group.first_board()
                 && !self.store.keys(&Table::Chunk.of_topic(topic))?.is_empty()
             {
                 blobs.push(blob);
@@ -73,7 +73,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
 
     /// `None` unless all of it is there and sound.
     pub fn attachment(&self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, StoreError> {
-        let key = Table::Chunk.of_topic(Topic::Blob(group, blob));
+        let key = Table::Chunk.of_topic(Topic::Blob(group.first_board(), blob));
         let chunks = self.store.keys(&key)?.into_iter().filter(|key| is_chunk_key(key));
         let chunks: Option<Vec<Bytes>> = chunks.map(|key| self.bytes(&key)).collect();
         let whole =
@@ -83,7 +83,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
 
     /// Whether the attachment can be read now. See [`Store::is_at_hand`].
     pub fn is_at_hand(&self, group: GroupId, blob: BlobId) -> bool {
-        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(group, blob)))
+        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(group.first_board(), blob)))
     }
 
     fn topics(&self, tables: &[Table]) -> Result<BTreeSet<Topic>, StoreError> {

@@ -11,7 +11,7 @@ use tessellate_wire::{GroupId, RelaySigned, Topic, codec, decode, encode};
 use crate::examples;
 use crate::text::{charter, key};
 
-const TOPIC: Topic = Topic::Board(GroupId([1; 32]));
+const TOPIC: Topic = Topic::of_group(GroupId([1; 32]));
 
 pub fn samples<T: Serialize + DeserializeOwned>() -> Vec<Vec<u8>> {
     examples::<T>().iter().map(|example| encode(&example.value)).collect()

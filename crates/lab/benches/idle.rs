@@ -113,7 +113,7 @@ fn copy_group(node: &ClusterNode, group: GroupId, arguments: &Arguments) -> Resu
     for (_, row) in rows.iter_mut().filter(|(_, row)| !arguments.whole && row.len() >= LARGE_ROW_BYTES) {
         row.truncate(POINTER_BYTES);
     }
-    let board = Topic::Board(group);
+    let board = Topic::Board(group.first_board());
     let logs = store.logs(&board).into_iter();
     let logs: Vec<_> =
         logs.filter_map(|span| Some((store.read(&board, span.log, 0, 1 << 20)?, span.head))).collect();
@@ -124,7 +124,7 @@ fn copy_group(node: &ClusterNode, group: GroupId, arguments: &Arguments) -> Resu
         for (key, row) in &rows {
             store.put(&[&key[..1], &id.0, &key[1 + id.0.len()..]].concat(), row.clone());
         }
-        logs.iter().for_each(|(run, head)| store.append(&Topic::Board(id), run, *head));
+        logs.iter().for_each(|(run, head)| store.append(&Topic::Board(id.first_board()), run, *head));
         store.commit();
         while store.is_backlogged() {
             std::thread::sleep(POLL);

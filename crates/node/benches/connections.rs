@@ -93,12 +93,12 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     // Teams of four share their groups.
     let team = CONNECTED.fetch_add(1, Relaxed) / 4;
     let subscriptions = (0..GROUPS).flat_map(|nth| {
-        let topic = Topic::Board(GroupId(Hash::of("group", &(team, nth)).0));
+        let topic = Topic::of_group(GroupId(Hash::of("group", &(team, nth)).0));
         encode(&ToRelay::Request(Request::Subscribe { topic, interest: Interest::Hint }))
     });
     socket.send(subscriptions.collect::<Vec<u8>>().into())?;
     let frame = bytes::Bytes::from(vec![0; MESSAGE_BYTES]);
-    let request = Request::Presence { group: GroupId([0; 32]), record: frame, waited_ms: 0 };
+    let request = Request::Presence { board: GroupId([0; 32]).first_board(), record: frame, waited_ms: 0 };
     socket.send([encode(&ToRelay::Request(request)), encode(&ToRelay::Ping)].concat().into())?;
     socket.read()?;
     Ok(socket)

@@ -71,7 +71,7 @@ pub enum Table {
     TurnedAway = b'g',
     /// The shards that have been handed over, and how far they are erased.
     Shedding = b'q',
-    /// A group, to its snapshots.
+    /// A board, to its snapshots.
     Snapshots = b's',
     /// A blob that was freed.
     Released = b't',
@@ -79,7 +79,7 @@ pub enum Table {
     Usage = b'u',
     /// A topic and the digest of a record that has been counted as a sample of it.
     Samples = b'v',
-    /// A group whose snapshot waits out its grace period.
+    /// A board whose snapshot waits out its grace period.
     Trims = b'w',
     /// A snapshot's blob, to how much of the board it can cover.
     Uploads = b'x',

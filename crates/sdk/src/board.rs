@@ -34,14 +34,14 @@ impl Board {
     pub fn edit(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<Option<EditId>> {
         self.backlog()?.inspect(|backlog| backlog.wait());
         self.shared().act(|state| {
-            state.device.check_writable(self.id())?;
+            state.device.check_writable(self.id().first_board())?;
             let document = self.document(&state.device)?;
             let ((), update) = document.edit(change);
             if document.has_subdocument_edits() {
-                state.device.revert_document(self.id());
+                state.device.revert_document(self.id().first_board());
                 return Err(BadUpdate("a board does not carry what is inside a subdocument".into()).into());
             }
-            Ok(update.map(|update| state.device.submit_edit(self.id(), update)).transpose()?)
+            Ok(update.map(|update| state.device.submit_edit(self.id().first_board(), update)).transpose()?)
         })
     }
 
@@ -49,8 +49,8 @@ impl Board {
     /// It fails if the update builds on one that the board does not have.
     pub fn apply_update(&self, update: Vec<u8>) -> Result<EditId> {
         self.shared().act(|state| {
-            state.device.check_writable(self.id())?;
-            Ok(state.device.apply_edit(self.id(), update)?)
+            state.device.check_writable(self.id().first_board())?;
+            Ok(state.device.apply_edit(self.id().first_board(), update)?)
         })
     }
 
@@ -58,30 +58,32 @@ impl Board {
     /// importing twice is harmless, and gives `None`. That shows the content to be saved only if the board is synced.
     /// Deleted content is dropped unless the board keeps history.
     pub fn import(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id(), update, false)?))
+        self.shared().act(|state| Ok(state.device.import(self.id().first_board(), update, false)?))
     }
 
     /// Does [`Board::keep_history`] and [`Board::import`], or neither if the update is refused.
     pub fn import_with_history(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id(), update, true)?))
+        self.shared().act(|state| Ok(state.device.import(self.id().first_board(), update, true)?))
     }
 
     /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
     /// where the document of [`Board::read`] may show a mended one.
     pub fn export(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| state.device.export(self.id())?.ok_or(Error::Closed))
+        self.shared().read(|state| state.device.export(self.id().first_board())?.ok_or(Error::Closed))
     }
 
     /// Like [`Board::export`], but only what the board has, as other members see it once it is synced.
     pub fn export_without_refused(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.encode()))
+        self.shared().read(|state| {
+            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.encode())
+        })
     }
 
     /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.
     pub fn keep_as_refused(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<()> {
         let ((), update) = self.copy_with_refused()?.edit(change);
         self.shared().act(|state| {
-            update.into_iter().for_each(|update| state.device.keep_refused(self.id(), update));
+            update.into_iter().for_each(|update| state.device.keep_refused(self.id().first_board(), update));
             Ok(())
         })
     }
@@ -95,14 +97,14 @@ impl Board {
     /// `None` while an edit of another's that may yet count is being downloaded.
     #[doc(hidden)]
     pub fn outcome_of(&self, key: MapKey, update: &[u8]) -> Result<Option<KeyOutcome>> {
-        self.shared().act(|state| Ok(state.device.outcome_of(self.id(), key, update)))
+        self.shared().act(|state| Ok(state.device.outcome_of(self.id().first_board(), key, update)))
     }
 
     /// Whether a contested edit has lost, and nobody has edited the key since.
     #[doc(hidden)]
     pub fn has_lost(&self, key: MapKey, contest: &Contest) -> Result<bool> {
         self.shared().read(|state| {
-            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.has_lost(key, contest))
+            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.has_lost(key, contest))
         })
     }
 
@@ -110,19 +112,19 @@ impl Board {
     /// That cannot be undone. `None` if it does already, or is not synced, in which case the edit follows once it is.
     pub fn keep_history(&self) -> Result<Option<EditId>> {
         self.shared().act(|state| {
-            state.device.check_writable(self.id())?;
-            Ok(state.device.keep_history(self.id())?)
+            state.device.check_writable(self.id().first_board())?;
+            Ok(state.device.keep_history(self.id().first_board())?)
         })
     }
 
     /// The state of an edit that this device made.
     pub fn edit_state(&self, edit: EditId) -> Result<EditState> {
-        self.shared().read(|state| Ok(state.device.edit_state(self.id(), edit)?))
+        self.shared().read(|state| Ok(state.device.edit_state(self.id().first_board(), edit)?))
     }
 
     /// Waits until two relays have synced the edit and the device has checked their receipts.
     pub async fn saved(&self, edit: EditId) -> Result<()> {
-        let is_saved = |device: &Core| match device.edit_state(self.id(), edit)? {
+        let is_saved = |device: &Core| match device.edit_state(self.id().first_board(), edit)? {
             EditState::Local => Ok(None),
             EditState::Saved => Ok(Some(())),
             EditState::Refused => Err(Error::EditRefused),
@@ -134,7 +136,8 @@ impl Board {
     pub async fn sync(&self) -> Result<()> {
         self.group.start_sync()?;
         self.read_afresh(|device| {
-            Ok(self.group.settled_info(device)?.is_some() && device.board_status(self.id()).is_synced)
+            Ok(self.group.settled_info(device)?.is_some()
+                && device.board_status(self.id().first_board()).is_synced)
         })
         .await
     }
@@ -142,12 +145,12 @@ impl Board {
     /// Waits until the device has all that the relays in reach held at this call. It needs no majority.
     #[doc(hidden)]
     pub async fn read_relays_in_reach(&self) -> Result<()> {
-        self.read_afresh(|device| Ok(device.board_status(self.id()).has_all_in_reach)).await
+        self.read_afresh(|device| Ok(device.board_status(self.id().first_board()).has_all_in_reach)).await
     }
 
     async fn read_afresh(&self, is_read: impl Fn(&Core) -> Result<bool>) -> Result<()> {
         self.shared().act(|state| {
-            state.device.sync_board(self.id());
+            state.device.sync_board(self.id().first_board());
             Ok(())
         })?;
         self.shared().wait_for(|state| Ok(is_read(&state.device)?.then_some(()))).await?;
@@ -160,7 +163,7 @@ impl Board {
     /// Each stream's edits that the board holds. Events tell only of those that are merged while it is open.
     #[doc(hidden)]
     pub fn merged_edits(&self) -> Result<Vec<tessellate_device::Edits>> {
-        self.shared().read(|state| Ok(state.device.merged_edits(self.id())))
+        self.shared().read(|state| Ok(state.device.merged_edits(self.id().first_board())))
     }
 
     pub fn status(&self) -> Result<BoardStatus> {
@@ -169,20 +172,20 @@ impl Board {
 
     /// The Yjs updates of edits that were not saved before the device lost the right to write.
     pub fn refused_edits(&self) -> Result<Vec<(EditId, Vec<u8>)>> {
-        self.shared().read(|state| Ok(state.device.refused_edits(self.id())?))
+        self.shared().read(|state| Ok(state.device.refused_edits(self.id().first_board())?))
     }
 
     /// Shows the board's viewers this device's cursor or selection. It is encrypted and never stored.
     /// Of a large state only what changes is sent. One over 63 KiB is an error, and viewers get an empty one.
     pub fn set_presence(&self, presence: Vec<u8>) -> Result<()> {
-        self.shared().act(|state| Ok(state.device.set_presence(self.id(), presence)?))
+        self.shared().act(|state| Ok(state.device.set_presence(self.id().first_board(), presence)?))
     }
 
     /// Stores an attachment on the device and uploads it. Put its id in the document for others to find.
     /// The [`Pending`] fails if the attachment is refused or removed before it is saved.
     pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
         self.shared().act(|state| {
-            let blob = state.device.add_attachment(self.id(), content)?;
+            let blob = state.device.add_attachment(self.id().first_board(), content)?;
             let (waiter, saved) = oneshot::channel();
             state.uploads.insert(blob, waiter);
             Ok((blob, Pending(saved)))
@@ -192,9 +195,13 @@ impl Board {
     /// An attachment's content, downloaded first if the device lacks it. Waits while its author is still
     /// uploading, and fails if it has been removed.
     pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
-        match self.shared().act(|state| Ok(state.device.attachment(self.id(), blob)?))? {
+        match self.shared().act(|state| Ok(state.device.attachment(self.id().first_board(), blob)?))? {
             Some(content) => Ok(content),
-            None => self.shared().wait_for(|state| Ok(state.device.attachment(self.id(), blob)?)).await,
+            None => {
+                self.shared()
+                    .wait_for(|state| Ok(state.device.attachment(self.id().first_board(), blob)?))
+                    .await
+            }
         }
     }
 
@@ -202,7 +209,7 @@ impl Board {
     /// after the next snapshot.
     pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
         self.shared().act(|state| {
-            let edit = state.device.remove_attachment(self.id(), blob)?;
+            let edit = state.device.remove_attachment(self.id().first_board(), blob)?;
             state.end_upload(blob, Err(tessellate_device::Error::NoSuchAttachment.into()));
             Ok(edit)
         })
@@ -223,17 +230,17 @@ impl Board {
     fn copy_with_refused(&self) -> Result<YrsDocument> {
         let (export, mut copy) = (self.export()?, empty_document());
         copy.apply(&self.shared().read(|state| {
-            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
+            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.showable_of(export)?)
         })?)?;
         Ok(copy)
     }
 
     fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {
-        device.document(self.id()).map(View::current).ok_or(Error::Closed)
+        device.document(self.id().first_board()).map(View::current).ok_or(Error::Closed)
     }
 
     fn backlog(&self) -> Result<Option<Arc<Backlog>>> {
-        self.shared().read(|state| Ok(state.device.document(self.id()).and_then(View::backlog)))
+        self.shared().read(|state| Ok(state.device.document(self.id().first_board()).and_then(View::backlog)))
     }
 
     fn id(&self) -> GroupId {
@@ -253,7 +260,7 @@ impl Drop for Board {
             *handles -= 1;
             if *handles == 0 {
                 state.open_boards.remove(&self.id());
-                state.device.close_board(self.id());
+                state.device.close_board(self.id().first_board());
             }
             Ok(())
         });

@@ -108,7 +108,8 @@ impl Client {
 
     /// The groups in which this device holds refused edits or attachments.
     pub fn groups_with_refused_work(&self) -> Result<Vec<GroupId>> {
-        self.shared.read(|state| Ok(state.device.groups_with_refused_work().collect()))
+        self.shared
+            .read(|state| Ok(state.device.boards_with_refused_work().map(|board| board.group).collect()))
     }
 
     /// Whether erasing the device would lose an edit, an attachment or a change.

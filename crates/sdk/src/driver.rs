@@ -7,11 +7,12 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tessellate_device::{ConnectionId, Event, Output, StoreError, membership};
+use tessellate_device::{ConnectionId, Output, StoreError, membership};
 use tessellate_wire::identity::AdmissionToken;
 use tessellate_wire::{Time, UserId};
 use tokio::time::Sleep;
 
+use crate::event::Event;
 use crate::link::{Link, Received};
 use crate::options::Observer;
 use crate::shared::{Shared, State, clock, instant};
@@ -157,7 +158,7 @@ impl Driver {
         while let Some(output) = state.device.poll_output() {
             self.carry_out(output, state, cx);
         }
-        while let Some(event) = state.device.poll_event() {
+        while let Some(event) = state.device.poll_event().map(Event::of) {
             tell_listeners(state, &event);
             self.events.push(event);
         }

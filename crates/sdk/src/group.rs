@@ -36,7 +36,7 @@ impl Group {
     pub fn open_board(&self) -> Result<Board> {
         Board::open(self.clone(), |device| {
             Ok(device.open_board(
-                self.id,
+                self.id.first_board(),
                 View::of(crate::board::empty_document(), Arc::downgrade(&self.client.shared.0)),
             )?)
         })
@@ -47,7 +47,7 @@ impl Group {
     #[cfg(feature = "light")]
     pub fn open_light_board(&self, is_live: bool) -> Result<Board> {
         Board::open(self.clone(), |device| {
-            device.open_light_board(self.id, is_live);
+            device.open_light_board(self.id.first_board(), is_live);
             Ok(())
         })
     }
@@ -70,11 +70,11 @@ impl Group {
     /// Waits until all this device's edits to the board are saved, those of earlier runs included. Fails with
     /// [`Error::EditRefused`] while it holds refused ones that the board lacks. See [`Group::discard_refused`].
     pub async fn flush(&self) -> Result<()> {
-        let is_flushed = |device: &Core| device.board_status(self.id).unsaved == 0;
+        let is_flushed = |device: &Core| device.board_status(self.id.first_board()).unsaved == 0;
         self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await?;
         if self.board_status()?.refused > 0 {
             self.client.shared.act(|state| {
-                state.device.review_refused(self.id);
+                state.device.review_refused(self.id.first_board());
                 Ok(())
             })?;
         }
@@ -87,25 +87,25 @@ impl Group {
             0 => Ok((status.unsaved_attachments == 0).then_some(())),
             _ => Err(Error::AttachmentRefused),
         };
-        self.client.shared.wait_for(|state| outcome(state.device.board_status(self.id))).await
+        self.client.shared.wait_for(|state| outcome(state.device.board_status(self.id.first_board()))).await
     }
 
     /// Erases this device's refused edits and attachments. Export them first if they are wanted.
     pub fn discard_refused(&self) -> Result<()> {
         self.client.shared.act(|state| {
-            state.device.discard_refused(self.id);
+            state.device.discard_refused(self.id.first_board());
             Ok(())
         })
     }
 
     /// It also counts the unsaved and refused work of a board that is not open.
     pub fn board_status(&self) -> Result<BoardStatus> {
-        self.client.shared.read(|state| Ok(state.device.board_status(self.id)))
+        self.client.shared.read(|state| Ok(state.device.board_status(self.id.first_board())))
     }
 
     /// Whether the board must be open and synced once more, for [`Board::keep_history`] to take effect.
     pub fn awaits_history(&self) -> Result<bool> {
-        self.client.shared.read(|state| Ok(state.device.awaits_history(self.id)))
+        self.client.shared.read(|state| Ok(state.device.awaits_history(self.id.first_board())))
     }
 
     /// `None` if the device has never heard of the group.

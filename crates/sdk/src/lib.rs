@@ -16,6 +16,7 @@ mod changes;
 mod client;
 mod driver;
 mod error;
+mod event;
 mod group;
 mod link;
 mod options;
@@ -29,6 +30,7 @@ mod view;
 pub use board::{Board, document_of};
 pub use client::{Client, generate_recovery_key, next_recovery_key};
 pub use error::{Error, Result};
+pub use event::Event;
 pub use group::{Group, Pending};
 pub use link::{Dialer, Socket};
 pub use options::Options;
@@ -39,7 +41,7 @@ pub use tessellate_device::membership::{
     Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, MAX_IMPORT_BYTES, Salvage,
+    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, MAX_IMPORT_BYTES, Salvage,
     SalvagedBoard, Store, StoreError, check_import,
 };
 #[doc(hidden)]

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{FutureExt, TryFutureExt};
-use tessellate_device::{Config, Event};
+use tessellate_device::Config;
 use tessellate_trust::FederationFile;
 use tessellate_wire::{Federation, UserId};
 
+use crate::event::Event;
 use crate::tokens::Tokens;
 use crate::{Dialer, Error, Result};
 

@@ -11,10 +11,11 @@ use std::time::{Instant, SystemTime};
 
 use futures_util::task::AtomicWaker;
 use tessellate_device::membership::{ChangeId, Committed};
-use tessellate_device::{Connectivity, Device, Event};
+use tessellate_device::{Connectivity, Device};
 use tessellate_wire::{BlobId, Clock, GroupId, Time};
 use tokio::sync::{Notify, broadcast, oneshot};
 
+use crate::event::Event;
 use crate::storage::AnyStorage;
 use crate::view::View;
 use crate::{Error, Result};
@@ -53,12 +54,15 @@ impl State {
         self.is_turn_due = true;
         self.device.set_clock(clock());
         for group in self.open_boards.keys().copied() {
-            for update in
-                self.device.document(group).map(|view| view.outside_edits.take()).unwrap_or_default()
+            for update in self
+                .device
+                .document(group.first_board())
+                .map(|view| view.outside_edits.take())
+                .unwrap_or_default()
             {
                 // There is no caller to tell, so it is reported as refused work is.
-                if self.device.submit_edit(group, update.clone()).is_err() {
-                    self.device.keep_refused(group, update);
+                if self.device.submit_edit(group.first_board(), update.clone()).is_err() {
+                    self.device.keep_refused(group.first_board(), update);
                 }
             }
         }

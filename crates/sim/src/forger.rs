@@ -6,7 +6,7 @@ use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{GroupId, RelayId, Rng, StreamId, Topic, encode};
+use tessellate_wire::{BoardId, GroupId, RelayId, Rng, StreamId, Topic, encode};
 
 use crate::checks::PLAINTEXT;
 use crate::{Dev, Message, Packet, World};
@@ -87,7 +87,7 @@ impl World {
         let header = Header { kind: Kind::Edit, epoch, author, stream, sequence: 0 };
         self.note(format_args!("FORGER {writer:?} signs {update:?} as the first edit of {stream:?}"));
         let edit = Unsealed { header, count: 1, plaintext: encode(&(INLINE, update)) };
-        self.submit_forged(writer, Topic::Board(group), &[edit], rng);
+        self.submit_forged(writer, Topic::Board(group.first_board()), &[edit], rng);
     }
 
     /// Uploads each of the writer's blobs that `source` holds again, with other words in it. It does so twice, since
@@ -95,7 +95,7 @@ impl World {
     pub fn swap_blobs(&mut self, writer: Dev, source: RelayId, group: GroupId, rng: &mut Rng) -> usize {
         let owner = self.federation().owner(source, group.shard());
         let mut topics = self.store(owner).topics(&group.0, 64);
-        topics.retain(|topic| matches!(topic, Topic::Blob(of, _) if *of == group));
+        topics.retain(|topic| matches!(topic, Topic::Blob(BoardId { group: of, .. }, _) if *of == group));
         let swapped = topics.into_iter().filter(|topic| {
             let mut chunks = self.unsealed_records(writer, source, *topic);
             chunks.sort_by_key(|chunk| chunk.header.sequence);

@@ -55,7 +55,7 @@ fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
     world.make_liar(relay(1), &[Lie::IgnoreRemovals], 1.0);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
 
-    let (topic, sent) = (Topic::Board(group), Rc::new(Cell::new(None)));
+    let (topic, sent) = (Topic::Board(group.first_board()), Rc::new(Cell::new(None)));
     let digest = sent.clone();
     world.tamper(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message

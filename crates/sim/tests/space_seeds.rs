@@ -67,17 +67,20 @@ impl Run {
         world.prefer_relay(writer, relay(rng.random_range(0..5)));
         world.start(writer);
         world.open(writer, group);
-        world.run_within(ms(5_000), |world| world.device(writer).board_status(group).has_all_in_reach);
+        world.run_within(ms(5_000), |world| {
+            world.device(writer).board_status(group.first_board()).has_all_in_reach
+        });
         let key = rng.random_range(0..3).to_string();
         match rng.random_range(0..8) {
             0 | 1 if attachments.values().sum::<usize>() < QUOTA / 4 => {
                 let content = vec![7; rng.random_range(1..150_000)];
-                let blob = world.act(writer, |core| core.add_attachment(group, &content)).unwrap();
+                let blob =
+                    world.act(writer, |core| core.add_attachment(group.first_board(), &content)).unwrap();
                 attachments.insert(blob, content.len());
             }
             0..3 => {
                 if let Some((blob, _)) = attachments.pop_first() {
-                    world.act(writer, |core| core.remove_attachment(group, blob)).unwrap();
+                    world.act(writer, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
                 }
             }
             3 => _ = world.set(writer, group, &key, &"x".repeat(rng.random_range(50_000..70_000))),
@@ -121,7 +124,8 @@ impl Run {
         writers.iter().for_each(|writer| world.open(*writer, *group));
         let is_saved = |world: &mut World| writers.iter().all(|writer| has_saved_all(world, *writer, *group));
         if !world.run_within(20 * MINUTE, is_saved) {
-            let statuses: Vec<_> = writers.iter().map(|it| world.device(*it).board_status(*group)).collect();
+            let statuses: Vec<_> =
+                writers.iter().map(|it| world.device(*it).board_status(group.first_board())).collect();
             let held = stored_by_topic(world, relay(0), *group);
             panic!("seed {seed}: some work is never saved: {statuses:?} {:?}", held.values());
         }
@@ -138,12 +142,12 @@ impl Run {
 
     fn check(&mut self, seed: u64) {
         let Run { world, writers, group, attachments, .. } = self;
-        let board = world.device(writers[0]).board_state(*group).unwrap().encode().len();
+        let board = world.device(writers[0]).board_state(group.first_board()).unwrap().encode().len();
         let live = board + attachments.values().sum::<usize>();
         for relay in RelayId::ALL {
             let held = stored_by_topic(world, relay, *group);
             for (blob, bytes) in attachments.iter() {
-                let stored = held.get(&Topic::Blob(*group, *blob));
+                let stored = held.get(&Topic::Blob(group.first_board(), *blob));
                 assert!(stored > Some(bytes), "seed {seed}: {relay:?} lacks an attachment");
             }
             let stored: usize = held.values().sum();
@@ -156,7 +160,7 @@ impl Run {
 }
 
 fn has_saved_all(world: &World, writer: Dev, group: GroupId) -> bool {
-    let status = world.device(writer).board_status(group);
+    let status = world.device(writer).board_status(group.first_board());
     status.unsaved + status.unsaved_attachments + status.refused + status.refused_attachments == 0
 }
 

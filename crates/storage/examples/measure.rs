@@ -25,7 +25,8 @@ fn main() {
     let options = Options { tail_bytes, ..Options::default() };
     let dir = tempfile::tempdir().unwrap();
     let rng = &mut Rng::seed_from_u64(0);
-    let topics: Vec<_> = (0..topic_count).map(|n| Topic::Board(GroupId(Hash::of("topic", &n).0))).collect();
+    let topics: Vec<_> =
+        (0..topic_count).map(|n| Topic::of_group(GroupId(Hash::of("topic", &n).0))).collect();
     let log = |choice: usize| LogId { relay: RelayId::ALL[choice % 5], run: 1 };
     let zipf = |rng: &mut Rng| (topic_count as f64).powf(rng.random()) as usize - 1;
     let choose = |rng: &mut Rng| zipf(rng) * logs + rng.random_range(0..logs);

@@ -8,7 +8,7 @@ use tessellate_storage::{
 };
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, RelayId, Rng, Topic};
+use tessellate_wire::{GroupId, RelayId, Rng, Topic, TopicKey};
 
 const TOPICS: u8 = 5;
 
@@ -141,8 +141,10 @@ fn the_disk_store_agrees_across_flushes_and_reopenings() {
 fn topics_that_begin_alike_are_kept_apart_whichever_are_read_before_a_flush() {
     let groups = [[1, 1], [1, 2], [2, 0], [3, 0], [4, 0], [5, 0]]
         .map(|[first, last]| GroupId(std::array::from_fn(|index| if index < 31 { first } else { last })));
-    let topics: Vec<_> =
-        groups.into_iter().flat_map(|group| [Topic::Board(group), Topic::Intents(group)]).collect();
+    let topics: Vec<_> = groups
+        .into_iter()
+        .flat_map(|group| [Topic::Board(group.first_board()), Topic::Intents(group)])
+        .collect();
     for seed in 0..200 {
         let rng = &mut Rng::seed_from_u64(seed);
         let mut store = SimStore::recover(SimDisk::new(rng), rng.random_range(500..60_000)).unwrap();
@@ -158,7 +160,7 @@ fn topics_that_begin_alike_are_kept_apart_whichever_are_read_before_a_flush() {
                 88..90 => store.step_flush(),
                 90..95 => assert_eq!(store.logs(&topic), model.logs(&topic), "seed {seed}"),
                 _ => {
-                    let from = &topic.key()[..[0, 2, Topic::KEY_BYTES][rng.random_range(0..3)]];
+                    let from = &topic.key()[..[0, 2, TopicKey::USUAL_BYTES][rng.random_range(0..3)]];
                     let limit = rng.random_range(0..4);
                     assert_eq!(store.topics(from, limit), model.topics(from, limit), "seed {seed}");
                 }
@@ -176,7 +178,7 @@ fn await_sync(reports: &Receiver<Event>, wanted: Ticket) -> u64 {
 }
 
 fn topic(number: u8) -> Topic {
-    Topic::Board(GroupId([number; 32]))
+    Topic::of_group(GroupId([number; 32]))
 }
 
 fn pick_log(rng: &mut Rng) -> (Topic, LogId) {

@@ -10,7 +10,7 @@ use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
-const TOPIC: Topic = Topic::Board(GroupId([1; 32]));
+const TOPIC: Topic = Topic::of_group(GroupId([1; 32]));
 const LOG: LogId = LogId { relay: RelayId::ALL[0], run: 1 };
 
 #[test]
@@ -91,7 +91,7 @@ fn trimming_gives_space_back() {
 fn giving_space_back_needs_room_for_part_of_one_file() {
     let dir = tempfile::tempdir().unwrap();
     let (Opened { mut store, .. }, reports) = open(dir.path(), eager());
-    let blobs: Vec<_> = (0..250).map(|blob| Topic::Board(GroupId([blob; 32]))).collect();
+    let blobs: Vec<_> = (0..250).map(|blob| Topic::of_group(GroupId([blob; 32]))).collect();
     blobs.iter().for_each(|blob| _ = fill_topic(&mut store, &reports, blob, 1, 1000));
     wait_until(&mut store, |store| store.table_bytes() > 250_000_000);
     let heap_bytes = || {
@@ -115,7 +115,7 @@ fn giving_space_back_needs_room_for_part_of_one_file() {
 fn space_that_died_before_a_restart_is_given_back() {
     let dir = tempfile::tempdir().unwrap();
     let (Opened { mut store, .. }, reports) = open(dir.path(), eager());
-    let other = Topic::Board(GroupId([2; 32]));
+    let other = Topic::of_group(GroupId([2; 32]));
     fill_topic(&mut store, &reports, &other, 6, 1000);
     fill(&mut store, &reports, 40);
     wait_until(&mut store, |store| store.table_bytes() > 10_000_000);
@@ -154,7 +154,7 @@ fn the_logs_files_shrink_after_a_burst_and_keep_what_is_not_flushed() {
         ..Options::default()
     };
     let (Opened { mut store, .. }, reports) = open(dir.path(), options.clone());
-    let burst = Topic::Board(GroupId([2; 32]));
+    let burst = Topic::of_group(GroupId([2; 32]));
     fill_topic(&mut store, &reports, &burst, 2, 8000);
     wait_until(&mut store, |store| store.table_bytes() > 16_000_000);
     let head = fill(&mut store, &reports, 15);

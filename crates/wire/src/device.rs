@@ -16,7 +16,7 @@ use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
 use crate::{
-    BlobId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId,
+    BlobId, BoardId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ pub enum Request {
     },
     /// An encoded record of kind `Presence` or `PresenceChange`, for the board's live subscribers.
     Presence {
-        group: GroupId,
+        board: BoardId,
         record: Bytes,
         /// How long the device has held back the oldest move in it. Relays hold it that much less.
         waited_ms: u8,
@@ -117,7 +117,7 @@ pub enum Request {
     /// Says what waits behind the device's edits, which a group's quota keeps out. The relay then takes further
     /// edits for as many bytes as that will free. There is no answer.
     MakeRoom {
-        group: GroupId,
+        board: BoardId,
         /// The attachments whose removals wait.
         removed: Vec<BlobId>,
         /// The blobs that the board no longer needs, if it is open.
@@ -197,7 +197,7 @@ pub enum ToDevice {
     },
     /// Asks one live writer to take a snapshot, or to check and confirm the one in this signed notice.
     SnapshotWanted {
-        group: GroupId,
+        board: BoardId,
         confirm: Option<Bytes>,
     },
     /// Live records.
@@ -224,7 +224,7 @@ pub enum ToDevice {
     Charter(Box<Charter>),
     /// The newest from each device that has spoken since the last, perhaps with the receiver's own.
     Presence {
-        group: GroupId,
+        board: BoardId,
         records: Records,
     },
     /// The records of the user's `Keys` topic that an adder needs.
@@ -288,9 +288,8 @@ impl Request {
             | Request::Unsubscribe { topic }
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
-            Request::Presence { group, .. }
-            | Request::Epoch { group, .. }
-            | Request::MakeRoom { group, .. } => Topic::Board(*group),
+            Request::Presence { board, .. } | Request::MakeRoom { board, .. } => Topic::Board(*board),
+            Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
         }
     }

@@ -27,7 +27,7 @@ byte_string!(
     StreamId, 8
 );
 byte_string!(
-    /// Names an attachment or a snapshot within its group.
+    /// Names an attachment or a snapshot within its board.
     BlobId, 16
 );
 
@@ -129,7 +129,7 @@ pub struct NodeId {
 pub struct Shard(pub u16);
 
 impl Shard {
-    fn of(id: &[u8; 32]) -> Shard {
+    pub(crate) fn of(id: &[u8; 32]) -> Shard {
         Shard(u16::from_be_bytes([id[0], id[1]]) >> 4)
     }
 
@@ -154,69 +154,4 @@ pub fn runs(is_in: impl Fn(u16) -> bool) -> Vec<Range<u16>> {
         }
     }
     runs
-}
-
-/// A set of records that is stored, copied and read as one. All of a group's topics share a shard.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Topic {
-    /// Edits, and the fences and snapshot notices that go with them. Writers write, members read.
-    Board(GroupId),
-    /// Requests to change membership. The committer gets them from its relay's pool.
-    Intents(GroupId),
-    /// The chunks of one attachment or snapshot. Writers write, members read.
-    Blob(GroupId, BlobId),
-    /// A user's key packages and revocations. The user's devices write, anyone looks up.
-    Keys(UserId),
-    /// Invitations. Anyone writes, the user's devices read.
-    Inbox(UserId),
-}
-
-impl Topic {
-    pub const KEY_BYTES: usize = 49;
-
-    pub fn group(&self) -> Option<GroupId> {
-        match self {
-            Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => Some(*group),
-            Topic::Keys(_) | Topic::Inbox(_) => None,
-        }
-    }
-
-    pub fn shard(&self) -> Shard {
-        Shard::of(self.parts().0)
-    }
-
-    /// A fixed-size form that sorts by shard, then by group or user.
-    #[inline]
-    pub fn key(&self) -> [u8; Topic::KEY_BYTES] {
-        let (id, lane, blob) = self.parts();
-        let mut key = [0; Topic::KEY_BYTES];
-        key[..32].copy_from_slice(id);
-        key[32] = lane;
-        key[33..].copy_from_slice(blob);
-        key
-    }
-
-    pub fn from_key(key: &[u8]) -> Option<Topic> {
-        let (id, rest) = key.split_first_chunk::<32>()?;
-        let (lane, blob) = rest.split_first()?;
-        Some(match lane {
-            0 => Topic::Board(GroupId(*id)),
-            1 => Topic::Intents(GroupId(*id)),
-            2 => Topic::Blob(GroupId(*id), BlobId(*blob.first_chunk()?)),
-            3 => Topic::Keys(UserId(*id)),
-            4 => Topic::Inbox(UserId(*id)),
-            _ => return None,
-        })
-    }
-
-    #[inline]
-    fn parts(&self) -> (&[u8; 32], u8, &[u8; 16]) {
-        match self {
-            Topic::Board(group) => (&group.0, 0, &[0; 16]),
-            Topic::Intents(group) => (&group.0, 1, &[0; 16]),
-            Topic::Blob(group, blob) => (&group.0, 2, &blob.0),
-            Topic::Keys(user) => (&user.0, 3, &[0; 16]),
-            Topic::Inbox(user) => (&user.0, 4, &[0; 16]),
-        }
-    }
 }

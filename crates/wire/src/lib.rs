@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
+mod board_id;
 pub mod budget;
 pub mod charter;
 pub mod chooser;
@@ -29,17 +30,20 @@ pub mod repair;
 pub mod shorthand;
 pub mod tenure;
 pub mod time;
+mod topic;
 #[cfg(any(test, not(target_pointer_width = "64")))]
 mod wide_lengths;
 
+pub use board_id::{BoardId, BoardKey};
 pub use charter::Charter;
 pub use codec::{Malformed, decode, encode};
 pub use crypto::{Hash, PublicKey, SecretKey, Signable, Signature};
 pub use federation::{Federation, RelaySigned, RelaySigner};
 pub use hashing::{Map, Set};
-pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, Topic, UserId};
+pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, UserId};
 pub use refusal::Refusal;
 pub use time::{Clock, Time};
+pub use topic::{Topic, TopicKey};
 
 /// The cores' only source of randomness, so that a seed replays a run.
 pub type Rng = rand_chacha::ChaCha20Rng;

@@ -16,7 +16,7 @@ use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
 use crate::time::Dated;
-use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic, UserId};
+use crate::{BoardId, GroupId, Hash, RelaySet, RelaySigned, Topic, UserId};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -205,7 +205,7 @@ pub enum PledgeMessage {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PresenceMessage {
     State {
-        group: GroupId,
+        board: BoardId,
         record: Bytes,
         waited_ms: u8,
         /// See [`BatchEntry::revoked`].
@@ -214,7 +214,7 @@ pub enum PresenceMessage {
         expects_viewers: bool,
     },
     /// Whether any device has the board open at the sender.
-    Viewers { group: GroupId, has_viewers: bool },
+    Viewers { board: BoardId, has_viewers: bool },
 }
 
 /// Where a witness's answer goes. The witness only sends it back.

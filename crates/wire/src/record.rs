@@ -8,7 +8,9 @@ use crate::codec::Fields;
 use crate::crypto::side_by_side::Hashes;
 use crate::log::{Head, Heads, LogId};
 use crate::receipt::{Pledge, SavedProof};
-use crate::{BlobId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature};
+use crate::{
+    BlobId, BoardId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature,
+};
 use crate::{Federation, StreamId, Topic, codec};
 
 const DIGEST_PREFIX: &[u8] = b"r";
@@ -70,7 +72,7 @@ pub enum Kind {
 /// That device's records count if they lie under the fences of two relays.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
-    pub group: GroupId,
+    pub board: BoardId,
     pub epoch: u64,
     pub heads: Heads,
 }
@@ -139,7 +141,7 @@ impl SnapshotNotice {
 /// "The snapshot with this digest was confirmed by writers who had the right to."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
-    pub group: GroupId,
+    pub board: BoardId,
     pub snapshot: Hash,
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::device::ToDevice;
 use crate::log::{Head, LogId, Records, Run};
 use crate::record::Record;
-use crate::{GroupId, Hash, Map, Topic};
+use crate::{BoardId, Hash, Map, Topic};
 
 /// An edit's kind, epoch, author and stream.
 const PREFIX_BYTES: usize = 45;
@@ -24,16 +24,16 @@ const MAX_BYTES: usize = 1024;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Short {
     /// A run of one record, which replaces any thread of that number.
-    Start { group: GroupId, thread: u8, log: LogId, after: Head, record: Bytes },
+    Start { board: BoardId, thread: u8, log: LogId, after: Head, record: Bytes },
     /// The next record of the thread's log, less the thread's prefix.
-    Next { board: BoardName, thread: u8, rest: Bytes },
+    Next { name: BoardName, thread: u8, rest: Bytes },
     /// In place of `Next`, for the session that submitted the record.
-    Own { board: BoardName, thread: u8, digest: Hash },
+    Own { name: BoardName, thread: u8, digest: Hash },
     /// In place of a large run, likewise. On a slow link that would take as long to come back as to leave.
     OwnRun { topic: Topic, log: LogId, after: Head, digests: Vec<Hash> },
 }
 
-/// The start of a group's id. That is a hash, so nobody can make a group that is mistaken for another's.
+/// The start of a hash, which a group's id is already. So nobody can make a board that is mistaken for another.
 type BoardName = [u8; 8];
 
 /// For one board at an owner. Each thread has the position that its log has reached.
@@ -45,7 +45,7 @@ pub struct Writer {
 
 /// For one session of a device.
 #[derive(Default)]
-pub struct Reader(Map<BoardName, (GroupId, ReadThreads)>);
+pub struct Reader(Map<BoardName, (BoardId, ReadThreads)>);
 
 /// By number, each with the head that its log has reached.
 type ReadThreads = Vec<Option<Thread<Head>>>;
@@ -74,7 +74,7 @@ impl Writer {
     ) -> (ToDevice, Option<ToDevice>) {
         let mut records = run.records.iter();
         let only = records.next().filter(|record| record.len() <= MAX_BYTES && records.next().is_none());
-        let (Topic::Board(group), Some(record), Some((prefix, rest))) =
+        let (Topic::Board(board), Some(record), Some((prefix, rest))) =
             (topic, only, only.and_then(<[u8]>::split_first_chunk))
         else {
             let own = (has_author && run.records.0.len() > MAX_BYTES && is_own(&run.records)).then(|| {
@@ -83,7 +83,7 @@ impl Writer {
             });
             return (ToDevice::Run { topic, run: run.clone() }, own);
         };
-        let (log, after, board) = (run.log, run.after, name(group));
+        let (log, after, name) = (run.log, run.after, name_of(board));
         let known = self.threads.iter().position(|thread| thread.log == log && thread.prefix == *prefix);
         let is_next = known.is_some_and(|index| self.threads[index].end == after.position);
         let index = known.unwrap_or_else(|| self.start(Thread { log, end: 0, prefix: *prefix }));
@@ -91,12 +91,12 @@ impl Writer {
         let (thread, slice) = (index as u8, |bytes| run.records.0.slice_ref(bytes));
         if !is_next {
             return (
-                ToDevice::Short(Short::Start { group, thread, log, after, record: slice(record) }),
+                ToDevice::Short(Short::Start { board, thread, log, after, record: slice(record) }),
                 None,
             );
         }
-        let own = has_author.then(|| Short::Own { board, thread, digest: Record::digest(&topic, record) });
-        (ToDevice::Short(Short::Next { board, thread, rest: slice(rest) }), own.map(ToDevice::Short))
+        let own = has_author.then(|| Short::Own { name, thread, digest: Record::digest(&topic, record) });
+        (ToDevice::Short(Short::Next { name, thread, rest: slice(rest) }), own.map(ToDevice::Short))
     }
 
     /// The oldest thread makes room.
@@ -114,23 +114,23 @@ impl Reader {
     /// The message that `short` stands for. `None` for a thread that has been forgotten, or was never started.
     /// A device that no longer has its own record is sent to fetch it, like one that reads too slowly.
     pub fn expand(&mut self, short: Short, mut own: impl FnMut(&Hash) -> Option<Bytes>) -> Option<ToDevice> {
-        let (board, index) = match short {
-            Short::Start { group, thread, log, after, ref record } => {
+        let (name, index) = match short {
+            Short::Start { board, thread, log, after, ref record } => {
                 let (index, prefix) = (usize::from(thread) % THREADS, *record.first_chunk()?);
-                let (known, threads) = self.0.entry(name(group)).or_insert_with(|| (group, Vec::new()));
-                *known = group;
+                let (known, threads) = self.0.entry(name_of(board)).or_insert_with(|| (board, Vec::new()));
+                *known = board;
                 threads.resize(threads.len().max(index + 1), None);
                 threads[index] = Some(Thread { log, end: after, prefix });
-                (name(group), index)
+                (name_of(board), index)
             }
-            Short::Next { board, thread, .. } | Short::Own { board, thread, .. } => (board, thread.into()),
+            Short::Next { name, thread, .. } | Short::Own { name, thread, .. } => (name, thread.into()),
             Short::OwnRun { topic, log, after, digests } => {
                 let records = digests.iter().map(own).collect();
                 return Some(run_or_hint(topic, log, after, records));
             }
         };
-        let (group, threads) = self.0.get_mut(&board)?;
-        let (topic, Thread { log, end: after, prefix }) = (Topic::Board(*group), (*threads.get(index)?)?);
+        let (board, threads) = self.0.get_mut(&name)?;
+        let (topic, Thread { log, end: after, prefix }) = (Topic::Board(*board), (*threads.get(index)?)?);
         let whole = |record: &[u8]| (Record::digest(&topic, record), Some(Records::one(record)));
         let (digest, records) = match short {
             Short::Start { record, .. } => whole(&record),
@@ -143,8 +143,8 @@ impl Reader {
     }
 
     /// Subscribing again restarts the board's threads, so nothing of them is needed once it is closed.
-    pub fn forget(&mut self, group: GroupId) {
-        self.0.remove(&name(group));
+    pub fn forget(&mut self, board: BoardId) {
+        self.0.remove(&name_of(board));
     }
 }
 
@@ -159,8 +159,9 @@ fn advance<'a, End: Copy + 'a>(threads: impl Iterator<Item = &'a mut Thread<End>
     threads.filter(|thread| thread.log == log).for_each(|thread| thread.end = end);
 }
 
-fn name(group: GroupId) -> BoardName {
-    *group.0.first_chunk().expect("32 bytes")
+fn name_of(board: BoardId) -> BoardName {
+    let hash = if board.is_first() { board.group.0 } else { Hash::of("tessellate board name", &board).0 };
+    *hash.first_chunk().expect("32 bytes")
 }
 
 #[cfg(test)]
@@ -171,7 +172,7 @@ mod tests {
     use super::*;
     use crate::{RelayId, encode};
 
-    const TOPIC: Topic = Topic::Board(GroupId([3; 32]));
+    const TOPIC: Topic = Topic::of_group(crate::GroupId([3; 32]));
 
     /// Continues the log at this index with a record of each length.
     fn run(heads: &mut [Head], log: usize, author: u8, lengths: &[usize]) -> Run {

@@ -4,6 +4,7 @@ use js_sys::Function;
 use serde_bytes::ByteBuf;
 use tessellate_device::BoardState;
 use tessellate_device::membership::Status;
+use tessellate_wire::BoardId;
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
@@ -15,23 +16,23 @@ impl Core {
     #[wasm_bindgen(js_name = openBoard)]
     pub fn open_board(
         &mut self,
-        group: &str,
+        board: &str,
         #[wasm_bindgen(unchecked_param_type = "(update: Uint8Array) => void")] forward: Function,
     ) -> Result<()> {
-        let group = group.parse()?;
-        self.device.with_membership(|membership, host| membership.sync(host, group));
-        Ok(self.device.open_board(group, Pages(Some(forward)))?)
+        let board: BoardId = board.parse()?;
+        self.device.with_membership(|membership, host| membership.sync(host, board.group));
+        Ok(self.device.open_board(board, Pages(Some(forward)))?)
     }
 
     #[wasm_bindgen(js_name = syncBoard)]
-    pub fn sync_board(&mut self, group: &str) -> Result<()> {
-        self.device.sync_board(group.parse()?);
+    pub fn sync_board(&mut self, board: &str) -> Result<()> {
+        self.device.sync_board(board.parse()?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = closeBoard)]
-    pub fn close_board(&mut self, group: &str) -> Result<()> {
-        self.device.close_board(group.parse()?);
+    pub fn close_board(&mut self, board: &str) -> Result<()> {
+        self.device.close_board(board.parse()?);
         Ok(())
     }
 
@@ -40,14 +41,14 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = boardStatus)]
-    pub fn board_status(&self, group: &str) -> Result<JsValue> {
-        let group = group.parse()?;
-        let status = self.device.board_status(group);
-        let (membership, writable) = (self.device.membership(), self.device.check_writable(group).is_ok());
-        let standing = match membership.group(group).map(|info| info.status) {
+    pub fn board_status(&self, board: &str) -> Result<JsValue> {
+        let board: BoardId = board.parse()?;
+        let status = self.device.board_status(board);
+        let (membership, writable) = (self.device.membership(), self.device.check_writable(board).is_ok());
+        let standing = match membership.group(board.group).map(|info| info.status) {
             _ if writable => "writer",
             Some(Status::Member) => "viewer",
-            Some(Status::Joining) | None if !self.device.is_uninvited(group) => "joining",
+            Some(Status::Joining) | None if !self.device.is_uninvited(board) => "joining",
             _ => "outsider",
         };
         to_js(&views::BoardStatus {
@@ -55,40 +56,40 @@ impl Core {
             caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
             refused: status.refused + status.refused_attachments,
-            creating: membership.group(group).is_some_and(|info| info.status == Status::Creating),
+            creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
             standing,
         })
     }
 
     #[wasm_bindgen(js_name = takesEdits)]
-    pub fn takes_edits(&self, group: &str) -> Result<bool> {
-        Ok(self.device.takes_edits(group.parse()?))
+    pub fn takes_edits(&self, board: &str) -> Result<bool> {
+        Ok(self.device.takes_edits(board.parse()?))
     }
 
     #[wasm_bindgen(js_name = applyEdit)]
-    pub fn apply_edit(&mut self, group: &str, update: Vec<u8>) -> Result<()> {
-        Ok(self.device.apply_edit(group.parse()?, update).map(drop)?)
+    pub fn apply_edit(&mut self, board: &str, update: Vec<u8>) -> Result<()> {
+        Ok(self.device.apply_edit(board.parse()?, update).map(drop)?)
     }
 
     /// Whether the board has all that the update builds on. Throws if it is past a limit.
-    pub fn supports(&self, group: &str, update: &[u8]) -> Result<bool> {
-        Ok(self.state(group)?.supports(update)?)
+    pub fn supports(&self, board: &str, update: &[u8]) -> Result<bool> {
+        Ok(self.state(board)?.supports(update)?)
     }
 
     /// The part of the update that would change the board. Throws if it is past a limit.
     #[wasm_bindgen(js_name = newsIn)]
-    pub fn news_in(&self, group: &str, update: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.state(group)?.news_in(update)?)
+    pub fn news_in(&self, board: &str, update: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.state(board)?.news_in(update)?)
     }
 
     #[wasm_bindgen(js_name = stateVector)]
-    pub fn state_vector(&self, group: &str) -> Result<Vec<u8>> {
-        Ok(self.state(group)?.state_vector())
+    pub fn state_vector(&self, board: &str) -> Result<Vec<u8>> {
+        Ok(self.state(board)?.state_vector())
     }
 
     #[wasm_bindgen(js_name = encodeSince)]
-    pub fn encode_since(&self, group: &str, state_vector: &[u8]) -> Result<Vec<u8>> {
-        Ok(self.state(group)?.encode_since(state_vector)?)
+    pub fn encode_since(&self, board: &str, state_vector: &[u8]) -> Result<Vec<u8>> {
+        Ok(self.state(board)?.encode_since(state_vector)?)
     }
 
     /// A whole document as a board would give it to a new one.
@@ -98,41 +99,41 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = keepHistory)]
-    pub fn keep_history(&mut self, group: &str) -> Result<()> {
-        Ok(self.device.keep_history(group.parse()?).map(drop)?)
+    pub fn keep_history(&mut self, board: &str) -> Result<()> {
+        Ok(self.device.keep_history(board.parse()?).map(drop)?)
     }
 
     #[wasm_bindgen(js_name = keepRefused)]
-    pub fn keep_refused(&mut self, group: &str, update: Vec<u8>) -> Result<()> {
-        self.device.keep_refused(group.parse()?, update);
+    pub fn keep_refused(&mut self, board: &str, update: Vec<u8>) -> Result<()> {
+        self.device.keep_refused(board.parse()?, update);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = reviewRefused)]
-    pub fn review_refused(&mut self, group: &str) -> Result<()> {
-        self.device.review_refused(group.parse()?);
+    pub fn review_refused(&mut self, board: &str) -> Result<()> {
+        self.device.review_refused(board.parse()?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = discardRefused)]
-    pub fn discard_refused(&mut self, group: &str) -> Result<()> {
-        self.device.discard_refused(group.parse()?);
+    pub fn discard_refused(&mut self, board: &str) -> Result<()> {
+        self.device.discard_refused(board.parse()?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = exportBoard)]
-    pub fn export_board(&self, group: &str) -> Result<Vec<u8>> {
-        self.device.export(group.parse()?)?.ok_or_else(not_open)
+    pub fn export_board(&self, board: &str) -> Result<Vec<u8>> {
+        self.device.export(board.parse()?)?.ok_or_else(not_open)
     }
 
     #[wasm_bindgen(js_name = setPresence)]
-    pub fn set_presence(&mut self, group: &str, state: Vec<u8>) -> Result<()> {
-        Ok(self.device.set_presence(group.parse()?, state)?)
+    pub fn set_presence(&mut self, board: &str, state: Vec<u8>) -> Result<()> {
+        Ok(self.device.set_presence(board.parse()?, state)?)
     }
 
     #[wasm_bindgen(js_name = addAttachment)]
-    pub fn add_attachment(&mut self, group: &str, content: &[u8]) -> Result<String> {
-        Ok(self.device.add_attachment(group.parse()?, content)?.to_string())
+    pub fn add_attachment(&mut self, board: &str, content: &[u8]) -> Result<String> {
+        Ok(self.device.add_attachment(board.parse()?, content)?.to_string())
     }
 
     /// The keys of the rows of attachments that relays can supply again.
@@ -142,19 +143,19 @@ impl Core {
     }
 
     /// Starts a download if the device lacks it.
-    pub fn attachment(&mut self, group: &str, blob: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.device.attachment(group.parse()?, blob.parse()?)?)
+    pub fn attachment(&mut self, board: &str, blob: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.device.attachment(board.parse()?, blob.parse()?)?)
     }
 
     #[wasm_bindgen(js_name = removeAttachment)]
-    pub fn remove_attachment(&mut self, group: &str, blob: &str) -> Result<()> {
-        Ok(self.device.remove_attachment(group.parse()?, blob.parse()?).map(drop)?)
+    pub fn remove_attachment(&mut self, board: &str, blob: &str) -> Result<()> {
+        Ok(self.device.remove_attachment(board.parse()?, blob.parse()?).map(drop)?)
     }
 }
 
 impl Core {
-    fn state(&self, group: &str) -> Result<&BoardState> {
-        self.device.board_state(group.parse()?).ok_or_else(not_open)
+    fn state(&self, board: &str) -> Result<&BoardState> {
+        self.device.board_state(board.parse()?).ok_or_else(not_open)
     }
 }
 

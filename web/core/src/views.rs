@@ -6,7 +6,7 @@ use tessellate_device as device;
 use tessellate_device::membership::{
     self, ChangeId, Committed, DeviceInfo, GroupInfo, InviteInfo, MemberInfo, Refused, Status,
 };
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
+use tessellate_wire::{BoardId, DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
 
 use crate::pages::Pages;
 use crate::store::MirroredStore;
@@ -45,13 +45,13 @@ pub enum Event {
         ended_invites: Vec<DeviceId>,
     },
     Rebuilt {
-        board: GroupId,
+        board: BoardId,
     },
     Changed {
-        board: GroupId,
+        board: BoardId,
     },
     Presence {
-        board: GroupId,
+        board: BoardId,
         user: Option<UserId>,
         state: ByteBuf,
     },
@@ -192,11 +192,11 @@ impl Event {
             Connectivity(_) => Event::Connectivity,
             Membership(membership::Event::Devices) => Event::Devices,
             Membership(membership::Event::Outcome { change, result, .. }) => Event::outcome(change, result),
-            Rebuilt { group } => Event::Rebuilt { board: group },
-            Changed { group } => Event::Changed { board: group },
-            Presence { group, device, state } => Event::Presence {
-                board: group,
-                user: core.with_membership(|membership, host| membership.user_of(host, group, device)),
+            Rebuilt { board } => Event::Rebuilt { board },
+            Changed { board } => Event::Changed { board },
+            Presence { board, device, state } => Event::Presence {
+                board,
+                user: core.with_membership(|membership, host| membership.user_of(host, board.group, device)),
                 state: ByteBuf::from(state),
             },
             Dismissed { refusal, .. } | Throttled { refusal, .. } => {

@@ -100,19 +100,19 @@ impl Audit {
             // Edits go first. A check would share the line with their blobs, and then fetch those again.
             None if own.replica.is_fetching_blob => return Finding::Pending,
             None if witnesses.wants_everyone => return Finding::Pending,
-            None => match Snapshot::fetch(core, own.group, &self.notice, Purpose::Check) {
+            None => match Snapshot::fetch(core, own.board, &self.notice, Purpose::Check) {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
                 {
                     let (mut replica, evidence) =
-                        (Replica::new(own.group), snapshot.pending.evidence.clone());
+                        (Replica::new(own.board), snapshot.pending.evidence.clone());
                     replica.absorb(&snapshot.streams, snapshot.pending);
                     if replica.awaited_places(core) != self.notice.awaits
                         || own.replica.awaits_blob(core, &replica, cursor, witnesses)
                     {
                         return Finding::Unsound;
                     }
-                    let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
+                    let feed = Feed::new(Topic::Board(own.board), Cursor::at(snapshot.covers, true));
                     let updates = vec![snapshot.state];
                     let expiry = core.context.now() + MATCH_WITHIN;
                     self.newcomer.insert(Newcomer {
@@ -129,7 +129,7 @@ impl Audit {
                 Fetched::Ready(_) | Fetched::Unusable => return Finding::Unsound,
             },
         };
-        if newcomer.feed.has_conflicted || core.context.is_due(Topic::Board(own.group), newcomer.expiry) {
+        if newcomer.feed.has_conflicted || core.context.is_due(Topic::Board(own.board), newcomer.expiry) {
             return Finding::Unsound;
         }
         if !newcomer.has_matched {
@@ -146,7 +146,7 @@ impl Audit {
             if !newcomer.replica.unchecked.is_empty() {
                 return Finding::Unsound;
             }
-            for (edits, update, _) in outbox.own_edits(own.group) {
+            for (edits, update, _) in outbox.own_edits(own.board) {
                 let (stream, sequence) = (edits.first.stream, edits.first.sequence);
                 let is_later =
                     self.first_later_edit.is_some_and(|first| first.0 == stream && first.1 <= sequence);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BlobId, GroupId, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, Set, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
@@ -26,7 +26,7 @@ use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, merge_up
 const GATHER_BYTES: usize = 16 << 20;
 
 pub(super) struct Content<D> {
-    pub group: GroupId,
+    pub board: BoardId,
     pub state: BoardState,
     pub document: D,
     pub replica: Replica,
@@ -74,35 +74,35 @@ impl<D: Document> Content<D> {
     pub fn load<S: Store>(
         core: &mut Core<S>,
         outbox: &Outbox,
-        group: GroupId,
+        board: BoardId,
         document: D,
     ) -> (Content<D>, Cursor) {
         let left_out = core.context.rows.left_out();
-        let is_tainted = core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some();
-        let stored = Journal::load(&core.context.rows, group)
-            .map(|stored| (Kept::load(core, group, &stored.1), stored));
+        let is_tainted = core.context.rows.get_bytes(&Table::Tainted.of_board(board)).is_some();
+        let stored = Journal::load(&core.context.rows, board)
+            .map(|stored| (Kept::load(core, board, &stored.1), stored));
         let Some((kept, (journal, cursor, replica, updates))) =
             stored.filter(|_| core.context.rows.left_out() == left_out)
         else {
-            tracing::warn!(?group, "the stored board is damaged, and will be fetched again");
-            Journal::erase(&mut core.context.rows, group);
-            return Content::load(core, outbox, group, document);
+            tracing::warn!(?board, "the stored board is damaged, and will be fetched again");
+            Journal::erase(&mut core.context.rows, board);
+            return Content::load(core, outbox, board, document);
         };
         let mut content = Content {
-            group,
+            board,
             state: BoardState::default(),
             document,
             replica,
-            premises: Premises::new(&kept, outbox.held_back(group)),
+            premises: Premises::new(&kept, outbox.held_back(board)),
             kept,
-            echoes: Echoes::load(&core.context.rows, core.id, group),
-            dispute: core.context.rows.get(&Table::Dispute.of_group(group)),
+            echoes: Echoes::load(&core.context.rows, core.id, board),
+            dispute: core.context.rows.get(&Table::Dispute.of_board(board)),
             is_tainted,
             skipped: Cursor::default(),
             loaded: VecDeque::new(),
             is_caught_up: false,
             has_broken_document: false,
-            holds_lost_edits: core.context.rows.get_bytes(&Table::LostEdits.of_group(group)).is_some(),
+            holds_lost_edits: core.context.rows.get_bytes(&Table::LostEdits.of_board(board)).is_some(),
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -120,17 +120,17 @@ impl<D: Document> Content<D> {
         } else {
             content.has_broken_document = !content.document.show(added);
         }
-        if core.context.rows.get_bytes(&Table::Gaps.of_group(group)).is_some() {
+        if core.context.rows.get_bytes(&Table::Gaps.of_board(board)).is_some() {
             content.forgo_gaps(core);
         }
         content.load_history_wish(core);
         // Edits that were made while the board was closed are only in the outbox.
-        for (edit, blob) in outbox.spending_edits(group) {
+        for (edit, blob) in outbox.spending_edits(board) {
             if content.replica.next(&(edit.author, edit.stream)) <= edit.sequence {
                 content.replica.spend_on_echo(edit, blob);
             }
         }
-        for (edits, update, _) in outbox.own_edits(group) {
+        for (edits, update, _) in outbox.own_edits(board) {
             if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
                 content.note_own(core, &edits, update.clone(), false);
             }
@@ -140,11 +140,11 @@ impl<D: Document> Content<D> {
 
     /// Forgets the board, to read it afresh without what does not count.
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
-        Journal::erase(&mut core.context.rows, self.group);
+        Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
         self.document.reset(core.context.rng.random());
-        core.context.emit(Event::Rebuilt { group: self.group });
-        Content::load(core, outbox, self.group, self.document)
+        core.context.emit(Event::Rebuilt { board: self.board });
+        Content::load(core, outbox, self.board, self.document)
     }
 
     /// Whether everything that was read and counts is in the document.
@@ -190,7 +190,7 @@ impl<D: Document> Content<D> {
     /// This also rids the document of whatever the app has put in it and the board did not take.
     pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
         self.document.reset(core.context.rng.random());
-        core.context.emit(Event::Rebuilt { group: self.group });
+        core.context.emit(Event::Rebuilt { board: self.board });
         self.fill_document();
     }
 
@@ -205,7 +205,7 @@ impl<D: Document> Content<D> {
     /// with gaps for good in an author's ids. What follows those must be shown all the same, also offline.
     pub fn forgo_gaps<S: Store>(&mut self, core: &mut Core<S>) {
         if self.state.forgo_gaps() {
-            core.context.rows.put(Table::Gaps.of_group(self.group), &());
+            core.context.rows.put(Table::Gaps.of_board(self.board), &());
             self.add(core, [], None);
         }
     }
@@ -265,8 +265,8 @@ impl<D: Document> Content<D> {
                 let is_behind_kept =
                     self.kept.has_doubts() && self.kept.has_stream(stream_of(&accepted.edits));
                 let (sequence, arrival) = self.take(accepted);
-                let authority =
-                    parse_authored(&arrival.record).map(|record| core.authority(self.group, &record.header));
+                let authority = parse_authored(&arrival.record)
+                    .map(|record| core.authority(self.board.group, &record.header));
                 if is_behind_kept
                     || (authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place))
                 {
@@ -299,7 +299,7 @@ impl<D: Document> Content<D> {
     /// Whether the document holds a removed writer's edit that has yet to be proved, published again or shed.
     pub fn awaits_verdict<S: Store>(&self, core: &Core<S>) -> bool {
         (self.is_tainted || (self.kept.doubts_authors() && !self.has_given_up))
-            && matches!(core.standing(self.group), Standing::Writer | Standing::Reader)
+            && matches!(core.standing(self.board.group), Standing::Writer | Standing::Reader)
     }
 
     /// Whether a merged edit may build on a doubtful record that has yet to be looked for.
@@ -318,10 +318,10 @@ impl<D: Document> Content<D> {
         is_synced: bool,
     ) {
         let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now(), is_synced);
-        let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at));
+        let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.board), at));
         self.has_given_up = is_due && is_synced;
         if is_due {
-            match core.standing(self.group) {
+            match core.standing(self.board.group) {
                 Standing::Writer => self.republish(core, outbox),
                 Standing::Reader => self.is_tainted |= is_synced && !self.would_borrow_again(core),
                 _ => {}
@@ -331,10 +331,10 @@ impl<D: Document> Content<D> {
 
     /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
-        if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.group, &self.kept, feed)
-            && core.standing(self.group) == Standing::Writer
+        if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.board, &self.kept, feed)
+            && core.standing(self.board.group) == Standing::Writer
             // It would wait there too, and each start would add another.
-            && !outbox.has_edits_behind_quota(self.group)
+            && !outbox.has_edits_behind_quota(self.board)
             && let Some(update) = self.union(core, self.kept.records(serials.clone()))
         {
             self.publish(core, outbox, update);
@@ -357,7 +357,7 @@ impl<D: Document> Content<D> {
         }
         self.journal.write(&mut core.context.rows, cursor, &mut self.replica, state);
         self.kept.checkpoint(&mut core.context.rows);
-        self.echoes.checkpoint(&mut core.context.rows, self.group);
+        self.echoes.checkpoint(&mut core.context.rows, self.board);
         self.is_checkpoint_due = false;
     }
 
@@ -415,7 +415,7 @@ impl<D: Document> Content<D> {
             self.premises.note_whole(&self.kept);
         }
         for (edits, epoch, update) in unapplied {
-            core.context.emit(Event::Merged { group: self.group, edits, epoch, update });
+            core.context.emit(Event::Merged { board: self.board, edits, epoch, update });
         }
     }
 
@@ -431,7 +431,7 @@ impl<D: Document> Content<D> {
         let is_news = self.unchecked_at != progress;
         self.unchecked_at = progress;
         for Unchecked { digest, fenced, update } in self.replica.unchecked.clone() {
-            match core.standing(self.group) {
+            match core.standing(self.board.group) {
                 _ if update.is_empty() || (is_news && self.has_update(&update)) => {}
                 Standing::Writer => self.publish(core, outbox, update),
                 Standing::Reader if !self.skipped.has_read(fenced) => {
@@ -464,7 +464,7 @@ impl<D: Document> Content<D> {
         };
         for Accepted { edits, epoch, update, arrival } in self.replica.needed(core, is_needed) {
             if self.borrowed.insert((edits.first, edits.count)) {
-                let is_writer = core.standing(self.group) == Standing::Writer;
+                let is_writer = core.standing(self.board.group) == Standing::Writer;
                 if is_writer && !update.is_empty() {
                     self.publish(core, outbox, update.clone());
                 } else if !is_writer && edits.count > 1 {
@@ -494,7 +494,7 @@ impl<D: Document> Content<D> {
 
     fn progress<S: Store>(&self, core: &Core<S>) -> Progress {
         Progress {
-            epoch: core.epoch(self.group),
+            epoch: core.epoch(self.board.group),
             merged: self.replica.streams.values().copied().fold(0, u64::wrapping_add),
             waiting: self.replica.pending.waiting.len(),
         }
@@ -507,7 +507,7 @@ impl<D: Document> Content<D> {
         self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
         lost.iter().rev().for_each(|lost| self.replica.take_back(core, lost));
         self.publish(core, outbox, update);
-        core.context.agenda.touch(Topic::Board(self.group));
+        core.context.agenda.touch(Topic::Board(self.board));
     }
 
     /// Relays have lost records that a majority held. The device has them only merged, so it publishes the whole
@@ -515,19 +515,19 @@ impl<D: Document> Content<D> {
     /// A viewer does so as soon as it may write.
     pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, is_loss: bool) {
         if is_loss && !std::mem::replace(&mut self.holds_lost_edits, true) {
-            core.context.rows.put(Table::LostEdits.of_group(self.group), &());
+            core.context.rows.put(Table::LostEdits.of_board(self.board), &());
         }
-        if self.holds_lost_edits && core.standing(self.group) == Standing::Writer && !self.is_tainted {
-            tracing::warn!(group = ?self.group, "relays have lost edits, which this device publishes again");
+        if self.holds_lost_edits && core.standing(self.board.group) == Standing::Writer && !self.is_tainted {
+            tracing::warn!(board = ?self.board, "relays have lost edits, which this device publishes again");
             self.apply(core);
-            outbox.end_stream(self.group);
+            outbox.end_stream(self.board);
             self.publish(core, outbox, self.state.encode().into());
             self.replica
                 .pending
                 .spent
                 .iter()
-                .for_each(|blob| _ = outbox.push_release(core, self.group, *blob));
-            core.context.errands.push_back(Errand::Doubt(self.group));
+                .for_each(|blob| _ = outbox.push_release(core, self.board, *blob));
+            core.context.errands.push_back(Errand::Doubt(self.board));
             self.is_tainted = true;
         }
     }
@@ -545,10 +545,10 @@ impl<D: Document> Content<D> {
     }
 
     pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
-        let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
+        let (edits, blob) = outbox.push_edit(core, self.board, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(core, &edits, update, false);
         self.premises.note_republished(edits.first);
-        core.context.emit(Event::Republished { group: self.group, edits });
+        core.context.emit(Event::Republished { board: self.board, edits });
     }
 }

@@ -46,9 +46,9 @@ impl<D: Document> Content<D> {
 
     /// Call it while witnesses agree. A rebuild forgets the kept records, so it waits while anything hangs on those.
     pub fn read_afresh_if_due(&mut self, outbox: &mut Outbox) {
-        if self.must_read_afresh() && outbox.held_back(self.group).is_none() && !self.kept.has_doubts() {
-            tracing::warn!(group = ?self.group, "two edits use the same Yjs ids, so the board is read again");
-            outbox.end_stream(self.group);
+        if self.must_read_afresh() && outbox.held_back(self.board).is_none() && !self.kept.has_doubts() {
+            tracing::warn!(board = ?self.board, "two edits use the same Yjs ids, so the board is read again");
+            outbox.end_stream(self.board);
             self.is_tainted = true;
         }
     }
@@ -67,7 +67,7 @@ impl<D: Document> Content<D> {
 
     fn set_dispute<S: Store>(&mut self, core: &mut Core<S>, dispute: Option<Dispute>) {
         if dispute != self.dispute {
-            let (rows, key) = (&mut core.context.rows, Table::Dispute.of_group(self.group));
+            let (rows, key) = (&mut core.context.rows, Table::Dispute.of_board(self.board));
             match &dispute {
                 Some(dispute) => rows.put(key, dispute),
                 None => rows.delete(key),

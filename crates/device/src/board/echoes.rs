@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Header;
-use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, Topic};
+use tessellate_wire::{BoardId, DeviceId, Hash, StreamId, Topic};
 
 use super::replica::{Replica, StreamKey};
 use crate::outbox::Outbox;
@@ -58,15 +58,15 @@ pub(super) struct Echoes {
 }
 
 impl Echoes {
-    pub fn load<S: Store>(rows: &Rows<S>, author: DeviceId, group: GroupId) -> Echoes {
-        let confirmed = rows.get(&Table::Echoes.of_group(group)).unwrap_or_default();
+    pub fn load<S: Store>(rows: &Rows<S>, author: DeviceId, board: BoardId) -> Echoes {
+        let confirmed = rows.get(&Table::Echoes.of_board(board)).unwrap_or_default();
         let (unconfirmed, missed, settled) = Default::default();
         Echoes { author, confirmed, has_changed: false, unconfirmed, missed, settled }
     }
 
-    pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId) {
+    pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
         if std::mem::take(&mut self.has_changed) {
-            rows.put(Table::Echoes.of_group(group), &self.confirmed);
+            rows.put(Table::Echoes.of_board(board), &self.confirmed);
         }
     }
 
@@ -131,9 +131,9 @@ impl Echoes {
     }
 
     /// Call it before the witnesses of a sync are asked.
-    pub fn note_settled(&mut self, outbox: &Outbox, replica: &Replica, group: GroupId) {
+    pub fn note_settled(&mut self, outbox: &Outbox, replica: &Replica, board: BoardId) {
         let count = |stream: StreamId| {
-            let unsettled = outbox.own_edits(group).find(|(edits, ..)| edits.first.stream == stream);
+            let unsettled = outbox.own_edits(board).find(|(edits, ..)| edits.first.stream == stream);
             unsettled.map_or(replica.next(&(self.author, stream)), |(edits, ..)| edits.first.sequence)
         };
         self.settled = self.confirmed.keys().map(|stream| (*stream, count(*stream))).collect();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Fence, Record};
-use tessellate_wire::{Federation, GroupId, Hash, RelayId, RelaySet, Time};
+use tessellate_wire::{BoardId, Federation, Hash, RelayId, RelaySet, Time};
 
 use crate::reading::cursor::{Cursor, Place, Relation};
 use crate::reading::renaming::Renaming;
@@ -62,9 +62,9 @@ pub(super) fn names_unknown_key(record: &Record, federation: &Federation) -> boo
 
 impl Evidence {
     /// What the record shows, if its signatures are good.
-    pub fn in_record(record: Record, group: GroupId, federation: &Federation) -> Option<Evidence> {
+    pub fn in_record(record: Record, board: BoardId, federation: &Federation) -> Option<Evidence> {
         let (fences, proved) = match record {
-            Record::Fence(fence) if fence.statement.group == group && fence.is_valid(federation) => {
+            Record::Fence(fence) if fence.statement.board == board && fence.is_valid(federation) => {
                 (vec![(fence.relay, fence.statement)], Vec::new())
             }
             Record::Proof(proof) => (Vec::new(), proof.saved_digests(federation)),

@@ -68,12 +68,12 @@ impl<D: Document> Full<D> {
     }
 
     pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
-        match confirm.map(|record| parse_notice(self.content.group, record)) {
+        match confirm.map(|record| parse_notice(self.content.board, record)) {
             // Another would wait behind the same edits, and only take more of the group's quota.
-            None if outbox.has_unsaved_notice(self.content.group) => {}
+            None if outbox.has_unsaved_notice(self.content.board) => {}
             None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
             Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
-                self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.group))));
+                self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.board))));
             }
             _ => {}
         }
@@ -128,7 +128,7 @@ impl<D: Document> Full<D> {
         feed: &mut Feed,
         witnesses: &mut Witnesses,
     ) -> bool {
-        let group = self.content.group;
+        let board = self.content.board;
         self.content.is_caught_up = feed.is_caught_up();
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         // A snapshot must have whatever is new in the records that it covers.
@@ -147,18 +147,18 @@ impl<D: Document> Full<D> {
         if self.is_busy_with_snapshot() && self.content.showing() == Showing::Behind {
             core.context.agenda.wake(feed.topic, core.context.now() + SOON);
         }
-        if core.standing(group) == Standing::Writer {
+        if core.standing(board.group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
             self.advance_draft(core, outbox, feed, witnesses);
-            if self.content.is_caught_up && outbox.held_back(group).is_none() && outbox.take_review(group) {
+            if self.content.is_caught_up && outbox.held_back(board).is_none() && outbox.take_review(board) {
                 self.condense_backlog(core, outbox);
                 self.abandon_bloated_draft(core, outbox);
             }
-            outbox.offer_boards_room(&mut core.context, group, &self.content.replica.pending.spent);
+            outbox.offer_boards_room(&mut core.context, board, &self.content.replica.pending.spent);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
             if matches!(self.draft, Draft::Uploading(_)) {
-                core.context.rows.delete(Table::Draft.of_group(group));
+                core.context.rows.delete(Table::Draft.of_board(board));
             }
             (self.draft, self.audit) = (Draft::None, None);
         }
@@ -167,7 +167,7 @@ impl<D: Document> Full<D> {
             self.content.is_tainted = true;
             core.context.report(Trouble::Wrong);
         }
-        is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
+        is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(board.group))
     }
 
     pub fn handle_offers(&mut self, offers: Offers) {
@@ -231,7 +231,7 @@ impl<D: Document> Full<D> {
         };
         let now = core.context.now();
         let (at, visits) = *self.search.get_or_insert((now + DEPENDENCY_WITHIN, 0));
-        if core.context.is_due(Topic::Board(self.content.group), at) {
+        if core.context.is_due(Topic::Board(self.content.board), at) {
             self.search = Some((now + doubled(DEPENDENCY_WITHIN, visits + 1), visits + 1));
             core.context.link.visit(relay, now);
         }
@@ -246,7 +246,7 @@ impl<D: Document> Full<D> {
         witnesses: &Witnesses,
     ) {
         let content = &self.content;
-        let key = || Table::Draft.of_group(content.group);
+        let key = || Table::Draft.of_board(content.board);
         if !std::mem::replace(&mut self.has_resumed_draft, true)
             && let Some(notice) = core.context.rows.get(&key())
         {
@@ -265,8 +265,8 @@ impl<D: Document> Full<D> {
                 notice.iter().for_each(|notice| core.context.rows.put(key(), notice));
                 self.draft = notice.map_or(Draft::None, Draft::Uploading);
             }
-            Draft::Uploading(notice) if !outbox.is_uploading(content.group, notice.blob) => {
-                post_notice(core, outbox, content.group, notice, Stance::Proposes);
+            Draft::Uploading(notice) if !outbox.is_uploading(content.board, notice.blob) => {
+                post_notice(core, outbox, content.board, notice, Stance::Proposes);
                 core.context.rows.delete(key());
                 self.draft = Draft::None;
             }
@@ -276,13 +276,13 @@ impl<D: Document> Full<D> {
 
     /// Relays promise only so much room past a quota, which the backlog fits if the board does.
     fn condense_backlog<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        let (backlog, content) = (outbox.backlog(self.content.group), &mut self.content);
+        let (backlog, content) = (outbox.backlog(self.content.board), &mut self.content);
         let bytes: usize = backlog.iter().map(|update| update.len()).sum();
         let most = bytes.saturating_sub(LEAST_CONDENSED_BYTES.max(bytes / 8)).min(MAX_BLOB_BYTES);
         if most > 0
             && let Some(update) = content.state.condense(&backlog).filter(|update| update.len() <= most)
             && let update = Bytes::from(update)
-            && let Some((edits, blob)) = outbox.replace_backlog(core, content.group, update.clone())
+            && let Some((edits, blob)) = outbox.replace_backlog(core, content.board, update.clone())
         {
             blob.into_iter().for_each(|blob| content.replica.spend_on_echo(edits.first, blob));
             content.note_own(core, &edits, update, false);
@@ -292,16 +292,16 @@ impl<D: Document> Full<D> {
     /// A snapshot of much that has since been deleted may never fit.
     fn abandon_bloated_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         let (Draft::Uploading(notice), content) = (&self.draft, &mut self.content) else { return };
-        let (group, blob) = (content.group, notice.blob);
+        let (board, blob) = (content.board, notice.blob);
         let fresh = content.state.encode().len()
             + size_of(&content.replica.pending)
             + size_of(&content.replica.streams);
-        if outbox.bytes_to_upload(group, blob) > fresh + LEAST_CONDENSED_BYTES {
-            outbox.abandon_upload(&mut core.context, group, blob);
-            let edits = outbox.push_release(core, group, blob);
+        if outbox.bytes_to_upload(board, blob) > fresh + LEAST_CONDENSED_BYTES {
+            outbox.abandon_upload(&mut core.context, board, blob);
+            let edits = outbox.push_release(core, board, blob);
             content.replica.spend_on_echo(edits.first, blob);
             content.note_own(core, &edits, Bytes::new(), true);
-            core.context.rows.delete(Table::Draft.of_group(group));
+            core.context.rows.delete(Table::Draft.of_board(board));
             self.draft = Draft::Wanted;
         }
     }
@@ -318,14 +318,14 @@ impl<D: Document> Full<D> {
             Finding::Pending => return,
             Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
             Finding::Sound(unreleased) => {
-                post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms);
+                post_notice(core, outbox, self.content.board, &audit.notice, Stance::Confirms);
                 for blob in unreleased {
-                    let edits = outbox.push_release(core, self.content.group, blob);
+                    let edits = outbox.push_release(core, self.content.board, blob);
                     self.content.note_own(core, &edits, Bytes::new(), true);
                 }
             }
             Finding::Lacks(update) => self.content.publish(core, outbox, update.into()),
-            Finding::Unsound => tracing::warn!(group = ?self.content.group, "declined to confirm a snapshot"),
+            Finding::Unsound => tracing::warn!(board = ?self.content.board, "declined to confirm a snapshot"),
         }
         self.audit = None;
     }

@@ -17,7 +17,7 @@ impl<D: Document> Board<D> {
     pub fn keep_history<S: Store>(&mut self, core: &mut Core<S>, import: &[u8]) -> Option<Vec<u8>> {
         let content = &mut self.full.as_mut()?.content;
         content.state.wish_for_history(import);
-        let knows_all = self.is_synced || core.standing(self.group) == Standing::Creator;
+        let knows_all = self.is_synced || core.standing(self.id.group) == Standing::Creator;
         let edit = (knows_all || content.state.keeps_history()).then(|| content.state.grant_history_wish());
         content.store_history_wish(core);
         edit.flatten()
@@ -26,7 +26,7 @@ impl<D: Document> Board<D> {
 
 impl<D: Document> Content<D> {
     pub fn load_history_wish<S: Store>(&mut self, core: &Core<S>) {
-        if let Some(wish) = core.context.rows.get_bytes(&Table::HistoryWish.of_group(self.group)) {
+        if let Some(wish) = core.context.rows.get_bytes(&Table::HistoryWish.of_board(self.board)) {
             self.state.wish_for_history(&[]);
             self.state.keep_deletions(&wish);
         }
@@ -41,15 +41,17 @@ impl<D: Document> Content<D> {
     /// Call it when the board has become synced.
     pub fn grant_history_wish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         if self.state.history_wish().is_some() {
-            let edit =
-                self.state.grant_history_wish().filter(|_| core.standing(self.group) == Standing::Writer);
+            let edit = self
+                .state
+                .grant_history_wish()
+                .filter(|_| core.standing(self.board.group) == Standing::Writer);
             edit.into_iter().for_each(|edit| self.publish(core, outbox, Bytes::from(edit)));
             self.store_history_wish(core);
         }
     }
 
     fn store_history_wish<S: Store>(&self, core: &mut Core<S>) {
-        let key = Table::HistoryWish.of_group(self.group);
+        let key = Table::HistoryWish.of_board(self.board);
         match self.state.history_wish() {
             Some(wish) => core.context.rows.put_bytes(key, wish),
             None => core.context.rows.delete(key),

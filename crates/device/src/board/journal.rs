@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
-use tessellate_wire::{GroupId, Topic, encode};
+use tessellate_wire::{BoardId, Topic, encode};
 
 use super::replica::{Replica, StreamKey};
 use crate::Store;
@@ -19,7 +19,7 @@ const FOLD_BYTES: usize = 64 * 1024;
 const ROW_OVERHEAD_BYTES: usize = 96;
 
 pub(super) struct Journal {
-    group: GroupId,
+    board: BoardId,
     unwritten: Vec<Bytes>,
     rows: std::ops::Range<u64>,
     first_row_bytes: usize,
@@ -43,11 +43,11 @@ pub(crate) struct Row {
 
 impl Journal {
     /// Also returns the stored updates, oldest first. `None` if a row is missing.
-    pub fn load<S: Store>(rows: &Rows<S>, group: GroupId) -> Option<(Journal, Cursor, Replica, Vec<Bytes>)> {
-        let stored_cursor: Heads = rows.get(&Table::Cursor.of_group(group)).unwrap_or_default();
+    pub fn load<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<(Journal, Cursor, Replica, Vec<Bytes>)> {
+        let stored_cursor: Heads = rows.get(&Table::Cursor.of_board(board)).unwrap_or_default();
         let cursor = Cursor::at(stored_cursor.clone(), true);
         let mut journal = Journal {
-            group,
+            board,
             unwritten: Vec::new(),
             rows: 0..0,
             first_row_bytes: 0,
@@ -55,24 +55,24 @@ impl Journal {
             stored_cursor,
             extent: Extent::default(),
         };
-        let mut replica = Replica::new(group);
-        let pending = rows.get(&Table::Waiting.of_group(group));
+        let mut replica = Replica::new(board);
+        let pending = rows.get(&Table::Waiting.of_board(board));
         journal.extent.has_pending = pending.is_some();
         replica.pending = pending.unwrap_or_default();
         replica.forget_unread(&cursor);
         let mut updates = Vec::new();
-        for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_group(group)) {
+        for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_board(board)) {
             journal.count(number, row.updates.iter().map(Bytes::len).sum());
             journal.extent.rows += 1;
             replica.streams.extend(row.streams);
             updates.extend(row.updates);
         }
         replica.streams.retain(|_, next| *next > 0);
-        let is_whole = rows.get(&Table::Extent.of_group(group)).is_none_or(|extent| journal.extent == extent);
+        let is_whole = rows.get(&Table::Extent.of_board(board)).is_none_or(|extent| journal.extent == extent);
         is_whole.then_some((journal, cursor, replica, updates))
     }
 
-    pub fn erase<S: Store>(rows: &mut Rows<S>, group: GroupId) {
+    pub fn erase<S: Store>(rows: &mut Rows<S>, board: BoardId) {
         for table in [
             Table::Journal,
             Table::Extent,
@@ -86,7 +86,7 @@ impl Journal {
             Table::Draft,
             Table::LostEdits,
         ] {
-            rows.delete_all(&table.of_group(group));
+            rows.delete_all(&table.of_board(board));
         }
     }
 
@@ -106,7 +106,7 @@ impl Journal {
         replica: &mut Replica,
         state: Option<Bytes>,
     ) {
-        let topic = Topic::Board(self.group);
+        let topic = Topic::Board(self.board);
         let changed = std::mem::take(&mut replica.changed_streams);
         let updates = std::mem::take(&mut self.unwritten);
         let row = if let Some(state) = state {

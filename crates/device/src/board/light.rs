@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessellate_wire::log::Run;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{GroupId, Map, StreamId};
+use tessellate_wire::{BoardId, Map, StreamId};
 
 use crate::context::Core;
 use crate::reading::feed::Feed;
@@ -30,14 +30,14 @@ impl Tally {
 
     /// Reports a run that continues its log without hashing it, since the next will say where it led.
     /// Returns whether the run did continue its log.
-    pub fn skim<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, feed: &Feed, run: &Run) -> bool {
+    pub fn skim<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, feed: &Feed, run: &Run) -> bool {
         let index = self.skimmed.iter().position(|(earlier, _)| earlier.log == run.log);
         let mut end = index.map_or_else(|| feed.cursor.position(run.log), |index| self.skimmed[index].1);
         if end != run.after.position {
             return false;
         }
         for record in run.records.iter() {
-            self.handle_record(core, group, record);
+            self.handle_record(core, board, record);
             end += 1;
         }
         match index {
@@ -59,7 +59,7 @@ impl Tally {
         }
     }
 
-    pub fn handle_record<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, record: &[u8]) {
+    pub fn handle_record<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, record: &[u8]) {
         let Some(record) = parse_authored(record).filter(|record| record.header.kind == Kind::Edit) else {
             return;
         };
@@ -75,7 +75,7 @@ impl Tally {
             if edits.sequences().end > *next {
                 let edits = edits.starting_at(*next);
                 *next = edits.sequences().end;
-                core.context.emit(Event::Merged { group, edits, epoch, update: Bytes::new() });
+                core.context.emit(Event::Merged { board, edits, epoch, update: Bytes::new() });
             }
             let ready = self.early.range((stream, 0)..=(stream, *next)).next().map(|(key, _)| *key);
             candidate = ready.and_then(|key| self.early.remove(&key));

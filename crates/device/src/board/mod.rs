@@ -25,7 +25,7 @@ mod undecided;
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BlobId, GroupId, Refusal, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Refusal, Time, Topic};
 
 use self::audit::Audit;
 use self::content::Content;
@@ -46,7 +46,7 @@ use crate::timers::{ABSENT_FOR, FIRST_RETRY};
 use crate::{BoardState, Document, Edits, Event, Store, blob};
 
 pub(crate) struct Board<D> {
-    group: GroupId,
+    id: BoardId,
     feed: Feed,
     witnesses: Witnesses,
     /// `None` on a light board.
@@ -65,18 +65,18 @@ pub(crate) struct Board<D> {
 }
 
 impl<D: Document> Board<D> {
-    pub fn open<S: Store>(core: &mut Core<S>, outbox: &Outbox, group: GroupId, document: D) -> Board<D> {
-        Board::with(group, Some(Content::load(core, outbox, group, document)))
+    pub fn open<S: Store>(core: &mut Core<S>, outbox: &Outbox, id: BoardId, document: D) -> Board<D> {
+        Board::with(id, Some(Content::load(core, outbox, id, document)))
     }
 
     #[cfg(feature = "light")]
-    pub fn open_light(group: GroupId) -> Board<D> {
-        Board::with(group, None)
+    pub fn open_light(id: BoardId) -> Board<D> {
+        Board::with(id, None)
     }
 
     /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
-    pub fn stored_kept<S: Store>(rows: &Rows<S>, group: GroupId, heads: &Heads) -> Vec<Bytes> {
-        Kept::stored(rows, group, heads)
+    pub fn stored_kept<S: Store>(rows: &Rows<S>, id: BoardId, heads: &Heads) -> Vec<Bytes> {
+        Kept::stored(rows, id, heads)
     }
 
     pub fn document(&self) -> Option<&D> {
@@ -172,9 +172,7 @@ impl<D: Document> Board<D> {
     pub fn send_presence<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) {
         if let Some(presence) = self.presence.as_mut().filter(|_| self.feed.is_subscribed()) {
             // A cursor gets no receipt, so only witnesses would show that its key is out of date.
-            if presence.advance(core, self.group, outbox.sent_at(self.feed.topic))
-                && !self.witnesses.is_in_use
-            {
+            if presence.advance(core, self.id, outbox.sent_at(self.feed.topic)) && !self.witnesses.is_in_use {
                 self.witnesses.note_use(&mut core.context);
                 core.context.agenda.touch(self.feed.topic);
             }
@@ -187,12 +185,12 @@ impl<D: Document> Board<D> {
 
     pub fn needs_rebuilding<S: Store>(&self, core: &Core<S>) -> bool {
         self.full.as_ref().is_some_and(|full| full.content.is_tainted)
-            && matches!(core.standing(self.group), Standing::Reader | Standing::Writer | Standing::Creator)
+            && matches!(core.standing(self.id.group), Standing::Reader | Standing::Writer | Standing::Creator)
     }
 
     /// The caller subscribes again.
     pub fn rebuild<S: Store>(self, core: &mut Core<S>, outbox: &Outbox) -> Board<D> {
-        Board::with(self.group, self.full.map(|full| full.content.rebuild(core, outbox)))
+        Board::with(self.id, self.full.map(|full| full.content.rebuild(core, outbox)))
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
@@ -226,7 +224,7 @@ impl<D: Document> Board<D> {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
         if let Some(full) = self.full.as_mut().filter(|_| !self.feed.is_subscribed()) {
-            full.content.echoes.note_settled(outbox, &full.content.replica, self.group);
+            full.content.echoes.note_settled(outbox, &full.content.replica, self.id);
         }
         let renaming = self.feed.handle_heads(heads, &trimmed);
         self.full.iter_mut().filter(|_| !renaming.is_empty()).for_each(|full| full.rename(&renaming));
@@ -244,7 +242,7 @@ impl<D: Document> Board<D> {
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
         core.context.link.note_delivery(core.context.clock.now);
         #[cfg(feature = "light")]
-        if self.may_skim() && self.tally.skim(core, self.group, &self.feed, &run) {
+        if self.may_skim() && self.tally.skim(core, self.id, &self.feed, &run) {
             // Only the first run after a round of witnesses leaves anything to do.
             if !self.witnesses.is_in_use {
                 self.witnesses.note_use(&mut core.context);
@@ -306,7 +304,7 @@ impl<D: Document> Board<D> {
 
     pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, records: &Records) {
         for record in records.iter().take_while(|_| self.full.is_some()) {
-            self.presence.get_or_insert_default().handle_record(core, self.group, record);
+            self.presence.get_or_insert_default().handle_record(core, self.id, record);
         }
     }
 
@@ -334,7 +332,7 @@ impl<D: Document> Board<D> {
             self.tally.finish_skimming(&mut self.feed);
         }
         if std::mem::take(&mut self.is_sync_new) {
-            blob::doubt_absences(&mut core.context, self.group, None);
+            blob::doubt_absences(&mut core.context, self.id, None);
         }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
@@ -342,8 +340,8 @@ impl<D: Document> Board<D> {
         self.fetch(core, is_loading);
         self.is_caught_up |= is_complete
             && self.feed.is_caught_up()
-            && core.epoch(self.group).is_some()
-            && core.membership.is_current(self.group);
+            && core.epoch(self.id.group).is_some()
+            && core.membership.is_current(self.id.group);
 
         let was_synced = self.witnesses.is_synced;
         let is_witnessed = self.witnesses.advance(core, &mut self.feed, is_complete);
@@ -355,7 +353,7 @@ impl<D: Document> Board<D> {
         if is_witnessed {
             self.is_caught_up = true;
             if !was_synced {
-                blob::doubt_absences(&mut core.context, self.group, Some(self.witnesses.heard));
+                blob::doubt_absences(&mut core.context, self.id, Some(self.witnesses.heard));
             }
             if let Some(full) = &mut self.full {
                 full.content.handle_confirmed(core, outbox, &self.feed.cursor);
@@ -385,7 +383,7 @@ impl<D: Document> Board<D> {
                 full.content.grant_history_wish(core, outbox);
             }
             if !std::mem::replace(&mut self.is_synced, true) {
-                core.context.emit(Event::Synced { group: self.group });
+                core.context.emit(Event::Synced { board: self.id });
             }
         }
         if self.feed.has_retreated {
@@ -402,11 +400,11 @@ impl<D: Document> Board<D> {
         self.renew_at.take_if(|at| core.context.is_due(self.feed.topic, *at)).is_some()
     }
 
-    fn with(group: GroupId, content: Option<(Content<D>, Cursor)>) -> Board<D> {
+    fn with(id: BoardId, content: Option<(Content<D>, Cursor)>) -> Board<D> {
         let (content, cursor) = content.unzip();
         let mut board = Board {
-            group,
-            feed: Feed::new(Topic::Board(group), cursor.unwrap_or_default()),
+            id,
+            feed: Feed::new(Topic::Board(id), cursor.unwrap_or_default()),
             witnesses: Witnesses::default(),
             full: content.map(|content| Box::new(Full::new(content))),
             #[cfg(feature = "light")]
@@ -465,7 +463,7 @@ impl<D: Document> Board<D> {
             full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]
-            arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.group, &arrival.record));
+            arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.id, &arrival.record));
         }
     }
 }

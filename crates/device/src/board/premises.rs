@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Map, Time, Topic};
+use tessellate_wire::{BoardId, Map, Time, Topic};
 
 use super::inquiry::Inquiry;
 use super::kept::Kept;
@@ -107,12 +107,12 @@ impl Premises {
         &mut self,
         context: &mut Context<S>,
         outbox: &mut Outbox,
-        group: GroupId,
+        board: BoardId,
         kept: &Kept,
         feed: &Feed,
     ) -> Option<Range<u64>> {
         self.note_held(self.first_unheld(kept, &feed.cursor));
-        self.republished.take_if(|edit| outbox.has_receipts_through(group, *edit));
+        self.republished.take_if(|edit| outbox.has_receipts_through(board, *edit));
         while self
             .waiting
             .pop_front_if(|(_, mark)| *mark <= self.held && self.republished.is_none())
@@ -120,7 +120,7 @@ impl Premises {
         {
             self.delay = None;
         }
-        outbox.hold_back(context, group, self.waiting.front().map(|(edit, _)| *edit));
+        outbox.hold_back(context, board, self.waiting.front().map(|(edit, _)| *edit));
 
         let Some(&(_, mark)) = self.waiting.back().filter(|(_, mark)| *mark > self.held) else {
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_answers());

@@ -12,8 +12,8 @@ impl<D: Document> Board<D> {
     pub fn restore<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) -> bool {
         let Some(full) = &mut self.full else { return false };
         full.content.add_and_store(core, copy, false);
-        core.context.rows.put(Table::Tainted.of_group(self.group), &());
-        core.context.emit(Event::SnapshotMerged { group: self.group, streams: Vec::new() });
+        core.context.rows.put(Table::Tainted.of_board(self.id), &());
+        core.context.emit(Event::SnapshotMerged { board: self.id, streams: Vec::new() });
         self.taint();
         self.checkpoint(core);
         true

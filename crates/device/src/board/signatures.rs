@@ -46,14 +46,17 @@ fn hold(topic: &Topic, records: &[Authored]) -> bool {
 mod tests {
     use rand::SeedableRng;
     use tessellate_wire::record::{Header, Kind, Record};
-    use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId};
+    use tessellate_wire::{DeviceId, Rng, SecretKey, StreamId};
 
     use super::*;
     use crate::sealing::parse_authored;
 
     #[test]
     fn a_forgery_is_found_in_any_threads_share() {
-        let (topic, key) = (Topic::Board(GroupId([1; 32])), SecretKey::generate(&mut Rng::seed_from_u64(1)));
+        let (topic, key) = (
+            Topic::of_group(tessellate_wire::GroupId([1; 32])),
+            SecretKey::generate(&mut Rng::seed_from_u64(1)),
+        );
         let (author, stream) = (DeviceId(key.public().0), StreamId([0; 8]));
         let header = |sequence| Header { kind: Kind::Edit, epoch: 0, author, stream, sequence };
         let bytes: Vec<_> = (0..11).map(|nth| Record::author(&topic, header(nth), b"edit", &key)).collect();

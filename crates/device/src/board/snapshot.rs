@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::{MAX_AWAITED, MAX_RELEASES};
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, SnapshotNotice};
-use tessellate_wire::{BlobId, GroupId, Map, Set, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode, encode};
 
 use super::content::Content;
 use super::replica::{Pending, StreamKey, first_edits};
@@ -75,21 +75,21 @@ impl Snapshot {
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
         let awaits = content.replica.awaited_places(core);
         let blob = (bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED)
-            .then(|| outbox.push_snapshot(core, content.group, &bytes))?;
+            .then(|| outbox.push_snapshot(core, content.board, &bytes))?;
         Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases, awaits })
     }
 
     pub fn fetch<S: Store>(
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         notice: &SnapshotNotice,
         purpose: Purpose,
     ) -> Fetched {
-        let topic = Topic::Blob(group, notice.blob);
+        let topic = Topic::Blob(board, notice.blob);
         let bytes = match blob::request(&mut core.context, topic) {
             Availability::Stored(bytes) => bytes,
             Availability::Fetching => {
-                discard_earlier(&mut core.context, group, notice.blob, purpose);
+                discard_earlier(&mut core.context, board, notice.blob, purpose);
                 return Fetched::NotYet;
             }
             Availability::NotFound(_) => return Fetched::Unusable,
@@ -102,13 +102,13 @@ impl Snapshot {
         }
         match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
             Some((VERSION, Ok(snapshot)))
-                if snapshot.covers == notice.covers && snapshot.pending.is_genuine(group) =>
+                if snapshot.covers == notice.covers && snapshot.pending.is_genuine(board) =>
             {
                 Fetched::Ready(Box::new(snapshot))
             }
             unusable => {
                 let version = unusable.map(|(version, _)| version);
-                tracing::warn!(?group, version, supported = VERSION, "cannot read a snapshot");
+                tracing::warn!(?board, version, supported = VERSION, "cannot read a snapshot");
                 Fetched::Unusable
             }
         }
@@ -134,32 +134,32 @@ impl Snapshot {
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.add_and_store(core, self.state, false);
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
-        blob::drop_if_scarce(&mut core.context, content.group, &self.pending.spent);
+        blob::drop_if_scarce(&mut core.context, content.board, &self.pending.spent);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);
         let streams = self.streams.into_iter().map(|(stream, count)| first_edits(stream, count));
-        core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });
+        core.context.emit(Event::SnapshotMerged { board: content.board, streams: streams.collect() });
     }
 }
 
 /// A download outlives whatever asked for it, so that it can resume. One that is overtaken would stay for ever.
-fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: BlobId, purpose: Purpose) {
-    let key = Table::Fetched.of_group(group);
+fn discard_earlier<S: Store>(context: &mut Context<S>, board: BoardId, blob: BlobId, purpose: Purpose) {
+    let key = Table::Fetched.of_board(board);
     let mut fetched: [Option<BlobId>; 2] = context.rows.get(&key).unwrap_or_default();
     let earlier = fetched[purpose as usize].replace(blob);
     if earlier != Some(blob) {
         let unwanted = earlier.filter(|_| !fetched.contains(&earlier));
-        context.errands.extend(unwanted.map(|blob| Errand::Discard(Topic::Blob(group, blob))));
+        context.errands.extend(unwanted.map(|blob| Errand::Discard(Topic::Blob(board, blob))));
         context.rows.put(key, &fetched);
     }
 }
 
 /// Whether the blob is a snapshot that the device fetches to confirm it, and has no need of itself.
-pub(crate) fn is_only_being_checked<S: Store>(context: &Context<S>, group: GroupId, blob: BlobId) -> bool {
-    let fetched: [Option<BlobId>; 2] = context.rows.get(&Table::Fetched.of_group(group)).unwrap_or_default();
+pub(crate) fn is_only_being_checked<S: Store>(context: &Context<S>, board: BoardId, blob: BlobId) -> bool {
+    let fetched: [Option<BlobId>; 2] = context.rows.get(&Table::Fetched.of_board(board)).unwrap_or_default();
     fetched[Purpose::Check as usize] == Some(blob) && fetched[Purpose::Load as usize] != Some(blob)
 }
 
@@ -180,23 +180,23 @@ fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
 pub(super) fn post_notice<S: Store>(
     core: &mut Core<S>,
     outbox: &mut Outbox,
-    group: GroupId,
+    board: BoardId,
     notice: &SnapshotNotice,
     stance: Stance,
 ) {
-    let Some(epoch) = core.epoch(group) else { return };
+    let Some(epoch) = core.epoch(board.group) else { return };
     let records: u64 = notice.covers.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
-    tracing::debug!(?group, ?stance, records, bytes = notice.bytes, "posting a snapshot's notice");
-    let (topic, stream) = (Topic::Board(group), core.context.stream);
+    tracing::debug!(?board, ?stance, records, bytes = notice.bytes, "posting a snapshot's notice");
+    let (topic, stream) = (Topic::Board(board), core.context.stream);
     let header = Header { kind: Kind::Snapshot, epoch, author: core.id, stream, sequence: stance as u64 };
     let record = core.sign(&topic, header, &encode(notice));
     outbox.push(&mut core.context, topic, Cargo::Record(record));
 }
 
 /// A notice with a good signature, and who signed it.
-pub(super) fn parse_notice(group: GroupId, record: &[u8]) -> Option<(Header, SnapshotNotice)> {
+pub(super) fn parse_notice(board: BoardId, record: &[u8]) -> Option<(Header, SnapshotNotice)> {
     let record = parse_authored(record).filter(|record| record.header.kind == Kind::Snapshot)?;
-    record.is_signed_for(&Topic::Board(group)).then_some((record.header, decode(record.body).ok()?))
+    record.is_signed_for(&Topic::Board(board)).then_some((record.header, decode(record.body).ok()?))
 }
 
 /// The snapshots that the relay has offered, and which of them the device is loading.
@@ -248,8 +248,8 @@ impl Offers {
         while !self.notices.0.is_empty() {
             if self.loading.is_none() {
                 // Who may vouch for a snapshot depends on the epoch. Reading stops for that only if one could help.
-                let is_in_step = core.membership.is_current(content.group);
-                if core.epoch(content.group).is_none() || !is_in_step && self.may_help(content, feed) {
+                let is_in_step = core.membership.is_current(content.board.group);
+                if core.epoch(content.board.group).is_none() || !is_in_step && self.may_help(content, feed) {
                     return true;
                 }
                 self.heed_releases(core, content, feed);
@@ -266,7 +266,7 @@ impl Offers {
                 }
             }
             if !*needs_vouchers {
-                match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
+                match Snapshot::fetch(core, content.board, notice, Purpose::Load) {
                     Fetched::Ready(snapshot) => {
                         let is_base = content.skipped.distance_to(&feed.cursor.heads()) == 0;
                         content.loaded.truncate(REMEMBERED_LOADS - 1);
@@ -285,7 +285,7 @@ impl Offers {
 
     /// Release 0.4 passed over the removal of an attachment if a snapshot counted it as merged. A later snapshot names it.
     fn heed_releases<S: Store, D>(&self, core: &mut Core<S>, content: &mut Content<D>, feed: &Feed) {
-        let group = content.group;
+        let board = content.board;
         let spent: Set<BlobId> = content.replica.pending.spent.iter().copied().collect();
         let is_news = |record: &&[u8]| {
             parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(
@@ -296,11 +296,11 @@ impl Offers {
             )
         };
         let mut notices: Vec<_> =
-            self.notices.iter().filter(is_news).filter_map(|record| parse_notice(group, record)).collect();
-        notices.retain(|(header, _)| core.authority(group, header) == Authority::Holds);
+            self.notices.iter().filter(is_news).filter_map(|record| parse_notice(board, record)).collect();
+        notices.retain(|(header, _)| core.authority(board.group, header) == Authority::Holds);
         for (_, notice) in notices.iter().filter(|(header, _)| header.sequence == Stance::Confirms as u64) {
             let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
-            if is_seconded(core, group, signers) {
+            if is_seconded(core, board, signers) {
                 notice.releases.iter().for_each(|blob| content.replica.spend(*blob));
             }
         }
@@ -333,10 +333,10 @@ impl Offers {
     fn choose<S: Store, D>(&self, core: &mut Core<S>, content: &Content<D>, feed: &Feed) -> Option<Choice> {
         let cursor = &feed.cursor;
         let notices: Vec<_> =
-            self.notices.iter().filter_map(|record| parse_notice(content.group, record)).collect();
+            self.notices.iter().filter_map(|record| parse_notice(content.board, record)).collect();
         // Only the writer that confirms one has seen that a majority of relays hold what it covers.
         let confirmations = notices.iter().filter(|(header, _)| {
-            header.sequence == Stance::Confirms as u64 && could_write(core, content.group, header)
+            header.sequence == Stance::Confirms as u64 && could_write(core, content.board, header)
         });
         let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
         let mut usable = Vec::new();
@@ -346,9 +346,9 @@ impl Offers {
                 continue;
             }
             let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
-            let backing = match core.authority(content.group, header) {
+            let backing = match core.authority(content.board.group, header) {
                 Authority::Never | Authority::Unknown => continue,
-                _ if !is_seconded(core, content.group, signers) => Backing::OneUser,
+                _ if !is_seconded(core, content.board, signers) => Backing::OneUser,
                 Authority::LostIn(_) => Backing::FormerWriter,
                 Authority::Holds => Backing::Sound,
             };
@@ -358,7 +358,7 @@ impl Offers {
             (*backing > Backing::OneUser, cursor.distance_to(&notice.covers), *backing)
         });
         let is_endorsed = |notice: &SnapshotNotice| {
-            let statement = Endorsement { group: content.group, snapshot: notice.digest() };
+            let statement = Endorsement { board: content.board, snapshot: notice.digest() };
             statement.find_in(self.notices.iter(), &core.context.config.federation).is_some()
         };
         best.map(|(backing, notice)| Choice {
@@ -368,24 +368,24 @@ impl Offers {
     }
 }
 
-fn could_write<S: Store>(core: &mut Core<S>, group: GroupId, header: &Header) -> bool {
-    matches!(core.authority(group, header), Authority::Holds | Authority::LostIn(_))
+fn could_write<S: Store>(core: &mut Core<S>, board: BoardId, header: &Header) -> bool {
+    matches!(core.authority(board.group, header), Authority::Holds | Authority::LostIn(_))
 }
 
 /// Whether two users that could write have signed, unless the board has only one.
 fn is_seconded<'a, S: Store>(
     core: &mut Core<S>,
-    group: GroupId,
+    board: BoardId,
     signers: impl Iterator<Item = &'a Header>,
 ) -> bool {
     let mut users = BTreeSet::new();
     for header in signers {
-        if could_write(core, group, header) {
-            users.extend(core.membership.user_of(&mut core.context, group, header.author));
+        if could_write(core, board, header) {
+            users.extend(core.membership.user_of(&mut core.context, board.group, header.author));
         }
     }
     users.len() > 1 || {
-        let members = core.membership.members(&mut core.context, group);
+        let members = core.membership.members(&mut core.context, board.group);
         members.iter().filter(|member| member.role != Role::Viewer && !member.devices.is_empty()).count() <= 1
     }
 }

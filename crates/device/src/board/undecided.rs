@@ -16,7 +16,7 @@ impl<D: Document> Board<D> {
         for record in replica.pending.waiting_records().filter_map(|record| parse_authored(record)) {
             if edits_of(&record).is_some_and(|edits| edits.sequences().end > replica.next(&stream_of(&edits)))
                 && matches!(
-                    core.authority(self.group, &record.header),
+                    core.authority(self.id.group, &record.header),
                     Authority::Holds | Authority::LostIn(_)
                 )
             {

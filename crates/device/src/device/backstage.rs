@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{GroupId, Time, Topic};
+use tessellate_wire::{BoardId, Time, Topic};
 
 use super::Device;
 use crate::board::Board;
@@ -14,58 +14,62 @@ use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Edits, Event, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
-    pub(super) fn handle_snapshot_wanted(&mut self, group: GroupId, confirm: Option<Bytes>) {
+    pub(super) fn handle_snapshot_wanted(&mut self, id: BoardId, confirm: Option<Bytes>) {
         let context = &mut self.core.context;
         if !context.config.takes_snapshots {
             return;
         }
-        context.agenda.touch(Topic::Board(group));
-        if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.group == group) {
+        context.agenda.touch(Topic::Board(id));
+        if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.board == id) {
             backstage.until = context.clock.now + LONGEST_BACKSTAGE;
             if confirm.is_some() {
                 return backstage.notice = confirm;
             }
         }
-        if let Some(board) = self.boards.get_mut(&group) {
+        if let Some(board) = self.boards.get_mut(&id) {
             board.handle_snapshot_wanted(&mut self.core, &self.outbox, confirm.as_deref());
         } else if confirm.is_some() {
-            self.open_backstage(group, confirm);
+            self.open_backstage(id, confirm);
         }
     }
 
     /// Only an open board can find out that relays hold what its edits build on, or condense edits that a quota keeps out.
-    pub(super) fn open_if_held_back(&mut self, group: GroupId) {
-        let is_needed = self.outbox.held_back(group).is_some() || self.outbox.awaits_review(group);
-        if is_needed && !self.open_backstage(group, None) {
-            self.core.context.agenda.wake(Topic::Board(group), self.core.context.now() + TRY_AGAIN_AFTER);
+    pub(super) fn open_if_held_back(&mut self, id: BoardId) {
+        let is_needed = self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id);
+        if is_needed && !self.open_backstage(id, None) {
+            self.core.context.agenda.wake(Topic::Board(id), self.core.context.now() + TRY_AGAIN_AFTER);
         }
     }
 
     /// Returns whether it could.
-    fn open_backstage(&mut self, group: GroupId, notice: Option<Bytes>) -> bool {
+    fn open_backstage(&mut self, id: BoardId, notice: Option<Bytes>) -> bool {
         let can_open = self.core.context.backstage.is_none()
-            && !self.outbox.light.contains(&group)
-            && self.core.standing(group) == Standing::Writer;
+            && !self.outbox.light.contains(&id)
+            && self.core.standing(id.group) == Standing::Writer;
         if can_open {
             let context = &mut self.core.context;
-            context.backstage =
-                Some(Backstage { group, notice, until: context.now() + LONGEST_BACKSTAGE, busy_at: Time(0) });
+            context.backstage = Some(Backstage {
+                board: id,
+                notice,
+                until: context.now() + LONGEST_BACKSTAGE,
+                busy_at: Time(0),
+            });
             let document = D::empty(context.rng.random());
-            let board = Board::open(&mut self.core, &self.outbox, group, document);
-            self.follow_live(group, board);
+            let board = Board::open(&mut self.core, &self.outbox, id, document);
+            self.follow_live(id, board);
         }
         can_open
     }
 
     /// Checks the snapshot once the board is read, and closes the board after that.
-    pub(super) fn advance_backstage(&mut self, group: GroupId) {
+    pub(super) fn advance_backstage(&mut self, id: BoardId) {
         let context = &mut self.core.context;
-        let backstage = context.backstage.as_mut().filter(|backstage| backstage.group == group);
-        let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&group)) else { return };
+        let backstage = context.backstage.as_mut().filter(|backstage| backstage.board == id);
+        let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&id)) else { return };
         if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
             board.handle_snapshot_wanted(&mut self.core, &self.outbox, Some(&notice));
             board.replace_stale_snapshot();
-            self.core.context.agenda.touch(Topic::Board(group));
+            self.core.context.agenda.touch(Topic::Board(id));
         }
         let context = &mut self.core.context;
         let Some(backstage) = &mut context.backstage else { return };
@@ -74,38 +78,38 @@ impl<S: Store, D: Document> Device<S, D> {
             backstage.busy_at = context.clock.now;
         }
         let is_needed =
-            is_busy || self.outbox.held_back(group).is_some() || self.outbox.has_edits_behind_quota(group);
+            is_busy || self.outbox.held_back(id).is_some() || self.outbox.has_edits_behind_quota(id);
         let until = if is_needed { backstage.until } else { backstage.busy_at + LINGER };
-        if context.is_due(Topic::Board(group), until) {
-            self.leave_backstage(group);
+        if context.is_due(Topic::Board(id), until) {
+            self.leave_backstage(id);
         }
     }
 
     /// Must come before the app changes the board, since the document here is not the app's.
-    pub(super) fn leave_backstage(&mut self, group: GroupId) {
-        if self.core.context.backstage.take_if(|backstage| backstage.group == group).is_some() {
-            self.close_board(group);
+    pub(super) fn leave_backstage(&mut self, id: BoardId) {
+        if self.core.context.backstage.take_if(|backstage| backstage.board == id).is_some() {
+            self.close_board(id);
             if self.core.context.config.watch_closed_boards {
-                self.core.context.emit(Event::Changed { group });
+                self.core.context.emit(Event::Changed { board: id });
             }
         }
     }
 
     /// The edits that an open board holds. [`Event::Merged`] does not tell of those that it had when it was opened,
     /// which may have been merged while it was closed.
-    pub fn merged_edits(&self, group: GroupId) -> Vec<Edits> {
-        self.shown_board(group).map(Board::merged_edits).unwrap_or_default()
+    pub fn merged_edits(&self, id: BoardId) -> Vec<Edits> {
+        self.shown_board(id).map(Board::merged_edits).unwrap_or_default()
     }
 
     /// For the simulator's checks: the board that is open without the app's knowledge.
     #[doc(hidden)]
-    pub fn unshown_document(&self) -> Option<(GroupId, &D)> {
-        let group = self.core.context.backstage.as_ref()?.group;
-        Some((group, self.boards.get(&group)?.document()?))
+    pub fn unshown_document(&self) -> Option<(BoardId, &D)> {
+        let id = self.core.context.backstage.as_ref()?.board;
+        Some((id, self.boards.get(&id)?.document()?))
     }
 
     /// The board, if it is the app that has opened it.
-    pub(super) fn shown_board(&self, group: GroupId) -> Option<&Board<D>> {
-        self.boards.get(&group).filter(|_| !self.core.context.is_backstage(group))
+    pub(super) fn shown_board(&self, id: BoardId) -> Option<&Board<D>> {
+        self.boards.get(&id).filter(|_| !self.core.context.is_backstage(id))
     }
 }

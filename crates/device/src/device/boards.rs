@@ -1,7 +1,7 @@
 //! What an app does with boards.
 
 use bytes::Bytes;
-use tessellate_wire::{BlobId, GroupId, Topic};
+use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
@@ -18,40 +18,37 @@ const SMALL_GROUP_DEVICES: usize = 512;
 impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
     /// A board may be opened before the device has joined its group.
-    pub fn open_board(&mut self, group: GroupId, document: D) -> Result<(), Error> {
-        self.core.context.backstage.take_if(|backstage| backstage.group == group);
-        self.boards
-            .get_mut(&group)
-            .into_iter()
-            .for_each(|board| board.close(&mut self.core, &mut self.outbox));
-        let board = Board::open(&mut self.core, &self.outbox, group, document);
+    pub fn open_board(&mut self, id: BoardId, document: D) -> Result<(), Error> {
+        self.core.context.backstage.take_if(|backstage| backstage.board == id);
+        self.boards.get_mut(&id).into_iter().for_each(|board| board.close(&mut self.core, &mut self.outbox));
+        let board = Board::open(&mut self.core, &self.outbox, id, document);
         self.core.context.rows.check()?;
-        self.outbox.light.remove(&group);
+        self.outbox.light.remove(&id);
         // Only the relay's answer will show how much there is to load.
         self.core.context.link.note_bulk(self.core.context.clock.now);
-        self.follow_live(group, board);
-        self.rebuild_if_tainted(group);
+        self.follow_live(id, board);
+        self.rebuild_if_tainted(id);
         Ok(())
     }
 
     /// Makes the board light: the same on the wire, but nothing that arrives is checked, decrypted,
     /// merged or stored. `Merged` events have empty updates. Unless `is_live`, it is only written to.
     #[cfg(feature = "light")]
-    pub fn open_light_board(&mut self, group: GroupId, is_live: bool) {
-        self.close_board(group);
-        self.outbox.light.insert(group);
+    pub fn open_light_board(&mut self, id: BoardId, is_live: bool) {
+        self.close_board(id);
+        self.outbox.light.insert(id);
         if is_live {
-            self.follow_live(group, Board::open_light(group));
+            self.follow_live(id, Board::open_light(id));
         }
     }
 
     /// Edits in the outbox still go out.
-    pub fn close_board(&mut self, group: GroupId) {
-        self.core.context.backstage.take_if(|backstage| backstage.group == group);
-        if let Some(mut board) = self.boards.remove(&group) {
-            self.shorthand.forget(group);
+    pub fn close_board(&mut self, id: BoardId) {
+        self.core.context.backstage.take_if(|backstage| backstage.board == id);
+        if let Some(mut board) = self.boards.remove(&id) {
+            self.shorthand.forget(id);
             board.close(&mut self.core, &mut self.outbox);
-            self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
+            self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), false);
             self.refocus();
         }
     }
@@ -61,40 +58,40 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core));
     }
 
-    pub fn document(&self, group: GroupId) -> Option<&D> {
-        self.shown_board(group)?.document()
+    pub fn document(&self, id: BoardId) -> Option<&D> {
+        self.shown_board(id)?.document()
     }
 
-    pub fn board_state(&self, group: GroupId) -> Option<&BoardState> {
-        self.shown_board(group)?.state()
+    pub fn board_state(&self, id: BoardId) -> Option<&BoardState> {
+        self.shown_board(id)?.state()
     }
 
     /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
-    pub fn sync_board(&mut self, group: GroupId) {
-        if let Some(board) = self.boards.get_mut(&group) {
+    pub fn sync_board(&mut self, id: BoardId) {
+        if let Some(board) = self.boards.get_mut(&id) {
             board.resync();
-            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
     }
 
-    pub fn board_status(&self, group: GroupId) -> BoardStatus {
-        let board = self.shown_board(group);
+    pub fn board_status(&self, id: BoardId) -> BoardStatus {
+        let board = self.shown_board(id);
         let mut status = BoardStatus {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
             has_all_in_reach: board.is_some_and(Board::has_all_in_reach),
             is_synced: board.is_some_and(Board::is_synced),
-            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group)
-                + self.checks.count_doubted(group),
-            refused: self.outbox.refused_edits(group),
-            refused_attachments: self.outbox.refused_attachments(group).count(),
+            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
+                + self.checks.count_doubted(id),
+            refused: self.outbox.refused_edits(id),
+            refused_attachments: self.outbox.refused_attachments(id).count(),
             ..BoardStatus::default()
         };
-        for (edits, _, is_saved) in self.outbox.own_edits(group) {
+        for (edits, _, is_saved) in self.outbox.own_edits(id) {
             status.unsettled += edits.count as usize;
             status.unsaved += if is_saved { 0 } else { edits.count as usize };
         }
-        if status.unsaved + status.unsaved_attachments > 0 && self.is_uninvited(group) {
+        if status.unsaved + status.unsaved_attachments > 0 && self.is_uninvited(id) {
             status.refused_attachments += std::mem::take(&mut status.unsaved_attachments);
             status.refused += std::mem::take(&mut status.unsaved);
         }
@@ -102,9 +99,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Call it before changing the document.
-    pub fn check_writable(&self, group: GroupId) -> Result<(), Error> {
+    pub fn check_writable(&self, id: BoardId) -> Result<(), Error> {
         self.core.context.rows.check()?;
-        match self.core.standing(group) {
+        match self.core.standing(id.group) {
             Standing::Creator | Standing::Writer => Ok(()),
             Standing::Reader => Err(Error::ReadOnly),
             Standing::Out | Standing::Unknown => Err(Error::NotMember),
@@ -112,84 +109,81 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Whether the device may write, or has yet to join. Edits then wait, and are refused if it joins as a viewer.
-    pub fn takes_edits(&self, group: GroupId) -> bool {
+    pub fn takes_edits(&self, id: BoardId) -> bool {
         let rows = &self.core.context.rows;
         let is_joining =
-            || self.core.membership.group(group).is_none_or(|info| info.status == Status::Joining);
+            || self.core.membership.group(id.group).is_none_or(|info| info.status == Status::Joining);
         // What a former member has stored may have to be shed, so nothing may build on that.
         let was_member = || {
-            [Table::Cursor, Table::Tainted]
-                .iter()
-                .any(|table| rows.get_bytes(&table.of_group(group)).is_some())
+            [Table::Cursor, Table::Tainted].iter().any(|table| rows.get_bytes(&table.of_board(id)).is_some())
         };
-        self.check_writable(group).is_ok() || (is_joining() && !was_member() && rows.check().is_ok())
+        self.check_writable(id).is_ok() || (is_joining() && !was_member() && rows.check().is_ok())
     }
 
     /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.
     /// After an error the document is [reverted](Device::revert_document).
-    pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
-        self.leave_backstage(group);
-        self.check_edit(group, &update).inspect_err(|_| self.revert_document(group))?;
-        Ok(self.take_edit(group, update.into(), true))
+    pub fn submit_edit(&mut self, id: BoardId, update: Vec<u8>) -> Result<EditId, Error> {
+        self.leave_backstage(id);
+        self.check_edit(id, &update).inspect_err(|_| self.revert_document(id))?;
+        Ok(self.take_edit(id, update.into(), true))
     }
 
     /// For the simulator's checks: the blob in which an own edit travels, until the edit is settled.
     #[doc(hidden)]
-    pub fn blob_of_edit(&self, group: GroupId, edit: EditId) -> Option<BlobId> {
-        self.outbox.spending_edits(group).find_map(|(first, blob)| (first == edit).then_some(blob))
+    pub fn blob_of_edit(&self, id: BoardId, edit: EditId) -> Option<BlobId> {
+        self.outbox.spending_edits(id).find_map(|(first, blob)| (first == edit).then_some(blob))
     }
 
     /// Takes an update from a document of the app's own. An open board must have all that it builds on, or
     /// the edit would be saved and shown to nobody.
-    pub fn apply_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
-        self.leave_backstage(group);
-        self.check_edit(group, &update)?;
-        if self.board_state(group).is_some_and(|state| state.supports(&update) == Ok(false)) {
+    pub fn apply_edit(&mut self, id: BoardId, update: Vec<u8>) -> Result<EditId, Error> {
+        self.leave_backstage(id);
+        self.check_edit(id, &update)?;
+        if self.board_state(id).is_some_and(|state| state.supports(&update) == Ok(false)) {
             return Err(BadUpdate("it builds on an edit that the board does not have".into()).into());
         }
-        Ok(self.take_edit(group, update.into(), false))
+        Ok(self.take_edit(id, update.into(), false))
     }
 
     /// Fills an open board's document afresh, without any change that was not submitted.
-    pub fn revert_document(&mut self, group: GroupId) {
-        self.boards.get_mut(&group).into_iter().for_each(|board| board.show_afresh(&mut self.core));
+    pub fn revert_document(&mut self, id: BoardId) {
+        self.boards.get_mut(&id).into_iter().for_each(|board| board.show_afresh(&mut self.core));
     }
 
     /// Puts an update in an open board's state that is neither sent nor stored, as a bug might.
     #[cfg(feature = "faults")]
-    pub fn spoil_board(&mut self, group: GroupId, update: Vec<u8>) {
-        self.boards.get_mut(&group).expect("the board is open").spoil(update.into());
+    pub fn spoil_board(&mut self, id: BoardId, update: Vec<u8>) {
+        self.boards.get_mut(&id).expect("the board is open").spoil(update.into());
     }
 
     /// Has an open board take it as proved that the record with this digest was saved, as changed code might.
     #[cfg(feature = "faults")]
-    pub fn make_up_proof(&mut self, group: GroupId, digest: tessellate_wire::Hash) {
-        self.boards.get_mut(&group).expect("the board is open").make_up_proof(digest);
+    pub fn make_up_proof(&mut self, id: BoardId, digest: tessellate_wire::Hash) {
+        self.boards.get_mut(&id).expect("the board is open").make_up_proof(digest);
     }
 
     /// Leaves an open board as release 0.4 did when a snapshot hid the removal of an attachment.
     #[cfg(feature = "faults")]
-    pub fn forget_removals(&mut self, group: GroupId) {
-        self.boards.get_mut(&group).expect("the board is open").forget_removals();
+    pub fn forget_removals(&mut self, id: BoardId) {
+        self.boards.get_mut(&id).expect("the board is open").forget_removals();
     }
 
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
-    pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {
-        if let Some((_, _, is_saved)) = self.outbox.own_edits(group).find(|(edits, ..)| edits.contains(edit))
-        {
+    pub fn edit_state(&self, id: BoardId, edit: EditId) -> Result<EditState, Error> {
+        if let Some((_, _, is_saved)) = self.outbox.own_edits(id).find(|(edits, ..)| edits.contains(edit)) {
             return Ok(match is_saved {
                 true => EditState::Saved,
-                false if self.is_uninvited(group) => EditState::Refused,
+                false if self.is_uninvited(id) => EditState::Refused,
                 false => EditState::Local,
             });
         }
         let saved: Option<u64> =
-            self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(group), edit.stream));
+            self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(id), edit.stream));
         if edit.author == self.core.id && saved > Some(edit.sequence) {
             return Ok(EditState::Saved);
         }
-        let refused = RefusedEdit::all(&self.core.context.rows, group);
+        let refused = RefusedEdit::all(&self.core.context.rows, id);
         self.core.context.rows.check()?;
         let is_refused = refused.iter().any(|refused| refused.edits.contains(edit));
         is_refused.then_some(EditState::Refused).ok_or(Error::UnknownEdit)
@@ -197,27 +191,27 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.
     /// In place of one that is too large they get an empty state, so that they do not go on showing the last.
-    pub fn set_presence(&mut self, group: GroupId, state: Vec<u8>) -> Result<(), Error> {
+    pub fn set_presence(&mut self, id: BoardId, state: Vec<u8>) -> Result<(), Error> {
         let verdict = check_size("a presence state", &state, MAX_PRESENCE_STATE_BYTES);
-        self.leave_backstage(group);
-        if let Some(board) = self.boards.get_mut(&group) {
+        self.leave_backstage(id);
+        if let Some(board) = self.boards.get_mut(&id) {
             board.set_presence(if verdict.is_ok() { state } else { Vec::new() }, self.core.context.now());
-            self.core.context.agenda.touch(Topic::Board(group));
+            self.core.context.agenda.touch(Topic::Board(id));
         }
         verdict
     }
 
     /// Stores and uploads an attachment. The app puts the id in the document.
-    pub fn add_attachment(&mut self, group: GroupId, content: &[u8]) -> Result<BlobId, Error> {
-        self.check_writable(group).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
-        Ok(self.outbox.push_attachment(&mut self.core, group, &Bytes::copy_from_slice(content)))
+    pub fn add_attachment(&mut self, id: BoardId, content: &[u8]) -> Result<BlobId, Error> {
+        self.check_writable(id).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
+        Ok(self.outbox.push_attachment(&mut self.core, id, &Bytes::copy_from_slice(content)))
     }
 
     /// The attachment, if the device has it. If not, it is fetched and
     /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
-    pub fn attachment(&mut self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
-        let topic = Topic::Blob(group, blob);
-        if self.boards.get(&group).is_some_and(|board| board.has_released(blob)) {
+    pub fn attachment(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
+        let topic = Topic::Blob(id, blob);
+        if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) {
             self.downloads.remove(&topic);
             return Err(Error::NoSuchAttachment);
         }
@@ -225,7 +219,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let left_out = self.core.context.rows.left_out();
             let availability = blob::request(&mut self.core.context, topic);
             let rows = &self.core.context.rows;
-            if rows.left_out() > left_out && self.outbox.is_uploading(group, blob) {
+            if rows.left_out() > left_out && self.outbox.is_uploading(id, blob) {
                 rows.report_damage();
             }
             rows.check()?;
@@ -246,20 +240,20 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
     /// after the next snapshot.
-    pub fn remove_attachment(&mut self, group: GroupId, blob: BlobId) -> Result<EditId, Error> {
-        self.check_writable(group)?;
-        blob::delete(&mut self.core.context.rows, Topic::Blob(group, blob));
-        let edits = self.outbox.push_release(&mut self.core, group, blob);
+    pub fn remove_attachment(&mut self, id: BoardId, blob: BlobId) -> Result<EditId, Error> {
+        self.check_writable(id)?;
+        blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
+        let edits = self.outbox.push_release(&mut self.core, id, blob);
         self.boards
-            .get_mut(&group)
+            .get_mut(&id)
             .into_iter()
             .for_each(|board| board.note_own(&mut self.core, &edits, Bytes::new(), Some(blob), true));
         Ok(edits.first)
     }
 
-    pub(super) fn follow_live(&mut self, group: GroupId, board: Board<D>) {
-        self.boards.insert(group, board);
-        self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), true);
+    pub(super) fn follow_live(&mut self, id: BoardId, board: Board<D>) {
+        self.boards.insert(id, board);
+        self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), true);
         self.refocus();
     }
 
@@ -267,40 +261,40 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn refocus(&mut self) {
         let Core { context, membership, .. } = &mut self.core;
         let only = self.boards.keys().next().filter(|_| self.boards.len() == 1);
-        let mut seats = |group| membership.count_devices(context, group, SMALL_GROUP_DEVICES + 1);
-        let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
-        context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
+        let mut seats = |id: &BoardId| membership.count_devices(context, id.group, SMALL_GROUP_DEVICES + 1);
+        let small = only.filter(|id| (1..=SMALL_GROUP_DEVICES).contains(&seats(id)));
+        context.link.focus_on(small.map(|id| id.shard()), context.clock.now, &mut context.rng);
     }
 
-    fn take_edit(&mut self, group: GroupId, update: Bytes, is_shown: bool) -> EditId {
-        let (edits, blob) = self.outbox.push_edit(&mut self.core, group, update.clone());
-        match self.boards.get_mut(&group) {
+    fn take_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
+        let (edits, blob) = self.outbox.push_edit(&mut self.core, id, update.clone());
+        match self.boards.get_mut(&id) {
             Some(board) => board.note_own(&mut self.core, &edits, update, blob, is_shown),
-            None => self.hold_back_unchecked(group, edits.first),
+            None => self.hold_back_unchecked(id, edits.first),
         }
         edits.first
     }
 
-    fn check_edit(&self, group: GroupId, update: &[u8]) -> Result<(), Error> {
-        if !self.takes_edits(group) {
-            self.check_writable(group)?;
+    fn check_edit(&self, id: BoardId, update: &[u8]) -> Result<(), Error> {
+        if !self.takes_edits(id) {
+            self.check_writable(id)?;
         }
         check_size("an edit", update, MAX_BLOB_BYTES)?;
-        if !self.outbox.light.contains(&group) {
+        if !self.outbox.light.contains(&id) {
             let closed = BoardState::default();
-            let state = self.board_state(group).unwrap_or(&closed);
+            let state = self.board_state(id).unwrap_or(&closed);
             state.check(update).and_then(|()| state.check_ids(update))?;
         }
         Ok(())
     }
 
     /// An edit of a closed board may build on any record that is kept for it.
-    fn hold_back_unchecked(&mut self, group: GroupId, edit: EditId) {
-        if !self.outbox.light.contains(&group)
-            && self.outbox.held_back(group).is_none()
-            && !Board::<D>::stored_kept(&self.core.context.rows, group, &Vec::new()).is_empty()
+    fn hold_back_unchecked(&mut self, id: BoardId, edit: EditId) {
+        if !self.outbox.light.contains(&id)
+            && self.outbox.held_back(id).is_none()
+            && !Board::<D>::stored_kept(&self.core.context.rows, id, &Vec::new()).is_empty()
         {
-            self.outbox.hold_back(&mut self.core.context, group, Some(edit));
+            self.outbox.hold_back(&mut self.core.context, id, Some(edit));
         }
     }
 }

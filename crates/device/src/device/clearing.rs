@@ -16,9 +16,10 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The user must have left it or been removed, or it must have been deleted.
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
         self.core.membership.clear_group(&mut self.core.context, group)?;
-        self.close_board(group);
-        self.refuse_if_uninvited(group);
-        self.outbox.forget_refused(group);
+        let board = group.first_board();
+        self.close_board(board);
+        self.refuse_if_uninvited(board);
+        self.outbox.forget_refused(board);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
         let spared = [Table::Outbox as u8, Table::Proof as u8];

@@ -1,6 +1,6 @@
 //! Taking in a whole Yjs document that was made elsewhere.
 
-use tessellate_wire::GroupId;
+use tessellate_wire::BoardId;
 
 use super::Device;
 use crate::blob::MAX_BLOB_BYTES;
@@ -28,45 +28,45 @@ pub fn check_import(update: &[u8]) -> Result<(), Error> {
 impl<S: Store, D: Document> Device<S, D> {
     /// Makes an open board keep, on every device, whatever is deleted from now on. `None` if it does already, or is
     /// not synced. Then the edit follows once it is, and what other members have deleted until then is not kept.
-    pub fn keep_history(&mut self, group: GroupId) -> Result<Option<EditId>, Error> {
-        self.keep_history_of(group, &[])
+    pub fn keep_history(&mut self, id: BoardId) -> Result<Option<EditId>, Error> {
+        self.keep_history_of(id, &[])
     }
 
     /// Whether the board must be open and synced once more, for its history to begin.
-    pub fn awaits_history(&self, group: GroupId) -> bool {
-        !self.core.context.rows.keys(&Table::HistoryWish.of_group(group)).is_empty()
+    pub fn awaits_history(&self, id: BoardId) -> bool {
+        !self.core.context.rows.keys(&Table::HistoryWish.of_board(id)).is_empty()
     }
 
-    fn keep_history_of(&mut self, group: GroupId, import: &[u8]) -> Result<Option<EditId>, Error> {
-        if !self.takes_edits(group) {
-            self.check_writable(group)?;
+    fn keep_history_of(&mut self, id: BoardId, import: &[u8]) -> Result<Option<EditId>, Error> {
+        if !self.takes_edits(id) {
+            self.check_writable(id)?;
         }
-        self.leave_backstage(group);
-        let edit = self.boards.get_mut(&group).and_then(|board| board.keep_history(&mut self.core, import));
-        edit.map(|edit| self.apply_edit(group, edit)).transpose()
+        self.leave_backstage(id);
+        let edit = self.boards.get_mut(&id).and_then(|board| board.keep_history(&mut self.core, import));
+        edit.map(|edit| self.apply_edit(id, edit)).transpose()
     }
 
     /// Makes an edit of whatever an open board lacks of `update`. `None` if it lacks nothing.
     /// A refused import changes nothing, so `keeps_history` takes effect only after the checks.
     pub fn import(
         &mut self,
-        group: GroupId,
+        id: BoardId,
         update: &[u8],
         keeps_history: bool,
     ) -> Result<Option<EditId>, Error> {
-        self.check_writable(group)?;
+        self.check_writable(id)?;
         check_import(update)?;
         let (state, update) =
-            (self.board_state(group).ok_or(Error::NotMember)?, outline::without_history_mark(update)?);
+            (self.board_state(id).ok_or(Error::NotMember)?, outline::without_history_mark(update)?);
         state.check(update).and_then(|()| state.check_ids(update))?;
         if !state.supports(update)? {
             let reason = "it builds on edits that neither it nor the board has; export the whole document";
             return Err(BadUpdate::from(reason).into());
         }
-        let history = if keeps_history { self.keep_history_of(group, update)? } else { None };
-        let news = self.board_state(group).ok_or(Error::NotMember)?.news_in(update)?;
-        let edit = news.map(|news| self.apply_edit(group, news)).transpose()?;
-        self.review_refused(group);
+        let history = if keeps_history { self.keep_history_of(id, update)? } else { None };
+        let news = self.board_state(id).ok_or(Error::NotMember)?.news_in(update)?;
+        let edit = news.map(|news| self.apply_edit(id, news)).transpose()?;
+        self.review_refused(id);
         Ok(edit.or(history))
     }
 }

@@ -161,7 +161,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_heads(topic, epoch, heads, trimmed, snapshots);
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
-            ToDevice::Short(Short::Start { group, .. }) if !self.boards.contains_key(&group) => {}
+            ToDevice::Short(Short::Start { board, .. }) if !self.boards.contains_key(&board) => {}
             ToDevice::Short(short) => {
                 let message = self.shorthand.expand(short, |digest| self.outbox.sent_record(digest));
                 message.into_iter().for_each(|message| self.handle_message(message));
@@ -186,12 +186,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_attachment_witness(&witness);
                 self.scarce_blobs.handle_witness(&mut self.core.context, &witness);
                 let (core, topic) = (&mut self.core, witness.statement.topic);
-                let is_open = topic.group().is_some_and(|group| self.boards.contains_key(&group));
+                let is_open = topic.board().is_some_and(|id| self.boards.contains_key(&id));
                 self.outbox.handle_witness(core, &witness, false);
                 self.closed_boards.handle_witness(core, &witness, is_open);
                 core.membership.handle_witness(&mut core.context, &witness);
-                if let Topic::Board(group) = topic
-                    && let Some(board) = self.boards.get_mut(&group)
+                if let Topic::Board(id) = topic
+                    && let Some(board) = self.boards.get_mut(&id)
                 {
                     board.handle_witness(core, witness);
                 } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
@@ -202,18 +202,18 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.agenda.touch(topic);
             }
             ToDevice::FewWitnesses { topic, nonce } => {
-                let board = topic.group().and_then(|group| self.boards.get_mut(&group));
+                let board = topic.board().and_then(|id| self.boards.get_mut(&id));
                 board.into_iter().for_each(|board| board.handle_few_witnesses(nonce));
                 self.downloads.get_mut(&topic).into_iter().for_each(|blob| blob.handle_few_witnesses(nonce));
                 core.context.agenda.touch(topic);
             }
-            ToDevice::Presence { group, records } => {
+            ToDevice::Presence { board, records } => {
                 self.boards
-                    .get_mut(&group)
+                    .get_mut(&board)
                     .into_iter()
                     .for_each(|board| board.handle_presence(core, &records));
             }
-            ToDevice::SnapshotWanted { group, confirm } => self.handle_snapshot_wanted(group, confirm),
+            ToDevice::SnapshotWanted { board, confirm } => self.handle_snapshot_wanted(board, confirm),
             ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),
             ToDevice::Invitations(groups) => {
                 groups
@@ -233,8 +233,8 @@ impl<S: Store, D: Document> Device<S, D> {
                     core.context.calendar.hear(unix_s, Some(group.shard()), core.context.clock.now);
                 }
                 core.membership.handle_reply(&mut core.context, group, reply);
-                core.context.agenda.touch(Topic::Board(group));
-                self.rebuild_if_tainted(group);
+                core.context.agenda.touch(Topic::of_group(group));
+                self.rebuild_if_tainted(group.first_board());
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
             ToDevice::Challenge { .. }
@@ -260,31 +260,31 @@ impl<S: Store, D: Document> Device<S, D> {
         let core = &mut self.core;
         self.subscriptions.handle_heads(topic);
         core.context.agenda.touch(topic);
-        let Topic::Board(group) = topic else {
+        let Topic::Board(id) = topic else {
             return self
                 .mailboxes
                 .get_mut(&topic)
                 .into_iter()
                 .for_each(|mailbox| _ = mailbox.feed.handle_heads(heads.clone(), &trimmed));
         };
-        core.membership.handle_relay_epoch(&mut core.context, group, epoch);
+        core.membership.handle_relay_epoch(&mut core.context, id.group, epoch);
         self.outbox.touch_uploads(&mut core.context);
         self.outbox.note_held(topic, heads.clone());
-        if let Some(board) = self.boards.get_mut(&group) {
+        if let Some(board) = self.boards.get_mut(&id) {
             board.handle_heads(&mut self.outbox, heads, trimmed, snapshots);
             // Only a member is answered, so this says as much as an invitation that the relay may be hiding.
-            if epoch.is_some() && core.membership.group(group).is_none() {
-                core.membership.handle_invitation(&mut core.context, group);
+            if epoch.is_some() && core.membership.group(id.group).is_none() {
+                core.membership.handle_invitation(&mut core.context, id.group);
             }
         } else {
-            self.closed_boards.handle_heads(&mut core.context, group, &heads);
+            self.closed_boards.handle_heads(&mut core.context, id, &heads);
         }
-        self.check_attachments(group);
+        self.check_attachments(id);
     }
 
     fn handle_run(&mut self, topic: Topic, run: Run) {
-        if let Topic::Board(group) = topic
-            && let Some(board) = self.boards.get_mut(&group)
+        if let Topic::Board(id) = topic
+            && let Some(board) = self.boards.get_mut(&id)
         {
             return board.handle_run(&mut self.core, &mut self.outbox, run);
         }
@@ -307,16 +307,16 @@ impl<S: Store, D: Document> Device<S, D> {
         let core = &mut self.core;
         core.context.agenda.touch(topic);
         match topic {
-            Topic::Board(group) => self
+            Topic::Board(id) => self
                 .boards
-                .get_mut(&group)
+                .get_mut(&id)
                 .into_iter()
                 .for_each(|board| board.handle_page(core, &mut self.outbox, runs)),
-            Topic::Blob(group, _) => {
+            Topic::Blob(id, _) => {
                 self.downloads
                     .get_mut(&topic)
                     .into_iter()
-                    .for_each(|download| download.handle_page(core, group, runs));
+                    .for_each(|download| download.handle_page(core, id, runs));
             }
             _ => {
                 self.mailboxes
@@ -331,8 +331,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn handle_changed(&mut self, topic: Topic) {
         let context = &mut self.core.context;
         match topic {
-            Topic::Board(group) if !self.boards.contains_key(&group) => {
-                self.closed_boards.handle_changed(context, group)
+            Topic::Board(id) if !self.boards.contains_key(&id) => {
+                self.closed_boards.handle_changed(context, id)
             }
             // The device read too slowly, and catches up from the logs.
             _ => self.subscriptions.renew(context, topic),
@@ -343,12 +343,12 @@ impl<S: Store, D: Document> Device<S, D> {
         let core = &mut self.core;
         core.context.agenda.touch(topic);
         let board = match topic {
-            Topic::Board(group) => self.boards.get_mut(&group),
+            Topic::Board(id) => self.boards.get_mut(&id),
             _ => None,
         };
         if matches!((operation, &refusal), (Operation::Epoch | Operation::Subscribe, Refusal::Quota(_))) {
-            let throttled = |group| Event::Throttled { group, refusal: refusal.clone() };
-            core.context.events.extend(topic.group().map(throttled));
+            let throttled = |board| Event::Throttled { board, refusal: refusal.clone() };
+            core.context.events.extend(topic.board().map(throttled));
         }
         match (operation, board) {
             (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),
@@ -364,11 +364,11 @@ impl<S: Store, D: Document> Device<S, D> {
             (Operation::Fetch, _) if refusal == Refusal::DiskFull => core.context.report(Trouble::Full),
             (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
             (Operation::Fetch, None) => {
-                if let (Refusal::Gone, Topic::Blob(group, blob)) = (&refusal, topic)
-                    && is_only_being_checked(&core.context, group, blob)
+                if let (Refusal::Gone, Topic::Blob(id, blob)) = (&refusal, topic)
+                    && is_only_being_checked(&core.context, id, blob)
                 {
                     // Another snapshot has overtaken it. A relay that says so falsely could as well not have asked.
-                    self.boards.get_mut(&group).into_iter().for_each(|board| board.drop_audit_of(blob));
+                    self.boards.get_mut(&id).into_iter().for_each(|board| board.drop_audit_of(blob));
                     core.context.errands.push_back(Errand::Discard(topic));
                 } else if let Some(download) = self.downloads.get_mut(&topic) {
                     download.handle_refused(&mut core.context, &refusal);
@@ -390,11 +390,11 @@ impl<S: Store, D: Document> Device<S, D> {
             (Operation::Epoch | Operation::Lookup, ..) | (Operation::Subscribe, Topic::Board(_), _) => {
                 core.membership.handle_refused(&mut core.context, topic, operation, refusal);
             }
-            (_, Topic::Board(group), &Refusal::NotMember { epoch }) => {
-                core.membership.handle_relay_epoch(&mut core.context, group, epoch);
+            (_, Topic::Board(id), &Refusal::NotMember { epoch }) => {
+                core.membership.handle_relay_epoch(&mut core.context, id.group, epoch);
             }
-            (_, Topic::Board(group), &Refusal::ReadOnly { epoch }) => {
-                core.membership.handle_relay_epoch(&mut core.context, group, Some(epoch));
+            (_, Topic::Board(id), &Refusal::ReadOnly { epoch }) => {
+                core.membership.handle_relay_epoch(&mut core.context, id.group, Some(epoch));
             }
             _ => {}
         }

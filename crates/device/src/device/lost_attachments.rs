@@ -9,7 +9,7 @@ use rand::RngExt;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{BoardId, RelayId, RelaySet, Time, Topic};
 
 use super::Device;
 use crate::agenda::doubled;
@@ -33,8 +33,8 @@ pub(super) struct Checks {
 
 impl Checks {
     /// They count as unsaved, so that whoever waits for the group's attachments stays until they are back.
-    pub fn count_doubted(&self, group: GroupId) -> usize {
-        self.doubted.iter().filter(|topic| topic.group() == Some(group)).count()
+    pub fn count_doubted(&self, id: BoardId) -> usize {
+        self.doubted.iter().filter(|topic| topic.board() == Some(id)).count()
     }
 }
 
@@ -47,19 +47,19 @@ struct Check {
 }
 
 impl<S: Store, D: Document> Device<S, D> {
-    pub(super) fn check_attachments(&mut self, group: GroupId) {
-        if self.core.standing(group) == Standing::Writer {
-            let doubted = self.core.doubted_attachments(group);
-            let last = self.boards.get(&group).and_then(|_| self.core.last_uploaded_attachment(group));
+    pub(super) fn check_attachments(&mut self, id: BoardId) {
+        if self.core.standing(id.group) == Standing::Writer {
+            let doubted = self.core.doubted_attachments(id);
+            let last = self.boards.get(&id).and_then(|_| self.core.last_uploaded_attachment(id));
             self.checks.queued.extend(doubted.iter().copied().chain(last));
             self.checks.doubted.extend(doubted);
             self.start_checks();
         }
     }
 
-    pub(super) fn doubt_attachments(&mut self, group: GroupId) {
-        self.core.doubt_attachments(group);
-        self.check_attachments(group);
+    pub(super) fn doubt_attachments(&mut self, id: BoardId) {
+        self.core.doubt_attachments(id);
+        self.check_attachments(id);
     }
 
     pub(super) fn handle_attachment_witness(&mut self, witness: &Witness) {
@@ -85,10 +85,10 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn advance_check(&mut self, topic: Topic) {
-        let (Topic::Blob(group, blob), Some(check)) = (topic, self.checks.running.get_mut(&topic)) else {
+        let (Topic::Blob(id, blob), Some(check)) = (topic, self.checks.running.get_mut(&topic)) else {
             return;
         };
-        let is_removed = self.boards.get(&group).is_some_and(|board| board.has_released(blob));
+        let is_removed = self.boards.get(&id).is_some_and(|board| board.has_released(blob));
         let context = &mut self.core.context;
         let name = blob::name_of(&context.rows, topic).filter(|_| !check.is_held && !is_removed);
         let has_all_answers = context.reachable().iter().all(|relay| check.lacking.contains(relay));
@@ -104,7 +104,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 let was_doubted = self.core.set_doubted(topic, false);
                 self.outbox.push_attachment_again(&mut self.core, topic, name, &content.into());
                 if !was_doubted {
-                    self.doubt_attachments(group);
+                    self.doubt_attachments(id);
                 }
             }
             Some(_) if !context.is_due(topic, check.ask_at) => return,

@@ -22,7 +22,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{
-    Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
+    BoardId, Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
 };
 
 use crate::blob::Download;
@@ -55,7 +55,7 @@ pub struct Device<S, D> {
     core: Core<S>,
     outbox: Outbox,
     subscriptions: Subscriptions,
-    boards: Map<GroupId, Board<D>>,
+    boards: Map<BoardId, Board<D>>,
     closed_boards: ClosedBoards,
     shorthand: tessellate_wire::shorthand::Reader,
     /// The user's `Keys` and `Inbox` topics.

@@ -4,7 +4,7 @@
 //! After that only the part that the board lacks is kept, and only while refused edits may build on it.
 
 use bytes::Bytes;
-use tessellate_wire::{GroupId, Set, StreamId, Topic};
+use tessellate_wire::{BoardId, Set, StreamId, Topic};
 
 use super::Device;
 use crate::context::Standing;
@@ -15,83 +15,83 @@ use crate::{Connectivity, Document, EditId, Edits, Error, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
     /// An open board as one update, with the own edits that were refused and all that they build on.
-    pub fn export(&self, group: GroupId) -> Result<Option<Vec<u8>>, Error> {
-        let updates = self.refused_with_base(group);
+    pub fn export(&self, id: BoardId) -> Result<Option<Vec<u8>>, Error> {
+        let updates = self.refused_with_base(id);
         self.core.context.rows.check()?;
-        Ok(self.board_state(group).map(|state| state.encode_with(&slices(&updates))))
+        Ok(self.board_state(id).map(|state| state.encode_with(&slices(&updates))))
     }
 
     /// The updates of own edits that were refused. Edits that shared a record share an update.
-    pub fn refused_edits(&self, group: GroupId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
-        let refused = RefusedEdit::all(&self.core.context.rows, group).into_iter();
+    pub fn refused_edits(&self, id: BoardId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
+        let refused = RefusedEdit::all(&self.core.context.rows, id).into_iter();
         self.core.context.rows.check()?;
         let refused = refused.filter(|refused| !refused.update.is_empty());
         Ok(refused.map(|refused| (refused.edits.first, refused.update.into())).collect())
     }
 
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
-    pub fn keep_refused(&mut self, group: GroupId, update: Vec<u8>) {
+    pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let refused = RefusedEdit { edits: Edits { first, count: 0 }, update: update.into(), release: None };
-        self.outbox.set_edit_aside(&mut self.core.context.rows, group, &refused);
+        self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }
 
     /// Erases the board's refused edits and attachments, which are then no longer reported.
-    pub fn discard_refused(&mut self, group: GroupId) {
-        self.refuse_if_uninvited(group);
+    pub fn discard_refused(&mut self, id: BoardId) {
+        self.refuse_if_uninvited(id);
         let rows = &mut self.core.context.rows;
-        self.outbox.drop_refused_edits(rows, group);
-        self.outbox.drop_refused_attachments(rows, group);
+        self.outbox.drop_refused_edits(rows, id);
+        self.outbox.drop_refused_attachments(rows, id);
         rows.ticket();
-        self.review_refused(group);
+        self.review_refused(id);
     }
 
     /// Stops reporting an open board's refused edits if it has them all by now, as after the app has made them again.
     /// It takes a pass over the board, so the device does it by itself only after a sync or an import.
-    pub fn review_refused(&mut self, group: GroupId) {
-        let former = self.former_copy(group);
-        let Some(board) = self.boards.get(&group).filter(|board| !board.needs_rebuilding(&self.core)) else {
+    pub fn review_refused(&mut self, id: BoardId) {
+        let former = self.former_copy(id);
+        let Some(board) = self.boards.get(&id).filter(|board| !board.needs_rebuilding(&self.core)) else {
             return;
         };
-        let standing = self.core.standing(group);
+        let standing = self.core.standing(id.group);
         let is_writer = matches!(standing, Standing::Writer | Standing::Creator);
         let is_read = board.is_synced() && (is_writer || standing == Standing::Reader);
         // A writer makes whatever its board holds count for everyone.
         let Some(state) = board.state().filter(|_| is_read || is_writer) else { return };
         let rows = &mut self.core.context.rows;
-        if self.outbox.refused_edits(group) > 0 {
-            let refused = RefusedEdit::all(rows, group);
+        if self.outbox.refused_edits(id) > 0 {
+            let refused = RefusedEdit::all(rows, id);
             let updates: Vec<Bytes> = refused.iter().map(|refused| refused.update.clone()).collect();
             // Together, so that a value which is past a limit is left out if it has been deleted.
             if state.has_all_but_deleted_content(&slices(&updates))
                 && refused.iter().filter_map(|refused| refused.release).all(|blob| board.has_released(blob))
             {
-                self.outbox.drop_refused_edits(rows, group);
+                self.outbox.drop_refused_edits(rows, id);
             }
         }
         if let Some(former) = former.filter(|_| is_read) {
-            match (self.outbox.refused_edits(group) > 0).then(|| state.news_in(&former)) {
-                Some(Ok(Some(base))) => rows.put_bytes(Table::Former.of_group(group), base),
+            match (self.outbox.refused_edits(id) > 0).then(|| state.news_in(&former)) {
+                Some(Ok(Some(base))) => rows.put_bytes(Table::Former.of_board(id), base),
                 Some(Err(_)) => {}
-                Some(Ok(None)) | None => rows.delete(Table::Former.of_group(group)),
+                Some(Ok(None)) | None => rows.delete(Table::Former.of_board(id)),
             }
         }
     }
 
-    pub fn groups_with_refused_work(&self) -> impl Iterator<Item = GroupId> {
-        let is_stuck = |group: &GroupId| {
-            let status = self.board_status(*group);
+    pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {
+        let is_stuck = |id: &BoardId| {
+            let status = self.board_status(*id);
             status.refused + status.refused_attachments > 0
         };
-        let stuck = self.outbox.groups().filter(|group| self.is_uninvited(*group)).filter(is_stuck);
-        self.outbox.groups_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
+        let stuck = self.outbox.boards().filter(|id| self.is_uninvited(*id)).filter(is_stuck);
+        self.outbox.boards_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
     }
 
     /// Whether erasing the device would lose an edit, an attachment or a change.
     pub fn has_unsaved_work(&self) -> bool {
-        let mut boards = self.outbox.groups().map(|group| self.board_status(group));
-        self.groups_with_refused_work().next().is_some()
+        let mut boards = self.outbox.boards().map(|id| self.board_status(id));
+        self.boards_with_refused_work().next().is_some()
             || boards.any(|status| status.unsaved + status.unsaved_attachments + status.refused > 0)
             || self.core.membership.changes().any(|change| change.outcome.is_none())
     }
@@ -99,11 +99,11 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether the device has looked for an invitation to a group that it has yet to join, and found none. Or relays
     /// will not let it join or make one, since they have turned down its link code or recovery key.
     /// Its edits then count as refused, though they still go out if it gets in after all.
-    pub fn is_uninvited(&self, group: GroupId) -> bool {
+    pub fn is_uninvited(&self, id: BoardId) -> bool {
         let membership = &self.core.membership;
-        match membership.group(group).map(|info| info.status) {
+        match membership.group(id.group).map(|info| info.status) {
             None | Some(Status::Joining)
-                if membership.is_in_step(group) && membership.is_account_settled() =>
+                if membership.is_in_step(id.group) && membership.is_account_settled() =>
             {
                 true
             }
@@ -112,46 +112,46 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn refuse_if_uninvited(&mut self, group: GroupId) {
-        if self.is_uninvited(group) {
-            let topics: Vec<Topic> = self.outbox.topics_of(group).collect();
-            topics.into_iter().for_each(|topic| self.outbox.give_up_writing(&mut self.core, topic, group));
+    pub(super) fn refuse_if_uninvited(&mut self, id: BoardId) {
+        if self.is_uninvited(id) {
+            let topics: Vec<Topic> = self.outbox.topics_of(id).collect();
+            topics.into_iter().for_each(|topic| self.outbox.give_up_writing(&mut self.core, topic, id));
         }
     }
 
     /// Call it before the board is rebuilt.
-    pub(super) fn keep_former_copy(&mut self, group: GroupId) {
-        let earlier = self.former_copy(group);
-        if let Some(state) = self.boards.get(&group).and_then(|board| board.state()) {
+    pub(super) fn keep_former_copy(&mut self, id: BoardId) {
+        let earlier = self.former_copy(id);
+        if let Some(state) = self.boards.get(&id).and_then(|board| board.state()) {
             let copy = state.encode_with(&slices(earlier.as_slice()));
-            self.core.context.rows.put_bytes(Table::Former.of_group(group), copy);
+            self.core.context.rows.put_bytes(Table::Former.of_board(id), copy);
         }
     }
 
     /// It builds on nothing, so it may show what it has until it can read the board again.
-    pub(super) fn is_offline_viewer(&self, group: GroupId) -> bool {
-        self.connectivity() == Connectivity::Offline && self.core.standing(group) == Standing::Reader
+    pub(super) fn is_offline_viewer(&self, id: BoardId) -> bool {
+        self.connectivity() == Connectivity::Offline && self.core.standing(id.group) == Standing::Reader
     }
 
     /// A device that cannot read the board goes back to the copy that it had. A viewer keeps what it has read so far.
-    pub(super) fn restore_former_copy(&mut self, group: GroupId) {
-        let is_blank = || self.board_state(group).is_some_and(|state| state.state_vector() == [0]);
-        if (self.core.standing(group) == Standing::Out || (self.is_offline_viewer(group) && is_blank()))
-            && let Some(former) = self.former_copy(group)
-            && let Some(board) = self.boards.get_mut(&group)
+    pub(super) fn restore_former_copy(&mut self, id: BoardId) {
+        let is_blank = || self.board_state(id).is_some_and(|state| state.state_vector() == [0]);
+        if (self.core.standing(id.group) == Standing::Out || (self.is_offline_viewer(id) && is_blank()))
+            && let Some(former) = self.former_copy(id)
+            && let Some(board) = self.boards.get_mut(&id)
             && board.restore(&mut self.core, former)
         {
-            self.core.context.rows.delete(Table::Former.of_group(group));
+            self.core.context.rows.delete(Table::Former.of_board(id));
         }
     }
 
-    fn former_copy(&self, group: GroupId) -> Option<Bytes> {
-        self.core.context.rows.get_bytes(&Table::Former.of_group(group))
+    fn former_copy(&self, id: BoardId) -> Option<Bytes> {
+        self.core.context.rows.get_bytes(&Table::Former.of_board(id))
     }
 
-    fn refused_with_base(&self, group: GroupId) -> Vec<Bytes> {
-        let refused = RefusedEdit::all(&self.core.context.rows, group).into_iter();
-        self.former_copy(group).into_iter().chain(refused.map(|refused| refused.update)).collect()
+    fn refused_with_base(&self, id: BoardId) -> Vec<Bytes> {
+        let refused = RefusedEdit::all(&self.core.context.rows, id).into_iter();
+        self.former_copy(id).into_iter().chain(refused.map(|refused| refused.update)).collect()
     }
 }
 

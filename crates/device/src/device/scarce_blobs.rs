@@ -8,7 +8,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{BoardId, Map, RelayId, RelaySet, Time, Topic};
 
 use super::Device;
 use crate::agenda::doubled;
@@ -55,7 +55,7 @@ impl ScarceBlobs {
             question.answered.insert(witness.relay);
             if blob::has_sources(&context.rows, witness) {
                 question.holders.insert(witness.relay);
-                topic.group().into_iter().for_each(|group| context.agenda.touch(Topic::Board(group)));
+                topic.board().into_iter().for_each(|board| context.agenda.touch(Topic::Board(board)));
             }
         }
     }
@@ -63,14 +63,14 @@ impl ScarceBlobs {
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Whether own edits must wait.
-    pub(super) fn awaits_scarce_blob(&mut self, group: GroupId) -> bool {
-        if !self.outbox.has_entries(Topic::Board(group)) {
+    pub(super) fn awaits_scarce_blob(&mut self, board: BoardId) -> bool {
+        if !self.outbox.has_entries(Topic::Board(board)) {
             return false;
         }
         let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let mut is_awaited = false;
         for (topic, question) in
-            self.scarce_blobs.0.iter_mut().filter(|(topic, _)| topic.group() == Some(group))
+            self.scarce_blobs.0.iter_mut().filter(|(topic, _)| topic.board() == Some(board))
         {
             if self.outbox.has_entries(*topic) {
                 is_awaited |= self.outbox.awaits_upload(&self.core.context.link, *topic);
@@ -88,10 +88,10 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn advance_scarce_blob(&mut self, topic: Topic) {
-        let (Topic::Blob(group, _), Some(question)) = (topic, self.scarce_blobs.0.get_mut(&topic)) else {
+        let (Topic::Blob(board, _), Some(question)) = (topic, self.scarce_blobs.0.get_mut(&topic)) else {
             return;
         };
-        let is_writer = self.core.standing(group) == Standing::Writer;
+        let is_writer = self.core.standing(board.group) == Standing::Writer;
         let (context, is_uploading) = (&mut self.core.context, self.outbox.has_entries(topic));
         let name = blob::name_of(&context.rows, topic).filter(|_| question.holders.len() < MAJORITY);
         if is_uploading || context.relay().is_none() {
@@ -100,7 +100,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some((_, name)) = name else {
             blob::delete(&mut context.rows, topic);
             self.scarce_blobs.0.remove(&topic);
-            return context.agenda.touch(Topic::Board(group));
+            return context.agenda.touch(Topic::Board(board));
         };
         let is_denied = question.holders.is_empty()
             && context.link.storing_relays().iter().all(|it| question.answered.contains(it));
@@ -115,7 +115,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.rows.put(Table::Scarce.of_topic(topic), &());
             self.outbox.push_large_edit_again(&mut self.core, topic, name, &content.into());
             self.core.context.agenda.touch(topic);
-        } else if self.core.epoch(group).is_some() && self.core.context.is_due(topic, question.ask_at) {
+        } else if self.core.epoch(board.group).is_some() && self.core.context.is_due(topic, question.ask_at) {
             let context = &mut self.core.context;
             let relays =
                 RelayId::ALL.into_iter().filter(|relay| !question.holders.contains(*relay)).collect();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{Clock, GroupId, Time, Topic};
+use tessellate_wire::{BoardId, Clock, Time, Topic};
 
 use super::Device;
 use crate::blob::{self, Download, Progress};
@@ -154,7 +154,7 @@ impl<S: Store, D: Document> Device<S, D> {
         use membership::Event::{Epoch, Joined, Removed};
         let core = &mut self.core;
         if let Joined { group } | Epoch { group, .. } | Removed { group, .. } = event {
-            let topic = Topic::Board(group);
+            let (topic, id) = (Topic::of_group(group), group.first_board());
             core.context.agenda.touch(topic);
             self.outbox.touch_uploads(&mut core.context);
             if matches!(event, Joined { .. }) && !self.subscriptions.knows_epoch(topic) {
@@ -165,16 +165,16 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.absent_blobs.retain(|blob, _| blob.group() != Some(group));
             }
             if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
-                self.outbox.end_stream(group);
+                self.outbox.end_stream(id);
             }
             if matches!(event, Joined { .. } | Epoch { revokes: true, .. }) {
-                self.boards.get_mut(&group).into_iter().for_each(|board| board.handle_revocation(core));
-                self.outbox.reseal_unsent(&mut core.context, group);
+                self.boards.get_mut(&id).into_iter().for_each(|board| board.handle_revocation(core));
+                self.outbox.reseal_unsent(&mut core.context, id);
             }
         }
         if let membership::Event::Outcome { group: Some(group), .. } = event {
             // A founder's edits have waited for its change, which may have ended with no epoch.
-            core.context.agenda.touch(Topic::Board(group));
+            core.context.agenda.touch(Topic::of_group(group));
             self.outbox.touch_uploads(&mut core.context);
         }
         let may_refocus =
@@ -201,8 +201,8 @@ impl<S: Store, D: Document> Device<S, D> {
                     .for_each(|mailbox| mailbox.witnesses.ask_everyone());
                 context.agenda.touch(topic);
             }
-            Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),
-            Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::Board(group), false),
+            Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::of_group(group), true),
+            Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::of_group(group), false),
             // It may have arrived since it was asked for.
             Errand::Download(topic) if blob::is_stored(&context.rows, topic) => {}
             Errand::Download(topic) => {
@@ -213,11 +213,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 blob::delete(&mut context.rows, topic);
             }
             Errand::Trace(topic) => self.scarce_blobs.add(context, topic),
-            Errand::Doubt(group) => self.doubt_attachments(group),
+            Errand::Doubt(id) => self.doubt_attachments(id),
             Errand::Sent(group) => self.core.membership.sync(context, group),
-            Errand::Taint(group) => {
-                context.agenda.touch(Topic::Board(group));
-                self.boards.get_mut(&group).into_iter().for_each(Board::taint);
+            Errand::Taint(id) => {
+                context.agenda.touch(Topic::Board(id));
+                self.boards.get_mut(&id).into_iter().for_each(Board::taint);
             }
         }
     }
@@ -225,22 +225,22 @@ impl<S: Store, D: Document> Device<S, D> {
     fn attend_to(&mut self, topic: Topic) {
         let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false };
         match topic {
-            Topic::Board(group) => {
-                self.attend_to_board(group);
-                permit = self.permit(group);
+            Topic::Board(id) => {
+                self.attend_to_board(id);
+                permit = self.permit(id);
             }
-            Topic::Blob(group, blob) => {
+            Topic::Blob(id, blob) => {
                 self.advance_check(topic);
-                permit.may_seal = self.subscriptions.knows_epoch(Topic::Board(group));
+                permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
                 let download = self.downloads.get_mut(&topic);
-                let progress = download.map(|download| download.advance(&mut self.core, group));
+                let progress = download.map(|download| download.advance(&mut self.core, id));
                 let context = &mut self.core.context;
                 if progress.is_some_and(|progress| progress != Progress::Fetching) {
-                    context.agenda.touch(Topic::Board(group));
+                    context.agenda.touch(Topic::Board(id));
                     let is_attachment =
                         self.downloads.remove(&topic).is_some_and(|download| download.is_attachment);
                     if is_attachment && progress == Some(Progress::Stored) {
-                        context.emit(Event::AttachmentReady { group, blob });
+                        context.emit(Event::AttachmentReady { board: id, blob });
                         self.core.note_attachment_downloaded(topic);
                     }
                 }
@@ -252,49 +252,49 @@ impl<S: Store, D: Document> Device<S, D> {
         self.subscriptions.advance(&mut self.core.context, topic);
         self.outbox.advance(&mut self.core, topic, permit);
         self.advance_scarce_blob(topic);
-        if let Topic::Board(group) = topic
-            && let Some(board) = self.boards.get_mut(&group)
+        if let Topic::Board(id) = topic
+            && let Some(board) = self.boards.get_mut(&id)
         {
             board.send_presence(&mut self.core, &self.outbox);
         }
     }
 
-    fn attend_to_board(&mut self, group: GroupId) {
-        let Some(board) = self.boards.get_mut(&group) else { return self.open_if_held_back(group) };
+    fn attend_to_board(&mut self, id: BoardId) {
+        let Some(board) = self.boards.get_mut(&id) else { return self.open_if_held_back(id) };
         let was_synced = board.is_synced();
         if board.advance(&mut self.core, &mut self.outbox) {
-            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
         if board.is_synced() && !was_synced {
-            self.review_refused(group);
+            self.review_refused(id);
         }
-        self.rebuild_if_tainted(group);
-        self.advance_backstage(group);
+        self.rebuild_if_tainted(id);
+        self.advance_backstage(id);
     }
 
     /// Must follow anything that taints a board or lets the device write again, before the app can edit:
     /// an edit that built on what is about to be shed could never be merged.
-    pub(super) fn rebuild_if_tainted(&mut self, group: GroupId) {
-        if !self.boards.get(&group).is_some_and(|board| board.needs_rebuilding(&self.core))
-            || self.is_offline_viewer(group)
+    pub(super) fn rebuild_if_tainted(&mut self, id: BoardId) {
+        if !self.boards.get(&id).is_some_and(|board| board.needs_rebuilding(&self.core))
+            || self.is_offline_viewer(id)
         {
-            return self.restore_former_copy(group);
+            return self.restore_former_copy(id);
         }
-        self.keep_former_copy(group);
-        if let Some(board) = self.boards.remove(&group) {
-            self.boards.insert(group, board.rebuild(&mut self.core, &self.outbox));
-            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+        self.keep_former_copy(id);
+        if let Some(board) = self.boards.remove(&id) {
+            self.boards.insert(id, board.rebuild(&mut self.core, &self.outbox));
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
     }
 
-    fn permit(&mut self, group: GroupId) -> Permit {
-        let topic = Topic::Board(group);
-        let knows_epoch = self.subscriptions.knows_epoch(topic);
-        let awaits_blob = knows_epoch && self.awaits_scarce_blob(group);
+    fn permit(&mut self, id: BoardId) -> Permit {
+        let topic = Topic::Board(id);
+        let knows_epoch = self.subscriptions.knows_epoch(Topic::of_group(id.group));
+        let awaits_blob = knows_epoch && self.awaits_scarce_blob(id);
         // With a single relay edits are not saved anyway, and must still be seen.
         let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let is_ready = knows_epoch && !(awaits_blob && can_save);
-        let missing = match self.boards.get(&group) {
+        let missing = match self.boards.get(&id) {
             _ if !is_ready => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
             Some(board) => board.missing_at_relay().map(|mut missing| {
@@ -305,11 +305,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 missing
             }),
             None if self.outbox.has_entries(topic) => {
-                Some(Board::<D>::stored_kept(&self.core.context.rows, group, &self.outbox.held(topic)))
+                Some(Board::<D>::stored_kept(&self.core.context.rows, id, &self.outbox.held(topic)))
             }
             None => None,
         };
-        let is_writer = self.core.standing(group) == Standing::Writer;
+        let is_writer = self.core.standing(id.group) == Standing::Writer;
         Permit {
             may_seal: missing.is_some(),
             missing: missing.filter(|_| is_writer).unwrap_or_default(),

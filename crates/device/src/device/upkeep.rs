@@ -1,5 +1,6 @@
 //! Work that no call of the app's waits for, and that relays or other members need.
 
+use tessellate_wire::BoardId;
 use tessellate_wire::limits::SETTLED_RELAYS;
 
 use super::Device;
@@ -9,9 +10,9 @@ use crate::{Document, Store};
 impl<S: Store, D: Document> Device<S, D> {
     /// Whether a snapshot, a checkpoint or mail is under way, and relays are letting it go on.
     pub fn has_upkeep(&self) -> bool {
-        let is_snapshotting = |(group, board): (&_, &Board<D>)| {
-            (board.is_sending_or_checking_snapshot() || self.outbox.has_notice(*group))
-                && !self.outbox.is_refused_in(*group)
+        let is_snapshotting = |(id, board): (&BoardId, &Board<D>)| {
+            (board.is_sending_or_checking_snapshot() || self.outbox.has_notice(*id))
+                && !self.outbox.is_refused_in(id.group)
         };
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
             && (self.boards.iter().any(is_snapshotting)

@@ -6,7 +6,7 @@ use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Refusal, RelayId, Topic};
+use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Topic};
 
 use super::group::Group;
 use super::{Event, Host, Membership, Shared, Status};
@@ -133,7 +133,7 @@ impl Membership {
             self.shared.account.handing_back.give_up();
         }
         // Whatever else was refused is asked again when its answer is late.
-        if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) =
+        if let (Topic::Board(BoardId { group, .. }), Operation::Subscribe, Refusal::NotMember { epoch }) =
             (topic, operation, refusal)
         {
             self.handle_relay_epoch(host, group, epoch);
@@ -148,7 +148,7 @@ impl Membership {
     }
 
     pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
-        if let Topic::Board(group) = witness.statement.topic
+        if let Topic::Board(BoardId { group, .. }) = witness.statement.topic
             && self.groups.get(group).is_some_and(|group| group.has_asked_for(witness))
             && let Some(group) = self.groups.touch(group)
         {

@@ -4,7 +4,7 @@
 //! is called saved only after all its effect is. A copy of one that has got out earlier says nothing else.
 
 use bytes::Bytes;
-use tessellate_wire::{BlobId, GroupId, Topic};
+use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::making_room::{carrier_of, is_notice};
 use super::{Cargo, Outbox};
@@ -16,8 +16,8 @@ const RECORD_BYTES: usize = 160;
 
 impl Outbox {
     /// The updates of the edits that have no receipts, and of those behind them.
-    pub fn backlog(&self, group: GroupId) -> Vec<&[u8]> {
-        self.own_edits(group).filter(|(.., is_saved)| !is_saved).map(|(_, update, _)| &update[..]).collect()
+    pub fn backlog(&self, board: BoardId) -> Vec<&[u8]> {
+        self.own_edits(board).filter(|(.., is_saved)| !is_saved).map(|(_, update, _)| &update[..]).collect()
     }
 
     /// `update` must have the effect of the whole [backlog](Outbox::backlog), of which nothing may be held back.
@@ -25,10 +25,10 @@ impl Outbox {
     pub fn replace_backlog<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         update: Bytes,
     ) -> Option<(Edits, Option<BlobId>)> {
-        let topic = Topic::Board(group);
+        let topic = Topic::Board(board);
         let queue = self.queues.get_mut(&topic)?;
         let first = queue.entries.get(queue.saved)?.rows.start;
         let backlog: Vec<Cargo> =
@@ -37,13 +37,13 @@ impl Outbox {
         queue.remove(&mut core.context, &mut self.awaited, |entry| entry.rows.start >= first);
         queue.rewind();
         let stream = queue.stream.take();
-        let replacement = self.push_edit(core, group, update);
+        let replacement = self.push_edit(core, board, update);
         self.queues.entry(topic).and_modify(|queue| queue.stream = stream);
         for mut cargo in backlog {
             // One that had a blob now releases it.
             carrier_of(&cargo)
                 .into_iter()
-                .for_each(|blob| self.abandon_upload(&mut core.context, group, blob));
+                .for_each(|blob| self.abandon_upload(&mut core.context, board, blob));
             if let Cargo::Edits { update, .. } = &mut cargo {
                 *update = Bytes::new();
             }
@@ -52,8 +52,8 @@ impl Outbox {
         Some(replacement)
     }
 
-    pub fn abandon_upload<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, blob: BlobId) {
-        let topic = Topic::Blob(group, blob);
+    pub fn abandon_upload<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, blob: BlobId) {
+        let topic = Topic::Blob(board, blob);
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         context.carrier.withdraw(topic);
         queue.remove(context, &mut self.awaited, |_| true);
@@ -61,18 +61,18 @@ impl Outbox {
     }
 
     /// Of a snapshot or an oversized edit.
-    pub fn bytes_to_upload(&self, group: GroupId, blob: BlobId) -> usize {
+    pub fn bytes_to_upload(&self, board: BoardId, blob: BlobId) -> usize {
         let bytes = |cargo: &Cargo| if let Cargo::Chunk { data, .. } = cargo { data.len() } else { 0 };
-        self.unsaved(Topic::Blob(group, blob)).map(bytes).sum()
+        self.unsaved(Topic::Blob(board, blob)).map(bytes).sum()
     }
 
     /// What relays must still take before the device's next notice.
-    pub(super) fn bytes_before_notice(&self, group: GroupId) -> usize {
+    pub(super) fn bytes_before_notice(&self, board: BoardId) -> usize {
         let bytes = |cargo: &Cargo| match (cargo, carrier_of(cargo)) {
-            (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(group, blob),
+            (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(board, blob),
             (Cargo::Edits { update, .. }, None) => RECORD_BYTES + update.len(),
             _ => 0,
         };
-        self.unsaved(Topic::Board(group)).take_while(|cargo| !is_notice(cargo)).map(bytes).sum()
+        self.unsaved(Topic::Board(board)).take_while(|cargo| !is_notice(cargo)).map(bytes).sum()
     }
 }

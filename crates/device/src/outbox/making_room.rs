@@ -5,7 +5,7 @@
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_RELEASES, SNAPSHOT_STREAM};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{BlobId, GroupId, RelayId, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Set, Topic};
 
 use super::queue::Queue;
 use super::{Cargo, Outbox};
@@ -27,55 +27,55 @@ pub(super) struct Room {
 impl Outbox {
     /// Returns whether the relay has been told of something new, so that its refusal may no longer hold.
     pub(super) fn handle_over_quota<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
-        let (Topic::Board(group) | Topic::Blob(group, _), Some(relay)) = (topic, context.relay()) else {
+        let (Topic::Board(board) | Topic::Blob(board, _), Some(relay)) = (topic, context.relay()) else {
             return false;
         };
-        let has_snapshot = self.has_snapshot(group);
+        let has_snapshot = self.has_snapshot(board);
         let waiting =
-            self.unsaved(Topic::Board(group)).filter_map(removal_in).count() + usize::from(has_snapshot);
-        let board = Topic::Board(group);
-        if !has_snapshot && self.unsaved(Topic::Board(group)).next().is_none() {
+            self.unsaved(Topic::Board(board)).filter_map(removal_in).count() + usize::from(has_snapshot);
+        let edits = Topic::Board(board);
+        if !has_snapshot && self.unsaved(Topic::Board(board)).next().is_none() {
             return false;
         }
-        let queue = self.queues.entry(board).or_insert_with(|| Queue::new(board));
+        let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));
         let earlier = queue.room.offered.replace((relay, waiting));
         queue.room.awaits_board = true;
         queue.later_blobs.get_or_insert_default();
-        context.agenda.touch(board);
+        context.agenda.touch(edits);
         if waiting > 0 {
-            self.offer_room(context, group, &[]);
+            self.offer_room(context, board, &[]);
         }
         waiting > 0 && earlier != Some((relay, waiting))
     }
 
     /// Whether a blob carries an edit whose turn has not come. It would use the room that is promised to earlier ones.
-    pub(super) fn waits_its_turn(&self, group: GroupId, blob: BlobId) -> bool {
-        let later = self.queues.get(&Topic::Board(group)).and_then(|queue| queue.later_blobs.as_ref());
+    pub(super) fn waits_its_turn(&self, board: BoardId, blob: BlobId) -> bool {
+        let later = self.queues.get(&Topic::Board(board)).and_then(|queue| queue.later_blobs.as_ref());
         later.is_some_and(|later| later.contains(&blob))
     }
 
     /// Starts the uploads whose turn has come.
-    pub(super) fn advance_at_quota<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
-        let board = Topic::Board(group);
-        let Some(earlier) = self.queues.get_mut(&board).and_then(|queue| queue.later_blobs.take()) else {
+    pub(super) fn advance_at_quota<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+        let edits = Topic::Board(board);
+        let Some(earlier) = self.queues.get_mut(&edits).and_then(|queue| queue.later_blobs.take()) else {
             return;
         };
-        let later: Set<BlobId> = self.unsaved(board).skip(1).filter_map(carrier_of).collect();
-        earlier.difference(&later).for_each(|blob| context.agenda.touch(Topic::Blob(group, *blob)));
-        if self.unsaved(board).next().is_some() {
-            self.queues.entry(board).and_modify(|queue| queue.later_blobs = Some(later));
+        let later: Set<BlobId> = self.unsaved(edits).skip(1).filter_map(carrier_of).collect();
+        earlier.difference(&later).for_each(|blob| context.agenda.touch(Topic::Blob(board, *blob)));
+        if self.unsaved(edits).next().is_some() {
+            self.queues.entry(edits).and_modify(|queue| queue.later_blobs = Some(later));
         }
     }
 
     /// Whether relays have refused the backlog, and it has grown since its last review.
-    pub fn awaits_review(&self, group: GroupId) -> bool {
-        let queue = self.queues.get(&Topic::Board(group));
+    pub fn awaits_review(&self, board: BoardId) -> bool {
+        let queue = self.queues.get(&Topic::Board(board));
         queue.is_some_and(|queue| queue.room.awaits_board && queue.room.reviewed_at != queue.next_row)
     }
 
-    pub fn take_review(&mut self, group: GroupId) -> bool {
-        let is_due = self.awaits_review(group);
-        if let Some(queue) = self.queues.get_mut(&Topic::Board(group)).filter(|_| is_due) {
+    pub fn take_review(&mut self, board: BoardId) -> bool {
+        let is_due = self.awaits_review(board);
+        if let Some(queue) = self.queues.get_mut(&Topic::Board(board)).filter(|_| is_due) {
             queue.room.reviewed_at = queue.next_row;
         }
         is_due
@@ -85,26 +85,26 @@ impl Outbox {
     pub fn offer_boards_room<S: Store>(
         &mut self,
         context: &mut Context<S>,
-        group: GroupId,
+        board: BoardId,
         spent: &[BlobId],
     ) {
-        let queue = self.queues.get_mut(&Topic::Board(group));
+        let queue = self.queues.get_mut(&Topic::Board(board));
         if queue.is_some_and(|queue| std::mem::take(&mut queue.room.awaits_board)) {
-            self.offer_room(context, group, spent);
+            self.offer_room(context, board, spent);
         }
     }
 
-    pub fn has_edits_behind_quota(&self, group: GroupId) -> bool {
-        self.queues.get(&Topic::Board(group)).is_some_and(|queue| queue.room.offered.is_some())
-            && self.unsaved(Topic::Board(group)).next().is_some()
+    pub fn has_edits_behind_quota(&self, board: BoardId) -> bool {
+        self.queues.get(&Topic::Board(board)).is_some_and(|queue| queue.room.offered.is_some())
+            && self.unsaved(Topic::Board(board)).next().is_some()
     }
 
-    pub fn has_unsaved_notice(&self, group: GroupId) -> bool {
-        self.unsaved(Topic::Board(group)).any(is_notice)
+    pub fn has_unsaved_notice(&self, board: BoardId) -> bool {
+        self.unsaved(Topic::Board(board)).any(is_notice)
     }
 
-    pub fn has_notice(&self, group: GroupId) -> bool {
-        let queue = self.queues.get(&Topic::Board(group));
+    pub fn has_notice(&self, board: BoardId) -> bool {
+        let queue = self.queues.get(&Topic::Board(board));
         queue.is_some_and(|queue| queue.entries.iter().any(|entry| is_notice(&entry.cargo)))
     }
 
@@ -114,20 +114,20 @@ impl Outbox {
     }
 
     /// Whether a snapshot's chunks or its notice wait.
-    fn has_snapshot(&self, group: GroupId) -> bool {
-        let uploads = self.uploads.keys().filter(|topic| topic.group() == Some(group));
+    fn has_snapshot(&self, board: BoardId) -> bool {
+        let uploads = self.uploads.keys().filter(|topic| topic.board() == Some(board));
         let mut firsts = uploads.filter_map(|topic| self.queues.get(topic)?.entries.front());
-        self.has_unsaved_notice(group)
+        self.has_unsaved_notice(board)
             || firsts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
     }
 
-    fn offer_room<S: Store>(&self, context: &mut Context<S>, group: GroupId, spent: &[BlobId]) {
+    fn offer_room<S: Store>(&self, context: &mut Context<S>, board: BoardId, spent: &[BlobId]) {
         context.send(Request::MakeRoom {
-            group,
-            removed: self.unsaved(Topic::Board(group)).filter_map(removal_in).take(MAX_RELEASES).collect(),
+            board,
+            removed: self.unsaved(Topic::Board(board)).filter_map(removal_in).take(MAX_RELEASES).collect(),
             spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
-            has_notice: self.has_snapshot(group),
-            edit_bytes: self.bytes_before_notice(group) as u64,
+            has_notice: self.has_snapshot(board),
+            edit_bytes: self.bytes_before_notice(board) as u64,
         });
     }
 

@@ -26,7 +26,7 @@ use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
@@ -47,7 +47,7 @@ use crate::{EditId, Edits, Event, Store, blob};
 #[derive(Default)]
 pub(crate) struct Outbox {
     /// Groups whose edits are neither stored nor checked against signatures.
-    pub light: Set<GroupId>,
+    pub light: Set<BoardId>,
     queues: Map<Topic, Queue>,
     awaited: Awaited,
     /// By batch root, to match later receipts.
@@ -57,7 +57,7 @@ pub(crate) struct Outbox {
     upload_window: UploadWindow,
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
-    set_aside: Map<GroupId, SetAside>,
+    set_aside: Map<BoardId, SetAside>,
     /// At the last look, only the own relay could store.
     is_alone: bool,
 }
@@ -110,25 +110,25 @@ impl Outbox {
     pub fn push_edit<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         update: Bytes,
     ) -> (Edits, Option<BlobId>) {
-        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_oversized(core, group, &update));
-        (self.push_in_stream(core, group, update, blob), blob)
+        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_oversized(core, board, &update));
+        (self.push_in_stream(core, board, update, blob), blob)
     }
 
-    pub fn push_release<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, blob: BlobId) -> Edits {
-        self.push_in_stream(core, group, Bytes::new(), Some(blob))
+    pub fn push_release<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, blob: BlobId) -> Edits {
+        self.push_in_stream(core, board, Bytes::new(), Some(blob))
     }
 
     fn push_in_stream<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         update: Bytes,
         blob: Option<BlobId>,
     ) -> Edits {
-        let topic = Topic::Board(group);
+        let topic = Topic::Board(board);
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let (stream, sequence) = queue.stream.get_or_insert_with(|| (core.context.new_stream(), 0));
         let edits =
@@ -147,34 +147,34 @@ impl Outbox {
     pub fn push_attachment<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         content: &Bytes,
     ) -> BlobId {
         let stream = core.context.new_stream();
-        self.push_chunks(core, group, stream, content, ChunkHome::Blob)
+        self.push_chunks(core, board, stream, content, ChunkHome::Blob)
     }
 
-    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
-        self.push_chunks(core, group, SNAPSHOT_STREAM, content, ChunkHome::Outbox)
+    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, content: &Bytes) -> BlobId {
+        self.push_chunks(core, board, SNAPSHOT_STREAM, content, ChunkHome::Outbox)
     }
 
-    fn push_oversized<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+    fn push_oversized<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, content: &Bytes) -> BlobId {
         let mut stream = core.context.new_stream();
         stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
-        self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
+        self.push_chunks(core, board, stream, content, ChunkHome::Outbox)
     }
 
     fn push_chunks<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         stream: StreamId,
         content: &Bytes,
         home: ChunkHome,
     ) -> BlobId {
         let name = Name { author: core.id, stream, salt: core.context.rng.random() };
         let (blob, cargo) = chunk_cargo(core.id, name, content, home);
-        let topic = Topic::Blob(group, blob);
+        let topic = Topic::Blob(board, blob);
         if home == ChunkHome::Blob {
             blob::store(&mut core.context.rows, topic, name, content);
         }
@@ -208,38 +208,38 @@ impl Outbox {
     }
 
     /// Each unsettled own edit with its update, and whether it is saved.
-    pub fn own_edits(&self, group: GroupId) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
-        self.queues.get(&Topic::Board(group)).into_iter().flat_map(Queue::own_edits)
+    pub fn own_edits(&self, board: BoardId) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
+        self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
     }
 
     /// The stream and sequence number of the next own edit, unless it will start a stream.
-    pub fn next_edit(&self, group: GroupId) -> Option<(StreamId, u64)> {
-        self.queues.get(&Topic::Board(group))?.stream
+    pub fn next_edit(&self, board: BoardId) -> Option<(StreamId, u64)> {
+        self.queues.get(&Topic::Board(board))?.stream
     }
 
     /// Later edits start a new stream, which depends on nothing that a loss of rights has put in doubt.
-    pub fn end_stream(&mut self, group: GroupId) {
-        self.queues.get_mut(&Topic::Board(group)).into_iter().for_each(|queue| queue.stream = None);
+    pub fn end_stream(&mut self, board: BoardId) {
+        self.queues.get_mut(&Topic::Board(board)).into_iter().for_each(|queue| queue.stream = None);
     }
 
-    pub fn is_uploading(&self, group: GroupId, blob: BlobId) -> bool {
-        self.uploads.contains_key(&Topic::Blob(group, blob))
+    pub fn is_uploading(&self, board: BoardId, blob: BlobId) -> bool {
+        self.uploads.contains_key(&Topic::Blob(board, blob))
     }
 
-    pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, group: GroupId) -> usize {
+    pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, board: BoardId) -> usize {
         let unsaved =
-            self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
+            self.uploads.iter().filter(|(topic, is_saved)| topic.board() == Some(board) && !**is_saved);
         unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
     }
 
     /// With repeats.
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.queues.keys().filter_map(Topic::group)
+    pub fn boards(&self) -> impl Iterator<Item = BoardId> {
+        self.queues.keys().filter_map(Topic::board)
     }
 
-    pub fn topics_of(&self, group: GroupId) -> impl Iterator<Item = Topic> {
-        let uploads = self.uploads.keys().copied().filter(move |topic| topic.group() == Some(group));
-        uploads.chain([Topic::Board(group)])
+    pub fn topics_of(&self, board: BoardId) -> impl Iterator<Item = Topic> {
+        let uploads = self.uploads.keys().copied().filter(move |topic| topic.board() == Some(board));
+        uploads.chain([Topic::Board(board)])
     }
 
     pub fn has_entries(&self, topic: Topic) -> bool {
@@ -316,9 +316,9 @@ impl Outbox {
     }
 
     /// Someone may have lost the right to read. What has yet to leave is sealed again, with a key that they lack.
-    pub fn reseal_unsent<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
-        let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
-        for topic in blobs.chain([Topic::Board(group)]).filter(|topic| context.carrier.withdraw(*topic)) {
+    pub fn reseal_unsent<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+        let blobs = self.uploads.keys().copied().filter(|topic| topic.board() == Some(board));
+        for topic in blobs.chain([Topic::Board(board)]).filter(|topic| context.carrier.withdraw(*topic)) {
             self.queues.get_mut(&topic).map(Queue::rewind);
         }
     }
@@ -329,18 +329,18 @@ impl Outbox {
     }
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
-        if let Topic::Board(group) = topic {
-            self.resume_uploads(core, group);
-            self.advance_at_quota(&mut core.context, group);
+        if let Topic::Board(board) = topic {
+            self.resume_uploads(core, board);
+            self.advance_at_quota(&mut core.context, board);
         }
         if !self.has_entries(topic) && permit.missing.is_empty() {
             return self.tidy(core, topic);
         }
-        if let Topic::Board(group) | Topic::Blob(group, _) = topic
-            && (matches!(core.standing(group), Standing::Reader | Standing::Out)
-                || core.membership.group(group).is_some_and(|info| info.status == Status::Forked))
+        if let Topic::Board(board) | Topic::Blob(board, _) = topic
+            && (matches!(core.standing(board.group), Standing::Reader | Standing::Out)
+                || core.membership.group(board.group).is_some_and(|info| info.status == Status::Forked))
         {
-            self.give_up_writing(core, topic, group);
+            self.give_up_writing(core, topic, board);
         }
         if let Topic::Blob(..) = topic
             && let Some(queue) = self.queues.get_mut(&topic)
@@ -383,7 +383,8 @@ impl Outbox {
                 && !(is_link_full || is_window_full)
                 && core.context.is_due(topic, queue.paused_until)
             {
-                let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
+                let key =
+                    topic.board().filter(|_| permit.may_seal).and_then(|board| core.sealing_key(board.group));
                 let hold = if key.is_some() { queue.hold(&mut core.context) } else { Hold::Nothing };
                 let key = key.filter(|_| hold != Hold::Everything);
                 if key.is_some() {
@@ -394,7 +395,7 @@ impl Outbox {
                 }
                 // A writer's pass on a board begins with what it hands in, so even notices wait for that.
                 let is_held = key.is_none()
-                    && matches!(topic, Topic::Board(group) if core.standing(group) == Standing::Writer);
+                    && matches!(topic, Topic::Board(board) if core.standing(board.group) == Standing::Writer);
                 if !is_held {
                     let barrier =
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
@@ -424,8 +425,8 @@ impl Outbox {
 
     fn enqueue<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, row: u64, cargo: Cargo) {
         let ticket = if self.is_light(topic) { 0 } else { context.rows.ticket() };
-        if let Some(group) = topic.group().filter(|_| !matches!(cargo, Cargo::Record(_))) {
-            context.sending.entry(group).or_default();
+        if let Some(board) = topic.board().filter(|_| !matches!(cargo, Cargo::Record(_))) {
+            context.sending.entry(board.group).or_default();
         }
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         queue.push(row, cargo, ticket);
@@ -437,13 +438,13 @@ impl Outbox {
     }
 
     fn is_light(&self, topic: Topic) -> bool {
-        matches!(topic, Topic::Board(group) if self.light.contains(&group))
+        matches!(topic, Topic::Board(board) if self.light.contains(&board))
     }
 
     /// What other uploads leave of the window, if the topic is a blob.
     fn upload_room(&self, topic: Topic) -> Option<usize> {
-        let Topic::Blob(group, blob) = topic else { return None };
-        if self.waits_its_turn(group, blob) {
+        let Topic::Blob(board, blob) = topic else { return None };
+        if self.waits_its_turn(board, blob) {
             return Some(0);
         }
         let others = self.uploads.keys().filter(|other| **other != topic);
@@ -453,25 +454,25 @@ impl Outbox {
 
     /// An edit that points to a blob must not be saved before the blob is.
     fn barrier(&self, link: &Link, topic: Topic) -> u64 {
-        let Topic::Board(group) = topic else { return u64::MAX };
-        self.first_pointer(topic, |blob| self.awaits_upload(link, Topic::Blob(group, blob)))
+        let Topic::Board(board) = topic else { return u64::MAX };
+        self.first_pointer(topic, |blob| self.awaits_upload(link, Topic::Blob(board, blob)))
     }
 
     /// Reports finished uploads, and frees what an empty queue no longer needs.
     fn tidy<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
         let Some(queue) = self.queues.get(&topic) else { return };
-        if let Topic::Blob(group, blob) = topic {
+        if let Topic::Blob(board, blob) = topic {
             let is_saved = queue.first_unsaved().is_none();
             let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
             if is_saved
                 && !was_saved
-                && !self.refused_attachments(group).any(|refused| refused == blob)
+                && !self.refused_attachments(board).any(|refused| refused == blob)
                 && blob::is_own_attachment(&core.context.rows, topic)
             {
-                core.context.emit(Event::AttachmentSaved { group, blob });
+                core.context.emit(Event::AttachmentSaved { board, blob });
             }
             if is_saved {
-                core.context.agenda.touch(Topic::Board(group));
+                core.context.agenda.touch(Topic::Board(board));
             }
             if is_saved && !was_saved {
                 self.touch_uploads(&mut core.context);
@@ -490,12 +491,12 @@ impl Outbox {
                 (self.awaited, self.proofs) = Default::default();
             }
         }
-        if let Some(group) = topic.group().filter(|group| core.context.sending.contains_key(group))
-            && self.own_edits(group).all(|(.., is_saved)| is_saved)
-            && self.unsaved_attachments(&core.context, group) == 0
-            && core.context.sending.remove(&group) == Some(true)
+        if let Some(board) = topic.board().filter(|board| core.context.sending.contains_key(&board.group))
+            && self.own_edits(board).all(|(.., is_saved)| is_saved)
+            && self.unsaved_attachments(&core.context, board) == 0
+            && core.context.sending.remove(&board.group) == Some(true)
         {
-            core.context.errands.push_back(Errand::Sent(group));
+            core.context.errands.push_back(Errand::Sent(board.group));
         }
     }
 }

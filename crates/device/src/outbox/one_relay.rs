@@ -31,9 +31,9 @@ impl Outbox {
     pub(super) fn window_with_one_relay(&self, topic: Topic) -> Option<usize> {
         match (topic, &self.queues.get(&topic)?.entries.front()?.cargo) {
             (Topic::Board(_), _) => Some(WINDOW_BYTES),
-            (Topic::Blob(group, blob), Cargo::Chunk { stream, count, .. }) => {
+            (Topic::Blob(board, blob), Cargo::Chunk { stream, count, .. }) => {
                 let fits = *count <= WINDOW_BYTES.div_ceil(PLAINTEXT_BYTES) as u64;
-                (stream.0.starts_with(EDIT_MARK) && fits && !self.waits_its_turn(group, blob))
+                (stream.0.starts_with(EDIT_MARK) && fits && !self.waits_its_turn(board, blob))
                     .then_some(usize::MAX)
             }
             _ => None,
@@ -42,9 +42,9 @@ impl Outbox {
 
     /// The first row of a board that must wait even with one relay.
     pub(super) fn barrier_with_one_relay<S: Store>(&self, context: &Context<S>, topic: Topic) -> u64 {
-        let Topic::Board(group) = topic else { return u64::MAX };
+        let Topic::Board(board) = topic else { return u64::MAX };
         let is_missing = |blob: BlobId| {
-            let topic = Topic::Blob(group, blob);
+            let topic = Topic::Blob(board, blob);
             self.awaits_upload(&context.link, topic)
                 && !self.queues.get(&topic).is_some_and(Queue::is_recalled)
         };
@@ -60,9 +60,9 @@ impl Queue {
 
     /// Once all of a blob has reached the relay, a further pass asks whether it was stored. Its edit waits for that.
     pub fn confirm_upload<S: Store>(&mut self, context: &mut Context<S>) {
-        let Topic::Blob(group, _) = self.topic else { return };
+        let Topic::Blob(board, _) = self.topic else { return };
         if self.is_recalled() {
-            context.agenda.touch(Topic::Board(group));
+            context.agenda.touch(Topic::Board(board));
         } else if !self.has_unsent()
             && context.carrier.untaken(self.topic) == 0
             && !std::mem::replace(&mut self.has_sought_confirmation, true)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BlobId, GroupId, Topic};
+use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::entry::Entry;
 use super::{Cargo, ChunkHome, Outbox, chunk_cargo};
@@ -52,8 +52,8 @@ impl Outbox {
     }
 
     /// Each unsettled edit that travels in a blob or removes an attachment, with that blob.
-    pub fn spending_edits(&self, group: GroupId) -> impl Iterator<Item = (EditId, BlobId)> {
-        let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
+    pub fn spending_edits(&self, board: BoardId) -> impl Iterator<Item = (EditId, BlobId)> {
+        let entries = self.queues.get(&Topic::Board(board)).into_iter().flat_map(|queue| &queue.entries);
         entries.filter_map(|entry| match entry.cargo {
             Cargo::Edits { edits, blob: Some(blob), .. } => Some((edits.first, blob)),
             _ => None,

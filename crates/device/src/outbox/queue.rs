@@ -260,8 +260,8 @@ impl Queue {
         let is_saved =
             |entry: &&Entry| entry.has_receipts && self.gate.is_none_or(|gate| !entry.has_edit(gate));
         while let Some(entry) = self.entries.get(self.saved).filter(is_saved) {
-            if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
-                context.emit(Event::Edits { group, edits, state: EditState::Saved });
+            if let (Topic::Board(board), Some(edits)) = (self.topic, entry.edits()) {
+                context.emit(Event::Edits { board, edits, state: EditState::Saved });
             }
             (self.saved, self.progress_at, self.failures) = (self.saved + 1, context.now(), 0);
             (self.put_off, self.room) = Default::default();
@@ -287,9 +287,9 @@ impl Queue {
                 return true;
             }
             self.reported = entry.rows.end;
-            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), index < self.saved)
+            if let (Topic::Board(board), Some(edits), false) = (self.topic, entry.edits(), index < self.saved)
             {
-                context.emit(Event::Edits { group, edits, state: EditState::Local });
+                context.emit(Event::Edits { board, edits, state: EditState::Local });
             }
         }
         false
@@ -464,8 +464,8 @@ impl Queue {
             }
             let Some(parcel) = &entry.parcel else { continue };
             self.in_flight += if entry.has_receipts { 0 } else { parcel.record.len() };
-            if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
-                core.context.emit(Event::Sent { group, edits, epoch: parcel.epoch });
+            if let (Topic::Board(board), Some(edits)) = (self.topic, entry.edits()) {
+                core.context.emit(Event::Sent { board, edits, epoch: parcel.epoch });
             }
             if is_held {
                 continue;

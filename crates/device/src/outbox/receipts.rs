@@ -129,14 +129,14 @@ impl Outbox {
             let covering = proof.receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
             let signers: RelaySet = covering.map(|receipt| receipt.relay).collect();
             core.context.agenda.touch(topic);
-            if let Some(group) =
-                topic.group().filter(|_| signers.len() >= SAVED_RELAYS && matches!(topic, Topic::Blob(..)))
+            if let Some(board) =
+                topic.board().filter(|_| signers.len() >= SAVED_RELAYS && matches!(topic, Topic::Blob(..)))
             {
                 // The board's edits may be waiting for this upload.
                 self.queues
-                    .get_mut(&Topic::Board(group))
+                    .get_mut(&Topic::Board(board))
                     .into_iter()
-                    .for_each(|board| board.opinion.note_receipt(core.context.now()));
+                    .for_each(|edits| edits.opinion.note_receipt(core.context.now()));
             }
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
             if signers.len() >= SAVED_RELAYS {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Refusal, RelaySet, Topic, encode};
+use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
 use super::making_room::is_notice;
 use super::{Cargo, Outbox, RefusedEdit};
@@ -84,19 +84,20 @@ impl Outbox {
             } else if queue.failures == PATIENCE && !is_lasting {
                 core.context.report(Trouble::Stuck);
             }
-            if let Topic::Board(group) | Topic::Blob(group, _) = topic
+            if let Topic::Board(board) | Topic::Blob(board, _) = topic
                 && !is_about_access
             {
-                core.context.emit(Event::Throttled { group, refusal });
+                core.context.emit(Event::Throttled { board, refusal });
             }
         }
         queue.rewind();
     }
 
     /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
-    pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
+    pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, board: BoardId) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
-        let is_deleted = core.membership.group(group).is_some_and(|info| info.status == Status::Deleted);
+        let is_deleted =
+            core.membership.group(board.group).is_some_and(|info| info.status == Status::Deleted);
         if !is_deleted && queue.entries.iter().all(|entry| entry.is_proof()) {
             return;
         }
@@ -114,15 +115,15 @@ impl Outbox {
             && saved < cargo.len()
             && blob::is_own_attachment(&context.rows, topic)
         {
-            self.set_upload_aside(context, group, blob, &cargo);
+            self.set_upload_aside(context, board, blob, &cargo);
         }
         for cargo in cargo.drain(saved..) {
             let Cargo::Edits { edits, update, blob } = cargo else { continue };
             let release = blob.filter(|_| update.is_empty());
-            self.set_edit_aside(&mut context.rows, group, &RefusedEdit { edits, update, release });
-            context.rows.put(Table::Tainted.of_group(group), &());
-            context.errands.push_back(Errand::Taint(group));
-            context.emit(Event::Edits { group, edits, state: EditState::Refused });
+            self.set_edit_aside(&mut context.rows, board, &RefusedEdit { edits, update, release });
+            context.rows.put(Table::Tainted.of_board(board), &());
+            context.errands.push_back(Errand::Taint(board));
+            context.emit(Event::Edits { board, edits, state: EditState::Refused });
         }
         for proof in proofs.into_iter().filter(|_| !is_deleted) {
             self.push(

@@ -10,7 +10,7 @@ use rand::RngExt;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Time, Topic};
+use tessellate_wire::{BoardId, Time, Topic};
 
 use super::Outbox;
 use super::queue::Queue;
@@ -60,7 +60,7 @@ pub(super) enum Hold {
 impl Queue {
     pub fn hold<S: Store>(&mut self, context: &mut Context<S>) -> Hold {
         let now = context.now();
-        let (Topic::Board(group) | Topic::Blob(group, _), Some(own)) = (self.topic, context.relay()) else {
+        let (Topic::Board(board) | Topic::Blob(board, _), Some(own)) = (self.topic, context.relay()) else {
             return Hold::Nothing;
         };
         // A device whose relay admits to having no majority dials the others anyway.
@@ -75,7 +75,8 @@ impl Queue {
         let is_first = self.opinion.question.is_none();
         let question = self.opinion.question.get_or_insert_with(|| Question::new(context.rng.random(), now));
         if is_first || !is_queued && context.is_due(self.topic, question.repeat_at) {
-            let (topic, nonce, relays) = (Topic::Intents(group), question.nonce, own.others().collect());
+            let (topic, nonce, relays) =
+                (Topic::Intents(board.group), question.nonce, own.others().collect());
             context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
             question.repeat_at = now + CONSULT_AFTER;
             context.agenda.wake(self.topic, question.repeat_at);
@@ -86,7 +87,7 @@ impl Queue {
         let (since, is_overdue) = (question.since, context.is_due(self.topic, question.insist_at));
         if is_overdue && has_majority && !std::mem::replace(&mut question.has_insisted, true) {
             question.insist_at = now;
-            context.link.consult(group, true, now);
+            context.link.consult(board.group, true, now);
         }
         let is_hopeless = is_overdue
             && (!has_majority || context.is_due(self.topic, question.insist_at + SECOND_OPINION_WITHIN));
@@ -94,7 +95,7 @@ impl Queue {
             self.opinion.renew(now);
             return Hold::Nothing;
         }
-        self.consult_if_due(context, group, since);
+        self.consult_if_due(context, board, since);
         match unsigned_for {
             _ if is_backlog => Hold::Everything,
             Some(time) if time >= HOLD_AFTER => Hold::Unsealed,
@@ -110,8 +111,8 @@ impl Queue {
     }
 
     pub fn consult_if_unsigned<S: Store>(&mut self, context: &mut Context<S>) {
-        if let (Topic::Board(group), Some(since)) = (self.topic, self.unsigned_since()) {
-            self.consult_if_due(context, group, since);
+        if let (Topic::Board(board), Some(since)) = (self.topic, self.unsigned_since()) {
+            self.consult_if_due(context, board, since);
         } else if !self.has_unsent() {
             self.opinion.question = None;
         }
@@ -135,7 +136,7 @@ impl Queue {
     }
 
     /// The wait does not follow the relay's speed, since it could stretch that.
-    fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, since: Time) {
+    fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, since: Time) {
         let now = context.now();
         if since + CONSULT_AFTER <= now && context.carrier.untaken(self.topic) > 0 {
             self.opinion.on_its_way_at = now;
@@ -145,7 +146,7 @@ impl Queue {
             let is_unexplained = self.paused_until.max(self.opinion.on_its_way_at) + CONSULT_AFTER <= now
                 && !self.is_queued(context)
                 && context.link.seems_sound(now);
-            context.link.consult(group, is_unexplained, now);
+            context.link.consult(board.group, is_unexplained, now);
             self.opinion.consult_at = now + CONSULT_AGAIN_AFTER;
             context.agenda.wake(self.topic, self.opinion.consult_at);
         }
@@ -206,7 +207,7 @@ impl Outbox {
             let question = self.queues.get(topic).and_then(|queue| queue.opinion.question.as_ref());
             is_direct || question.is_some_and(|question| question.nonce == witness.statement.nonce)
         };
-        let answered: Vec<Topic> = blobs.chain([Topic::Board(group)]).filter(is_answered).collect();
+        let answered: Vec<Topic> = blobs.chain([Topic::of_group(group)]).filter(is_answered).collect();
         if answered.is_empty() || !core.heed_second_relay(group, witness) {
             return;
         }

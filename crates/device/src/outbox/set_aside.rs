@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, GroupId, Topic};
+use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Standing};
@@ -32,8 +32,8 @@ pub(super) struct SetAside {
 
 impl RefusedEdit {
     /// Oldest first, with those that have been dealt with.
-    pub fn all<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<RefusedEdit> {
-        rows.scan(&Table::Refused.of_group(group)).into_iter().map(|(_, _, refused)| refused).collect()
+    pub fn all<S: Store>(rows: &Rows<S>, board: BoardId) -> Vec<RefusedEdit> {
+        rows.scan(&Table::Refused.of_board(board)).into_iter().map(|(_, _, refused)| refused).collect()
     }
 
     fn outstanding(&self) -> usize {
@@ -42,66 +42,67 @@ impl RefusedEdit {
 }
 
 impl Outbox {
-    pub fn refused_edits(&self, group: GroupId) -> usize {
-        self.set_aside.get(&group).map_or(0, |aside| aside.edits)
+    pub fn refused_edits(&self, board: BoardId) -> usize {
+        self.set_aside.get(&board).map_or(0, |aside| aside.edits)
     }
 
-    pub fn refused_attachments(&self, group: GroupId) -> impl Iterator<Item = BlobId> {
-        self.set_aside.get(&group).into_iter().flat_map(|aside| aside.uploads.iter().copied())
+    pub fn refused_attachments(&self, board: BoardId) -> impl Iterator<Item = BlobId> {
+        self.set_aside.get(&board).into_iter().flat_map(|aside| aside.uploads.iter().copied())
     }
 
-    pub fn groups_with_refused_work(&self) -> impl Iterator<Item = GroupId> {
+    pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {
         self.set_aside
             .iter()
             .filter(|(_, aside)| aside.edits > 0 || !aside.uploads.is_empty())
-            .map(|(group, _)| *group)
+            .map(|(board, _)| *board)
     }
 
-    pub fn set_edit_aside<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId, edit: &RefusedEdit) {
-        let aside = self.set_aside.entry(group).or_default();
-        rows.put(Table::Refused.numbered(Topic::Board(group), aside.next_row), edit);
+    pub fn set_edit_aside<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, edit: &RefusedEdit) {
+        let aside = self.set_aside.entry(board).or_default();
+        rows.put(Table::Refused.numbered(Topic::Board(board), aside.next_row), edit);
         aside.next_row += 1;
         aside.edits += edit.outstanding();
     }
 
-    pub fn drop_refused_edits<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId) {
-        for (topic, row, RefusedEdit { edits, .. }) in rows.scan(&Table::Refused.of_group(group)) {
+    pub fn drop_refused_edits<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
+        for (topic, row, RefusedEdit { edits, .. }) in rows.scan(&Table::Refused.of_board(board)) {
             let outcome = RefusedEdit { edits, update: Bytes::new(), release: None };
             rows.put(Table::Refused.numbered(topic, row), &outcome);
         }
-        self.set_aside.get_mut(&group).into_iter().for_each(|aside| aside.edits = 0);
+        self.set_aside.get_mut(&board).into_iter().for_each(|aside| aside.edits = 0);
     }
 
-    pub fn drop_refused_attachments<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId) {
-        for (topic, _) in self.take_refused_uploads(rows, group) {
+    pub fn drop_refused_attachments<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
+        for (topic, _) in self.take_refused_uploads(rows, board) {
             blob::delete(rows, topic);
         }
     }
 
     /// The group's rows have been erased.
-    pub fn forget_refused(&mut self, group: GroupId) {
-        self.set_aside.remove(&group);
+    pub fn forget_refused(&mut self, board: BoardId) {
+        self.set_aside.remove(&board);
     }
 
     /// `chunks` are those that three relays have yet to sign for. Their data stays in the attachment's own rows.
     pub(super) fn set_upload_aside<S: Store>(
         &mut self,
         context: &mut Context<S>,
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
         chunks: &[Cargo],
     ) {
-        context.rows.put(Table::RefusedUpload.of_topic(Topic::Blob(group, blob)), &chunks);
-        self.set_aside.entry(group).or_default().uploads.insert(blob);
-        context.emit(Event::AttachmentRefused { group, blob });
+        context.rows.put(Table::RefusedUpload.of_topic(Topic::Blob(board, blob)), &chunks);
+        self.set_aside.entry(board).or_default().uploads.insert(blob);
+        context.emit(Event::AttachmentRefused { board, blob });
     }
 
     /// The edit that names an attachment may count, and other members then wait for it.
-    pub(super) fn resume_uploads<S: Store>(&mut self, core: &mut Core<S>, group: GroupId) {
-        if self.refused_attachments(group).next().is_none() || core.standing(group) != Standing::Writer {
+    pub(super) fn resume_uploads<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        if self.refused_attachments(board).next().is_none() || core.standing(board.group) != Standing::Writer
+        {
             return;
         }
-        for (topic, chunks) in self.take_refused_uploads(&mut core.context.rows, group) {
+        for (topic, chunks) in self.take_refused_uploads(&mut core.context.rows, board) {
             for chunk in chunks {
                 // A chunk's row has its index for a number.
                 let Cargo::Chunk { index, .. } = chunk else { continue };
@@ -113,28 +114,28 @@ impl Outbox {
 
     pub(super) fn load_set_aside<S: Store>(&mut self, context: &Context<S>) {
         for (topic, row, edit) in context.rows.scan::<RefusedEdit>(&Table::Refused.key()) {
-            let Some(aside) = topic.group().map(|group| self.set_aside.entry(group).or_default()) else {
+            let Some(aside) = topic.board().map(|board| self.set_aside.entry(board).or_default()) else {
                 continue;
             };
             (aside.edits, aside.next_row) = (aside.edits + edit.outstanding(), row + 1);
         }
         for key in context.rows.keys(&Table::RefusedUpload.key()) {
-            let Some(Topic::Blob(group, blob)) = Topic::from_key(&key[1..]) else { continue };
-            self.set_aside.entry(group).or_default().uploads.insert(blob);
+            let Some(Topic::Blob(board, blob)) = Topic::from_key(&key[1..]) else { continue };
+            self.set_aside.entry(board).or_default().uploads.insert(blob);
         }
     }
 
     fn take_refused_uploads<S: Store>(
         &mut self,
         rows: &mut Rows<S>,
-        group: GroupId,
+        board: BoardId,
     ) -> Vec<(Topic, Vec<Cargo>)> {
-        let blobs = self.set_aside.get_mut(&group).map(|aside| std::mem::take(&mut aside.uploads));
+        let blobs = self.set_aside.get_mut(&board).map(|aside| std::mem::take(&mut aside.uploads));
         let take = |topic| {
             let chunks = rows.get(&Table::RefusedUpload.of_topic(topic)).unwrap_or_default();
             rows.delete(Table::RefusedUpload.of_topic(topic));
             (topic, chunks)
         };
-        blobs.into_iter().flatten().map(|blob| Topic::Blob(group, blob)).map(take).collect()
+        blobs.into_iter().flatten().map(|blob| Topic::Blob(board, blob)).map(take).collect()
     }
 }

@@ -8,7 +8,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Set, Time, Topic};
+use tessellate_wire::{BoardId, Set, Time, Topic};
 
 use super::cursor::Cursor;
 use super::timers::DELIVERY_WITHIN;
@@ -21,15 +21,15 @@ use crate::{Event, Store};
 #[derive(Default)]
 pub(crate) struct ClosedBoards {
     /// Those that have yet to be asked about in this round, and how many it began with.
-    round: Vec<GroupId>,
+    round: Vec<BoardId>,
     round_size: u32,
     /// The board and the nonce of the last question.
-    question: Option<(GroupId, u64)>,
+    question: Option<(BoardId, u64)>,
     /// Until when another relay may answer it, if none has.
     awaited_until: Option<Time>,
     next_question: Option<Time>,
     /// Those that the app has been told have news, since they were last subscribed to.
-    changed: Set<GroupId>,
+    changed: Set<BoardId>,
 }
 
 impl ClosedBoards {
@@ -38,30 +38,30 @@ impl ClosedBoards {
         self.awaited_until = None;
     }
 
-    pub fn handle_changed<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
+    pub fn handle_changed<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
         if context.config.watch_closed_boards {
-            self.changed.insert(group);
-            context.emit(Event::Changed { group });
+            self.changed.insert(board);
+            context.emit(Event::Changed { board });
         }
     }
 
-    pub fn handle_heads<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, heads: &Heads) {
-        self.changed.remove(&group);
+    pub fn handle_heads<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, heads: &Heads) {
+        self.changed.remove(&board);
         if context.config.watch_closed_boards && !heads.is_empty() {
-            let read = context.rows.get(&Table::Cursor.of_topic(Topic::Board(group))).unwrap_or_default();
+            let read = context.rows.get(&Table::Cursor.of_topic(Topic::Board(board))).unwrap_or_default();
             if Cursor::at(read, false).distance_to(heads) > 0 {
-                self.handle_changed(context, group);
+                self.handle_changed(context, board);
             }
         }
     }
 
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness, is_open: bool) {
-        if let Some((group, nonce)) = self.question
-            && (witness.statement.topic, witness.statement.nonce) == (Topic::Board(group), nonce)
-            && core.heed_second_relay(group, witness)
+        if let Some((board, nonce)) = self.question
+            && (witness.statement.topic, witness.statement.nonce) == (Topic::Board(board), nonce)
+            && core.heed_second_relay(board.group, witness)
         {
-            if !is_open && !self.changed.contains(&group) {
-                self.handle_heads(&mut core.context, group, &witness.statement.heads);
+            if !is_open && !self.changed.contains(&board) {
+                self.handle_heads(&mut core.context, board, &witness.statement.heads);
             }
             self.awaited_until = None;
         }
@@ -70,14 +70,14 @@ impl ClosedBoards {
     /// Returns when to be called again.
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, subscriptions: &Subscriptions) -> Option<Time> {
         let (now, own) = (core.context.now(), core.context.relay()?);
-        let is_member = |group: &GroupId| core.epoch(*group).is_some();
+        let is_member = |board: &BoardId| core.epoch(board.group).is_some();
         if let Some(due) = self.awaited_until.or(self.next_question).filter(|due| now < *due) {
             return Some(due);
         }
         let reachable = core.context.reachable();
         let is_time = self.next_question.is_some() && reachable.len() >= MAJORITY;
         if self.awaited_until.take().is_some() {
-            if is_time && self.question.is_some_and(|(group, _)| is_member(&group)) {
+            if is_time && self.question.is_some_and(|(board, _)| is_member(&board)) {
                 core.context.report_stuck();
             }
             return self.advance(core, subscriptions);
@@ -90,13 +90,13 @@ impl ClosedBoards {
         let next = self.round.pop_if(|_| is_time).filter(is_member);
         let context = &mut core.context;
         self.next_question = Some(now + context.config.idle_check_every / self.round_size.max(1));
-        if let Some(group) = next {
+        if let Some(board) = next {
             // One answer will do, but one relay may be the liar.
             let others = own.others().filter(|relay| reachable.contains(*relay));
             let relays = others.sample(&mut context.rng, MAJORITY - 1).into_iter().collect();
-            let (topic, nonce) = (Topic::Board(group), context.rng.random());
+            let (topic, nonce) = (Topic::Board(board), context.rng.random());
             context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: true });
-            self.question = Some((group, nonce));
+            self.question = Some((board, nonce));
             self.awaited_until = Some(now + context.patience(2 * DELIVERY_WITHIN));
         }
         self.awaited_until.or(self.next_question)

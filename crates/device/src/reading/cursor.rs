@@ -285,7 +285,7 @@ mod tests {
 
     #[test]
     fn a_story_is_confirmed_with_a_longer_one_only_if_it_lies_inside_that() {
-        let (topic, mut cursor) = (Topic::Board(GroupId([0; 32])), Cursor::at(Vec::new(), true));
+        let (topic, mut cursor) = (Topic::of_group(GroupId([0; 32])), Cursor::at(Vec::new(), true));
         let [long, inner, parted] = [(1, "abc"), (2, "ab"), (3, "ax")].map(|(run, story)| {
             let (log, records) =
                 (LogId { relay: RelayId::ALL[0], run }, story.bytes().map(|byte| [byte]).collect());

@@ -1,7 +1,7 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
 use tessellate_wire::device::{Interest, Request};
-use tessellate_wire::{GroupId, Map, Refusal, Topic};
+use tessellate_wire::{BoardId, Map, Refusal, Topic};
 
 use crate::Store;
 use crate::context::Context;
@@ -46,8 +46,8 @@ impl Subscriptions {
         self.by_topic.contains_key(&topic)
     }
 
-    pub fn closed_boards(&self) -> impl Iterator<Item = GroupId> {
-        self.by_topic.iter().filter(|(_, one)| !one.is_live).filter_map(|(topic, _)| topic.group())
+    pub fn closed_boards(&self) -> impl Iterator<Item = BoardId> {
+        self.by_topic.iter().filter(|(_, one)| !one.is_live).filter_map(|(topic, _)| topic.board())
     }
 
     /// Subscribes afresh, open boards first.

@@ -72,8 +72,8 @@ impl<S: Store> Owner<S> {
         store_in_pieces(&mut self.shared.store, topic, run, digests, head);
         for bytes in run.records.iter() {
             match *topic {
-                Topic::Board(group) => {
-                    Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
+                Topic::Board(board) => {
+                    Header::of(bytes).inspect(|header| self.inspect_board_record(board, header, bytes));
                 }
                 Topic::Intents(group) => match Record::parse(bytes) {
                     Ok(Record::Authored(record)) => {
@@ -82,12 +82,12 @@ impl<S: Store> Owner<S> {
                     Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
                     _ => {}
                 },
-                Topic::Blob(group, blob) => {
+                Topic::Blob(board, blob) => {
                     Header::of(bytes).inspect(|header| {
-                        self.shared.note_upload(group, blob, header, bytes);
+                        self.shared.note_upload(board, blob, header, bytes);
                         self.snapshot_questions.inspect_chunk(
                             &mut self.shared,
-                            group,
+                            board,
                             blob,
                             header,
                             bytes.len(),

@@ -53,15 +53,14 @@ impl<S: Store> Owner<S> {
         if lacks_welcome {
             self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
         }
-        let board = Topic::Board(group);
         if let Some(intents) = self.shared.topics.get_mut(&Topic::Intents(group)) {
-            intents.standing = Some(standing);
+            intents.group.standing = Some(standing);
         }
         self.cuts.note_epoch(&self.shared, group);
-        self.shared.topic(&board).standing = Some(standing);
-        self.feed.note_change(&mut self.shared, &board);
+        self.shared.group(group).standing = Some(standing);
+        self.feed.note_change(&mut self.shared, &Topic::of_group(group));
         if standing.is_deleted || revoked_in.is_some() {
-            self.shared.topic(&board).access.clear();
+            self.shared.group(group).access.clear();
             let refusal = Refusal::NotMember { epoch: Some(standing.epoch) };
             self.evict(group, refusal, |shared, device| shared.access(group, device) < Access::Read);
             self.copies.note_revoked(group);
@@ -70,12 +69,12 @@ impl<S: Store> Owner<S> {
                 None => self.erasing.begin(&mut self.shared, group),
             }
         } else {
-            self.shared.topic(&board).access.retain(|(_, access)| *access == Access::Write);
+            self.shared.group(group).access.retain(|(_, access)| *access == Access::Write);
         }
     }
 
     fn evict(&mut self, group: GroupId, refusal: Refusal, is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool) {
-        let topic = Topic::Board(group);
+        let topic = Topic::of_group(group);
         for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
             if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
                 self.shared.audiences.seat(topic, caller, Seat::Waiting);
@@ -85,15 +84,15 @@ impl<S: Store> Owner<S> {
     }
 
     fn raise_fence(&mut self, group: GroupId, epoch: u64) {
-        let heads = self.shared.topic(&Topic::Board(group)).heads();
+        let heads = self.shared.topic(&Topic::of_group(group)).heads();
         if !heads.is_empty() {
-            self.append_fence(Fence { group, epoch, heads });
+            self.append_fence(Fence { board: group.first_board(), epoch, heads });
             self.publish_pledges_of(group);
         }
     }
 
     pub(super) fn append_fence(&mut self, fence: Fence) {
-        let board = Topic::Board(fence.group);
+        let board = Topic::Board(fence.board);
         self.take(board, Records::one(&encode(&Record::Fence(self.shared.cx.signer.sign(fence)))), None);
     }
 }
@@ -193,17 +192,17 @@ impl<S: Store> Host for OwnerHost<'_, S> {
     }
 
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {
-        let listeners = self.audiences.listeners(&Topic::Board(group)).iter();
+        let listeners = self.audiences.listeners(&Topic::of_group(group)).iter();
         listeners.filter_map(|(caller, seat)| Some((*caller, seat.interest()?))).collect()
     }
 
     fn waiting(&self, group: GroupId) -> Vec<Caller> {
-        let listeners = self.audiences.listeners(&Topic::Board(group)).iter();
+        let listeners = self.audiences.listeners(&Topic::of_group(group)).iter();
         listeners.filter(|(_, seat)| *seat == Seat::Waiting).map(|(caller, _)| *caller).collect()
     }
 
     fn broadcast(&mut self, group: GroupId, interest: Interest, reply: EpochReply) {
-        let (topic, message) = (Topic::Board(group), ToDevice::Epoch { group, reply });
+        let (topic, message) = (Topic::of_group(group), ToDevice::Epoch { group, reply });
         match interest {
             Interest::Live => self.audiences.fan_out(topic, Pace::Soon, &message),
             Interest::Hint => self.audiences.tell_hint_listeners(topic, &message),

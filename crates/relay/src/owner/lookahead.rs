@@ -37,7 +37,7 @@ impl<S: Store> Shared<S> {
     /// Goes with [`Shared::step_to`] where the topics' writers are checked.
     pub(super) fn prefetch_access(&self, Lookahead(places): &Lookahead, index: usize) {
         if let Some((_, state)) = places.get(index + STEP).and_then(|place| self.topics.get_index(*place)) {
-            prefetch(&state.access[..]);
+            prefetch(&state.group.access[..]);
         }
     }
 }

@@ -4,6 +4,7 @@ mod appending;
 mod backpressure;
 mod directories;
 mod durable;
+mod groups;
 mod handover;
 mod heavy_reads;
 mod host;

@@ -9,7 +9,7 @@ use tessellate_storage::Store;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::RemovalMark;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{GroupId, NodeId, Refusal, Topic};
+use tessellate_wire::{BoardId, GroupId, NodeId, Refusal, Topic};
 
 use super::Owner;
 use super::shared::Shared;
@@ -62,12 +62,12 @@ impl<S: Store> Shared<S> {
         topic: &Topic,
         proposed: fn(&Epochs, GroupId) -> Option<u64>,
     ) -> RemovalMark {
-        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return RemovalMark::NONE };
+        let Some(BoardId { group, .. }) = topic.board() else { return RemovalMark::NONE };
         if let Some(epoch) = proposed(&self.epochs, group) {
             return RemovalMark::proposed(epoch);
         }
-        let standing = match self.topics.get(&Topic::Board(group)) {
-            Some(board) => board.standing,
+        let standing = match self.cached_group(group) {
+            Some(state) => state.standing,
             None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
         };
         RemovalMark::committed(standing.map_or(0, |standing| standing.last_revocation))
@@ -81,8 +81,8 @@ impl<S: Store> Shared<S> {
         first_leaf: u16,
     ) -> (Vec<u16>, Vec<u16>) {
         let (mut except, mut stale) = (Vec::new(), Vec::new());
-        let Topic::Board(group) = *topic else { return (except, stale) };
-        let revoked = self.topic(topic).standing.map_or(0, |standing| standing.last_revocation);
+        let Topic::Board(BoardId { group, .. }) = *topic else { return (except, stale) };
+        let revoked = self.group(group).standing.map_or(0, |standing| standing.last_revocation);
         for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
             if let Some(Header { kind, author, epoch, .. }) =
                 Header::of(bytes).filter(|header| header.epoch < revoked)

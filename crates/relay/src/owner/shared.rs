@@ -54,10 +54,14 @@ impl<S: Store> Shared<S> {
         call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
     }
 
-    /// A row whose size others decide.
-    pub(super) fn heavy_row<T: DeserializeOwned + Default>(&self, table: Table, group: GroupId) -> T {
-        let row =
-            self.store.get(&table.key(&group.0)).inspect(|row| self.heavy_reads.count(group.0, row.len()));
+    /// A row whose size others decide. Reading it is charged to the group.
+    pub(super) fn heavy_row<T: DeserializeOwned + Default>(
+        &self,
+        table: Table,
+        group: GroupId,
+        id: &[u8],
+    ) -> T {
+        let row = self.store.get(&table.key(id)).inspect(|row| self.heavy_reads.count(group.0, row.len()));
         row.map(|row| parse(&row)).unwrap_or_default()
     }
 

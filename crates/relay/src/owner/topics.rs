@@ -1,21 +1,18 @@
 //! The cache of busy topics. An idle topic is only rows on disk.
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
+use tessellate_wire::{Hash, Set, Topic};
 
+use super::groups::GroupState;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
-use super::space::quota::Promise;
 use super::space::snapshot_questions::SnapshotWatch;
-use super::space::usage::{UncountedBlobs, Usage};
-use crate::epochs::{Access, Standing};
+use super::space::usage::Usage;
 use crate::scheduler::LOOKUP_BYTES;
 
 const MAX_IDLE_SWEEPS: u8 = 4;
@@ -23,10 +20,8 @@ const MAX_IDLE_SWEEPS: u8 = 4;
 #[derive(Default)]
 pub struct TopicState {
     pub logs: SmallVec<[LogSpan; 2]>,
-    /// Of the topic's group, if this node knows it.
-    pub standing: Option<Standing>,
-    /// Members' rights, as far as they have been asked for since the last epoch. In order of their ids.
-    pub access: Vec<(DeviceId, Access)>,
+    /// Whole in the entry of [`Topic::of_group`]. The group's other topics have only a copy of its standing.
+    pub group: GroupState,
     /// For each log, the furthest head that its own origin has told this node.
     pub first_hand: Heads,
     pub recent: Recent,
@@ -36,11 +31,7 @@ pub struct TopicState {
     pub parked: Parked,
     /// What the rows of usage do not count yet.
     pub uncounted: Usage,
-    pub uncounted_blobs: UncountedBlobs,
-    pub is_over_quota: Option<bool>,
-    /// To each writer that is held up from a snapshot, until anything is freed.
-    pub room_promised: BTreeMap<DeviceId, Promise>,
-    /// A blob that was freed, and must not come back from a peer.
+    /// A blob that was freed, or a topic of a board that cannot exist. Neither may come from a peer.
     pub is_released: bool,
     pub snapshots: SnapshotWatch,
     /// The digests that witnesses name, until the board's snapshots change.
@@ -87,11 +78,11 @@ impl TopicState {
     }
 
     pub fn epoch(&self) -> Option<u64> {
-        self.standing.map(|standing| standing.epoch)
+        self.group.epoch()
     }
 
     pub fn is_gone(&self) -> bool {
-        self.is_released || self.standing.is_some_and(|standing| standing.is_deleted)
+        self.is_released || self.group.standing.is_some_and(|standing| standing.is_deleted)
     }
 
     pub fn has_branches(&self) -> bool {
@@ -158,23 +149,6 @@ impl<S: Store> Shared<S> {
         if self.topics.contains_key(topic) { LOOKUP_BYTES / 8 } else { LOOKUP_BYTES }
     }
 
-    pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {
-        let board = Topic::Board(group);
-        let find = |known: &[(DeviceId, Access)]| known.binary_search_by(|(id, _)| id.cmp(&device));
-        let known = &self.topic(&board).access;
-        if let Ok(index) = find(known) {
-            return known[index].1;
-        }
-        let access = self.with_epochs(|epochs, host| epochs.access(host, group, device));
-        let known = &mut self.topic(&board).access;
-        if let Err(index) = find(known)
-            && access >= Access::Read
-        {
-            known.insert(index, (device, access));
-        }
-        access
-    }
-
     pub(super) fn evict_topics(&mut self) {
         let idle = self.topics.extract_if(.., |_, state| {
             state.idle_sweeps += 1;
@@ -198,8 +172,8 @@ impl<S: Store> Shared<S> {
             topic.group().and_then(|group| self.with_epochs(|epochs, host| epochs.standing(host, group)));
         TopicState {
             logs: self.store.logs(topic).into(),
-            standing,
-            is_released: self.is_released(topic),
+            group: GroupState { standing, ..GroupState::default() },
+            is_released: self.is_released(topic) || is_of_further_board(topic),
             ..TopicState::default()
         }
     }
@@ -211,4 +185,9 @@ pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64)
         return Some(end.hash);
     }
     store.read(topic, span.log, position, 1).map(|run| run.after.hash)
+}
+
+/// Removals are enforced only on a group's first board, so relays take no other.
+pub fn is_of_further_board(topic: &Topic) -> bool {
+    topic.board().is_some_and(|board| !board.is_first())
 }

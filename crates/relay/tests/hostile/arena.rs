@@ -70,7 +70,7 @@ impl Arena {
     }
 
     pub fn board(&self) -> Topic {
-        Topic::Board(self.group)
+        Topic::Board(self.group.first_board())
     }
 
     pub fn keys(&self) -> Topic {

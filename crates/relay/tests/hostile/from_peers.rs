@@ -213,7 +213,7 @@ fn refusals_of_an_edit(arena: &mut Arena) -> Vec<Refusal> {
 #[test]
 fn a_relay_cannot_fill_a_groups_quota() {
     let mut arena = with_quota();
-    let (board, blob) = (arena.board(), Topic::Blob(arena.group, BlobId([1; 16])));
+    let (board, blob) = (arena.board(), Topic::Blob(arena.group.first_board(), BlobId([1; 16])));
     let real = arena.record(board, Kind::Edit, 0, &[1; 60_000]);
     flood(&mut arena, board, |_| real.clone(), 100);
     flood(&mut arena, blob, |arena| arena.record(board, Kind::Chunk, 0, &[1; 60_000]), 100);
@@ -286,7 +286,7 @@ fn a_relay_takes_only_a_share_of_anothers_reserve() {
 #[should_panic(expected = "a relay has stored without limit")]
 fn one_relay_stores_only_so_much_at_another() {
     let limits = Limits { user_bytes_per_month: 1 << 20, group_stored_bytes: 1 << 20, ..Limits::default() };
-    let (mut arena, topic, mut after) = (arena(limits), Topic::Board(GroupId([9; 32])), Head::START);
+    let (mut arena, topic, mut after) = (arena(limits), Topic::of_group(GroupId([9; 32])), Head::START);
     for _ in 0..1000 {
         let record = [1; 60_000];
         arena.tell(node(0, 0), &arena.batch(vec![entry(topic, run(log(7), after, &record))]));

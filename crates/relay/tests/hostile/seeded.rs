@@ -54,8 +54,12 @@ fn attack(seed: u64) {
     let mut arena = Arena::new(seed, limits);
     arena.take_over_relay();
     let (group, unknown) = (arena.group, GroupId([9; 32]));
-    let others =
-        [Topic::Intents(group), Topic::Intents(unknown), Topic::Blob(group, BlobId([1; 16])), arena.keys()];
+    let others = [
+        Topic::Intents(group),
+        Topic::Intents(unknown),
+        Topic::Blob(group.first_board(), BlobId([1; 16])),
+        arena.keys(),
+    ];
     let topics = vec![arena.board(), others[seed as usize / 2 % others.len()]];
     let mut attacker = Attacker { arena, topics, places: Vec::new() };
     attacker.places = (0..3).map(|_| (attacker.log(), attacker.new_head())).collect();
@@ -186,8 +190,11 @@ impl Attacker {
             0 => self.many_records(topic),
             1 => vec![self.cut(topic)],
             2 => {
-                let fence =
-                    Fence { group: self.arena.group, epoch: self.number(), heads: self.heads(topic, 1_400) };
+                let fence = Fence {
+                    board: self.arena.group.first_board(),
+                    epoch: self.number(),
+                    heads: self.heads(topic, 1_400),
+                };
                 vec![encode(&Record::Fence(self.arena.rig.signer(LIAR).sign(fence)))]
             }
             3 => vec![vec![1; self.pick(&[1, 65_536])], vec![self.arena.rig.rng.random()]],
@@ -223,7 +230,7 @@ impl Attacker {
                 let removed: Vec<_> =
                     (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
                 Request::MakeRoom {
-                    group,
+                    board: group.first_board(),
                     spent: removed.clone(),
                     removed,
                     has_notice: true,

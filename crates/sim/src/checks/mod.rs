@@ -17,7 +17,7 @@ use tessellate_relay::Boot;
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
+use tessellate_wire::{BoardId, Federation, NodeId, RelaySet, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
@@ -80,19 +80,19 @@ impl Checks {
             }
             (
                 Message::ToRelay(ToRelay::Request(Request::Subscribe {
-                    topic: Topic::Board(group),
+                    topic: Topic::Board(board),
                     interest: Interest::Live,
                 })),
                 Place::Device(device),
-            ) => self.synced.see_subscribed(device, *group, &self.edits.made, self.liars),
+            ) => self.synced.see_subscribed(device, board.group, &self.edits.made, self.liars),
             (
                 Message::ToRelay(ToRelay::Request(Request::AskWitnesses {
-                    topic: Topic::Board(group),
+                    topic: Topic::Board(board),
                     nonce,
                     ..
                 })),
                 Place::Device(device),
-            ) => self.synced.see_asked(device, *group, *nonce),
+            ) => self.synced.see_asked(device, board.group, *nonce),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
@@ -184,22 +184,23 @@ impl Checks {
 
     /// Before the turn's events. A board that the app has closed reports no merges, but own edits build on them.
     pub fn see_turn(&mut self, device: Dev, core: &SimDevice) {
-        if let Some((group, document)) = core.unshown_document() {
+        if let Some((board, document)) = core.unshown_document() {
             let text = read_text(document);
             self.edits.see_merged(
-                group,
+                board.group,
                 |made| made.id.author != core.id() && text.contains(&made.mark),
-                self.epochs.entered(device, group),
+                self.epochs.entered(device, board.group),
             );
         }
     }
 
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
         match event {
-            Event::Edits { group, edits, state } => {
+            Event::Edits { board: BoardId { group, .. }, edits, state } => {
                 self.edits.see_state(device, *group, edits, *state, self.liars)
             }
-            Event::Merged { group, .. } | Event::SnapshotMerged { group, .. } => {
+            Event::Merged { board: BoardId { group, .. }, .. }
+            | Event::SnapshotMerged { board: BoardId { group, .. }, .. } => {
                 if let Event::Merged { edits, .. } = event {
                     self.edits.see_merged(
                         *group,
@@ -207,15 +208,17 @@ impl Checks {
                         self.epochs.entered(device, *group),
                     );
                 }
-                let is_whole = core.board_state(*group).is_some_and(|state| !state.is_missing_dependencies());
+                let is_whole = core
+                    .board_state(group.first_board())
+                    .is_some_and(|state| !state.is_missing_dependencies());
                 if let Some(document) =
-                    core.document(*group).filter(|_| is_whole && !self.epochs.are_forks_allowed)
+                    core.document(group.first_board()).filter(|_| is_whole && !self.epochs.are_forks_allowed)
                 {
                     self.edits.see_board(device, *group, document);
                 }
             }
-            Event::Synced { group }
-                if core.board_status(*group).is_synced && !self.epochs.are_forks_allowed =>
+            Event::Synced { board: BoardId { group, .. } }
+                if core.board_status(group.first_board()).is_synced && !self.epochs.are_forks_allowed =>
             {
                 self.synced.see_synced(device, core, *group, &self.edits.made, self.liars)
             }

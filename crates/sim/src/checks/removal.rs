@@ -10,7 +10,7 @@ use tessellate_wire::limits::SNAPSHOT_STREAM;
 use tessellate_wire::log::{LogId, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Record};
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
 
 use super::edits::{Made, edits_in};
 use super::epochs::Epochs;
@@ -83,7 +83,7 @@ impl Removals {
         for record in runs.iter().flat_map(|run| run.records.iter()) {
             self.edits_from_liar
                 .extend(edits_in(topic, record).into_iter().flatten().map(|edit| (device, edit)));
-            if let Topic::Blob(group, _) = *topic
+            if let Topic::Blob(BoardId { group, .. }, _) = *topic
                 && Header::of(record).is_some_and(|header| header.stream == SNAPSHOT_STREAM)
             {
                 self.snapshot_from_liar.insert((device, group), edits_made);
@@ -163,7 +163,9 @@ impl Removals {
     }
 
     fn see_taken(&mut self, origin: NodeId, topic: &Topic, run: &Run) {
-        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
+        let (Topic::Board(BoardId { group, .. }) | Topic::Blob(BoardId { group, .. }, _)) = *topic else {
+            return;
+        };
         // A relay also signs again for records that lie in another's log. It did not take those.
         if run.log.relay != origin.relay {
             return;
@@ -175,7 +177,9 @@ impl Removals {
     }
 
     fn see_handed(&mut self, node: NodeId, device: Dev, topic: &Topic, run: &Run, epochs: &Epochs) {
-        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
+        let (Topic::Board(BoardId { group, .. }) | Topic::Blob(BoardId { group, .. }, _)) = *topic else {
+            return;
+        };
         let newest = epochs.newest(group).unwrap_or(0);
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
             let known_at_origin = self.taken_in.get(&(run.log, digest)).copied();

@@ -11,7 +11,7 @@ use tessellate_wire::limits::{EDIT_MARK, SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::record::Header;
-use tessellate_wire::{BlobId, GroupId, Map, RelayId, RelaySet, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, Map, RelayId, RelaySet, Set, Topic};
 
 use super::edits::{Made, read_text};
 use crate::{Dev, SimDevice};
@@ -67,7 +67,7 @@ impl Synced {
     }
 
     pub fn see_chunks(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
-        let Topic::Blob(group, blob) = *topic else { return };
+        let Topic::Blob(BoardId { group, .. }, blob) = *topic else { return };
         for header in records.iter().filter_map(Header::of).filter(|it| it.stream.0.starts_with(EDIT_MARK)) {
             let chunks = self.chunks.entry(group).or_default();
             chunks.entry((blob, header.sequence)).or_default().insert(relay);
@@ -130,7 +130,9 @@ impl Synced {
     }
 
     pub fn see_witness(&mut self, device: Dev, witness: &Witness) {
-        if let (Topic::Board(group), Some(epoch)) = (witness.statement.topic, witness.statement.epoch) {
+        if let (Topic::Board(BoardId { group, .. }), Some(epoch)) =
+            (witness.statement.topic, witness.statement.epoch)
+        {
             self.witnessed.entry((device, group)).or_default().insert(witness.relay, epoch);
         }
     }
@@ -146,7 +148,7 @@ impl Synced {
         all: &[Made],
         liars: RelaySet,
     ) {
-        let Some(text) = core.document(group).map(read_text) else { return };
+        let Some(text) = core.document(group.first_board()).map(read_text) else { return };
         let Some(sync) = self.syncs.remove(&(device, group)) else { return };
         let witnessed = self.witnessed.get(&(device, group));
         let mut has_raced = |made: &Made| {

@@ -30,7 +30,7 @@ impl Forgery {
         let (writer, source) = (pick(rng, &world.devices()), pick(rng, &RelayId::ALL));
         if rng.random_ratio(1, 4)
             && world.is_awake(writer)
-            && world.device(writer).check_writable(group).is_ok()
+            && world.device(writer).check_writable(group.first_board()).is_ok()
             && world.is_running(world.federation().owner(source, group.shard()))
         {
             world.swap_blobs(writer, source, group, rng);
@@ -39,7 +39,7 @@ impl Forgery {
         if self.signs_twice
             && rng.random_ratio(1, 3)
             && world.is_awake(writer)
-            && world.device(writer).check_writable(group).is_ok()
+            && world.device(writer).check_writable(group.first_board()).is_ok()
         {
             let stream = StreamId([rng.random_range(0..6); 8]);
             world.sign_as_first(writer, group, stream, &rival_update(rng), rng);

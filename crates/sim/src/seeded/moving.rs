@@ -102,8 +102,8 @@ fn remove_a_writer_unheard_by(signers: [RelayId; 2], work: &Work, world: &mut Wo
     let may_write = |device: &Dev| {
         world.is_awake(*device)
             && !spared.contains(&world.user(*device))
-            && world.device(*device).document(group).is_some()
-            && world.device(*device).check_writable(group).is_ok()
+            && world.device(*device).document(group.first_board()).is_some()
+            && world.device(*device).check_writable(group.first_board()).is_ok()
     };
     let Some(writer) = world.devices().into_iter().find(may_write) else { return };
     if !world.is_awake(work.founder) {

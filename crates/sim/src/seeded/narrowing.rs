@@ -47,10 +47,12 @@ impl Narrowing {
         world.take_traffic(founder);
         let snapshot_chunks = watch_snapshots(founder, world);
         world.note(format_args!("{founder:?} begins the last upload"));
-        world.act(founder, |core| core.add_attachment(group, &[7; LAST_UPLOAD_BYTES])).expect("it may write");
+        world
+            .act(founder, |core| core.add_attachment(group.first_board(), &[7; LAST_UPLOAD_BYTES]))
+            .expect("it may write");
         world.run_for(time_for(LAST_UPLOAD_BYTES, kbit_s) - ms(1_000));
         world.run_until("an attachment is saved over a narrow line", |world| {
-            world.device(founder).board_status(group).unsaved_attachments == 0
+            world.device(founder).board_status(group.first_board()).unsaved_attachments == 0
         });
         if plan.liar.as_ref().is_some_and(|liar| liar.never_stops) {
             return None;

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, Role};
-use tessellate_wire::{GroupId, RelayId, Rng, Topic, UserId};
+use tessellate_wire::{BoardId, GroupId, RelayId, Rng, Topic, UserId};
 
 use super::{Plan, pick};
 use crate::checks::PLAINTEXT;
@@ -105,7 +105,7 @@ impl Work {
             world.open(self.latecomer, group);
             world.run_until("the latecomer may write", |world| {
                 world.is_member(self.latecomer, group)
-                    && world.device(self.latecomer).check_writable(group).is_ok()
+                    && world.device(self.latecomer).check_writable(group.first_board()).is_ok()
             });
             let edit = world.set(self.latecomer, group, "last", PLAINTEXT);
             world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
@@ -117,17 +117,19 @@ impl Work {
     fn fetch_attachments(&self, world: &mut World) {
         let events = self.users.iter().chain([&self.founder]).flat_map(|device| world.events(*device));
         let saved = events.filter_map(|event| match event {
-            Event::AttachmentSaved { group, blob } => Some((*group, *blob)),
+            Event::AttachmentSaved { board: BoardId { group, .. }, blob } => Some((*group, *blob)),
             _ => None,
         });
         for (group, blob) in saved.collect::<Vec<_>>() {
-            let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(group, blob));
+            let fetch = |world: &mut World| {
+                world.act(self.latecomer, |core| core.attachment(group.first_board(), blob))
+            };
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));
                 fetch(world).is_ok_and(|content| content.as_deref() == Some(PLAINTEXT.as_bytes()))
             });
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
-            world.await_copies(Topic::Blob(group, blob));
+            world.await_copies(Topic::Blob(group.first_board(), blob));
         }
     }
 
@@ -164,7 +166,9 @@ impl Work {
                 }
             }
             Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),
-            Task::Attach => _ = world.act(device, |core| core.add_attachment(group, PLAINTEXT.as_bytes())),
+            Task::Attach => {
+                _ = world.act(device, |core| core.add_attachment(group.first_board(), PLAINTEXT.as_bytes()))
+            }
             Task::Reopen => world.close(device, group),
             Task::PasteLargeEdit => edit(world, device, group, rng, 8_000),
             Task::Invite => {
@@ -196,7 +200,7 @@ impl Work {
 }
 
 fn edit(world: &mut World, device: Dev, group: GroupId, rng: &mut Rng, words: usize) {
-    if world.device(device).document(group).is_some() {
+    if world.device(device).document(group.first_board()).is_some() {
         let value = format!("{}{}", PLAINTEXT.repeat(words), rng.random::<u16>());
         _ = world.try_set(device, group, pick(rng, &["a", "b", "c"]), &value);
     }

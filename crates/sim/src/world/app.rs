@@ -29,8 +29,10 @@ impl World {
         }
         editors.iter().for_each(|editor| self.open(*editor, group));
         self.run_until("everyone has joined", |world| {
-            let is_ready =
-                |device| world.is_member(device, group) && world.device(device).board_status(group).is_synced;
+            let is_ready = |device| {
+                world.is_member(device, group)
+                    && world.device(device).board_status(group.first_board()).is_synced
+            };
             is_ready(admin) && editors.iter().copied().all(is_ready)
         });
         group
@@ -56,13 +58,15 @@ impl World {
     pub fn open(&mut self, device: Dev, group: GroupId) {
         if self.handsets[device.0].boards.insert(group) {
             let document = YrsDocument::new(self.rng.random());
-            self.feed_device(device, |core| core.open_board(group, document).expect("a board opens"));
+            self.feed_device(device, |core| {
+                core.open_board(group.first_board(), document).expect("a board opens")
+            });
         }
     }
 
     pub fn close(&mut self, device: Dev, group: GroupId) {
         self.handsets[device.0].boards.remove(&group);
-        self.feed_device(device, |core| core.close_board(group));
+        self.feed_device(device, |core| core.close_board(group.first_board()));
     }
 
     /// Asks for a change, without waiting.
@@ -117,17 +121,19 @@ impl World {
     /// Sets a key of an open board. The edit also adds a mark of its own to the board's text, next to
     /// another's, so that edits build on each other and the checks can tell which a board holds.
     pub fn try_set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> Result<EditId, Error> {
-        self.device(device).check_writable(group)?;
+        self.device(device).check_writable(group.first_board())?;
         let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
         let (edit, blob, update) = self.act(device, |core| {
-            let ((), update) = core.document(group).expect("the board is open").edit(|transaction| {
-                transaction.get_or_insert_map(MAP).insert(transaction, key, value);
-                let text = transaction.get_or_insert_text(TEXT);
-                let marks = text.len(transaction) / mark.len() as u32;
-                text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
-            });
+            let ((), update) =
+                core.document(group.first_board()).expect("the board is open").edit(|transaction| {
+                    transaction.get_or_insert_map(MAP).insert(transaction, key, value);
+                    let text = transaction.get_or_insert_text(TEXT);
+                    let marks = text.len(transaction) / mark.len() as u32;
+                    text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
+                });
             let update = update.expect("the board changed");
-            core.submit_edit(group, update.clone()).map(|edit| (edit, core.blob_of_edit(group, edit), update))
+            core.submit_edit(group.first_board(), update.clone())
+                .map(|edit| (edit, core.blob_of_edit(group.first_board(), edit), update))
         })?;
         self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
@@ -160,6 +166,6 @@ impl World {
     /// The map of an open board.
     #[track_caller]
     pub fn board(&self, device: Dev, group: GroupId) -> BTreeMap<String, String> {
-        read_map(self.device(device).document(group).expect("the board is open"))
+        read_map(self.device(device).document(group.first_board()).expect("the board is open"))
     }
 }

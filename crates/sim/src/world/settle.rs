@@ -89,7 +89,7 @@ impl World {
             for device in self.devices() {
                 let has_it = || {
                     self.device(device)
-                        .document(group)
+                        .document(group.first_board())
                         .is_some_and(|open| read_text(open).contains(&made.mark))
                 };
                 let direction = match state {
@@ -142,7 +142,7 @@ impl World {
             self.unmet_epochs(group, &members)?;
             self.unmet_boards(group, &members)?;
             self.unmet_keys(group, &members)?;
-            self.unmet_copies(Topic::Board(group))?;
+            self.unmet_copies(Topic::Board(group.first_board()))?;
             self.unmet_copies(Topic::Intents(group))?;
             members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
         }
@@ -172,7 +172,10 @@ impl World {
         let mut first = None;
         for member in members {
             let (core, place) = (self.device(*member), Place::from(*member));
-            let (status, document) = (core.board_status(group), core.document(group).expect("it was opened"));
+            let (status, document) = (
+                core.board_status(group.first_board()),
+                core.document(group.first_board()).expect("it was opened"),
+            );
             require(status.is_synced && status.unsettled == 0, || {
                 format!("{place:?} has {status:?} of {group:?}")
             })?;
@@ -183,7 +186,9 @@ impl World {
                 require(is_held || !is_owed, || format!("{place:?} lacks the saved edit {made:?}"))?;
             }
             let is_whole = !document.is_missing_dependencies()
-                && core.board_state(group).is_some_and(|state| !state.is_missing_dependencies());
+                && core
+                    .board_state(group.first_board())
+                    .is_some_and(|state| !state.is_missing_dependencies());
             require(is_whole || self.has_gap_behind_liar(*member, group, members), || {
                 format!("{place:?} has a gap in {group:?}")
             })?;
@@ -195,7 +200,7 @@ impl World {
         }
         for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
             if made.state == Some(EditState::Local) && self.is_running(made.device) {
-                let state = self.device(made.device).edit_state(group, made.id);
+                let state = self.device(made.device).edit_state(group.first_board(), made.id);
                 require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
                     format!("{made:?} is {state:?}")
                 })?;
@@ -226,7 +231,7 @@ impl World {
     /// An unsaved edit may build on one that only a liar holds, whose author may no longer write.
     fn has_gap_behind_liar(&self, member: Dev, group: GroupId, members: &[Dev]) -> bool {
         let can_resend = |made: &Made| made.state == Some(EditState::Local) && members.contains(&made.device);
-        let board = self.device(member).board_state(group).expect("it was opened");
+        let board = self.device(member).board_state(group.first_board()).expect("it was opened");
         self.checks.do_lies_last
             && self.checks.edits.has_gap_behind_liar(group, board, self.checks.liars, can_resend)
     }
@@ -234,7 +239,7 @@ impl World {
     /// An edit made after every honest relay knew that its author may not write gets into no board,
     /// unless a writer who did not know merged it.
     fn check_removed_writers(&mut self, group: GroupId, member: Dev) {
-        let text = read_text(self.device(member).document(group).expect("it was opened"));
+        let text = read_text(self.device(member).document(group.first_board()).expect("it was opened"));
         let newest = self.checks.epochs.newest(group).unwrap_or(0);
         let held =
             self.checks.edits.made.iter().filter(|made| made.group == group && text.contains(&made.mark));
@@ -272,7 +277,7 @@ impl World {
     /// Honest relays hand a removed device nothing that was made after they all knew, whatever key sealed it.
     /// One that is added again may read the whole board.
     fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
-        let Some(document) = self.device(removed).document(group) else { return };
+        let Some(document) = self.device(removed).document(group.first_board()) else { return };
         let text = read_text(document);
         let all = self.checks.edits.made.iter().enumerate();
         for (index, made) in all.filter(|(_, made)| made.group == group && made.enforced_epoch >= removal) {

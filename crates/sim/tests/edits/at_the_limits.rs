@@ -194,10 +194,15 @@ fn a_backlog_that_was_condensed_and_then_refused_is_in_the_export() {
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
     world.run_for(MINUTE);
     assert!(edits.iter().all(|edit| world.edit_state(*edit) == Some(EditState::Refused)));
-    let export = world.device(bob).export(group).unwrap().unwrap();
+    let export = world.device(bob).export(group.first_board()).unwrap().unwrap();
     assert!(export.windows(30_000).any(|window| window.iter().all(|byte| *byte == b'8')));
-    let kept: usize =
-        world.device(bob).refused_edits(group).unwrap().iter().map(|(_, update)| update.len()).sum();
+    let kept: usize = world
+        .device(bob)
+        .refused_edits(group.first_board())
+        .unwrap()
+        .iter()
+        .map(|(_, update)| update.len())
+        .sum();
     assert!(kept < 100_000, "{kept} bytes were never condensed");
 }
 
@@ -205,7 +210,9 @@ fn a_backlog_that_was_condensed_and_then_refused_is_in_the_export() {
 fn a_burst_of_small_attachments_passes_the_quota_by_little() {
     let mut world = with_quota(500_000);
     let ([ann], group) = team(&mut world);
-    (0..60).for_each(|_| _ = world.act(ann, |core| core.add_attachment(group, &[7; 50_000])).unwrap());
+    (0..60).for_each(|_| {
+        _ = world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 50_000])).unwrap()
+    });
     world.run_for(MINUTE);
     let saved = count_events(&world, ann, |event| matches!(event, Event::AttachmentSaved { .. }));
     assert!((9..=20).contains(&saved), "{saved} were taken");
@@ -218,7 +225,9 @@ fn a_group_makes_room_after_its_quota_is_lowered_to_a_tenth_of_what_it_holds() {
     let blobs: Vec<_> = (0..10).map(|_| attach(&mut world, ann, group, 500_000)).collect();
     world.limits.group_stored_bytes = 500_000;
     (0..5).for_each(|seat| world.restart(relay(seat)));
-    blobs.iter().for_each(|blob| _ = world.act(ann, |core| core.remove_attachment(group, *blob)).unwrap());
+    blobs.iter().for_each(|blob| {
+        _ = world.act(ann, |core| core.remove_attachment(group.first_board(), *blob)).unwrap()
+    });
     let edit = world.set(ann, group, "key", "1");
     await_room(&mut world, ann, group, edit);
 }
@@ -234,5 +243,5 @@ fn a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot() {
     remove(&mut world, bob, group, blob);
     world.run_for(10 * MINUTE);
     let owner = world.federation().owner(relay(0), group.shard());
-    assert!(world.store(owner).logs(&Topic::Blob(group, blob)).is_empty(), "nothing is freed");
+    assert!(world.store(owner).logs(&Topic::Blob(group.first_board(), blob)).is_empty(), "nothing is freed");
 }

@@ -71,7 +71,7 @@ fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
     }
     assert!(world.board(bob, large).is_empty());
     world.restart(bob);
-    world.run_until("it is synced", |world| world.device(bob).board_status(large).is_synced);
+    world.run_until("it is synced", |world| world.device(bob).board_status(large.first_board()).is_synced);
     assert_eq!(world.board(bob, large)["picture"].len(), SIZE);
     assert!(received.get() < SIZE + SIZE / 20, "{} bytes were sent", received.get());
 }
@@ -107,7 +107,7 @@ fn an_oversized_edits_blob_is_not_reported_as_an_attachment() {
     // An open board would know that this is no attachment.
     world.close(ann, group);
     world.run_until("it is downloaded", |world| {
-        world.act(ann, |core| core.attachment(group, blob.get().unwrap())).unwrap().is_some()
+        world.act(ann, |core| core.attachment(group.first_board(), blob.get().unwrap())).unwrap().is_some()
     });
     world.open(ann, group);
     world.run_for(Duration::from_secs(2));
@@ -122,21 +122,21 @@ fn an_attachment_survives_its_uploader_crashing_and_is_fetched_only_on_demand() 
     let ([ann, bob], group) = team(&mut world);
     let content: Vec<u8> = (0..2_000_000u32).map(|index| (index % 251) as u8).collect();
     let received = meter(&mut world, blob_bytes_to(bob));
-    let blob = world.act(ann, |core| core.add_attachment(group, &content)).unwrap();
+    let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &content)).unwrap();
     world.run_for(ms(300));
-    assert_eq!(world.device(ann).board_status(group).unsaved_attachments, 1);
+    assert_eq!(world.device(ann).board_status(group.first_board()).unsaved_attachments, 1);
     world.restart(ann);
-    let is_saved = |event: &Event| *event == Event::AttachmentSaved { group, blob };
+    let is_saved = |event: &Event| *event == Event::AttachmentSaved { board: group.first_board(), blob };
     world.run_until("it is saved", |world| count_events(world, ann, is_saved) == 1);
     world.set(ann, group, "picture", &blob.to_string());
     await_key(&mut world, bob, group, "picture");
     world.power_off(ann);
     assert_eq!(received.get(), 0);
 
-    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
-    let is_ready = |event: &Event| *event == Event::AttachmentReady { group, blob };
+    assert_eq!(world.act(bob, |core| core.attachment(group.first_board(), blob)), Ok(None));
+    let is_ready = |event: &Event| *event == Event::AttachmentReady { board: group.first_board(), blob };
     world.run_until("it is here", |world| count_events(world, bob, is_ready) == 1);
-    assert!(world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(content)));
+    assert!(world.act(bob, |core| core.attachment(group.first_board(), blob)) == Ok(Some(content)));
 }
 
 #[test]
@@ -145,8 +145,8 @@ fn a_restart_resumes_an_empty_attachment_and_drops_a_removed_one() {
     let ([ann, bob], group) = team(&mut world);
     world.isolate(ann);
     let [empty, removed] = [Vec::new(), vec![7; 2_000_000]]
-        .map(|content| world.act(ann, |core| core.add_attachment(group, &content)).unwrap());
-    world.act(ann, |core| core.remove_attachment(group, removed)).unwrap();
+        .map(|content| world.act(ann, |core| core.add_attachment(group.first_board(), &content)).unwrap());
+    world.act(ann, |core| core.remove_attachment(group.first_board(), removed)).unwrap();
     world.run_for(ms(300));
     world.restart(ann);
     world.heal();
@@ -156,7 +156,7 @@ fn a_restart_resumes_an_empty_attachment_and_drops_a_removed_one() {
     let fetch = |world: &mut World, blob| {
         let ask = |_| {
             world.run_for(Duration::from_secs(1));
-            world.act(bob, |core| core.attachment(group, blob))
+            world.act(bob, |core| core.attachment(group.first_board(), blob))
         };
         (0..60).map(ask).find_map(Result::transpose).map(|answer| answer.map(|content| content.len()))
     };
@@ -171,15 +171,15 @@ fn an_attachment_that_is_removed_while_it_downloads_is_never_returned_in_part() 
     world.device_config.page_bytes = 1;
     let ([ann, bob], group) = team(&mut world);
     let content = vec![7; 2_000_000];
-    let blob = world.act(ann, |core| core.add_attachment(group, &content)).unwrap();
+    let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &content)).unwrap();
     world.run_for(Duration::from_secs(10));
     let received = meter(&mut world, blob_bytes_to(bob));
-    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
+    assert_eq!(world.act(bob, |core| core.attachment(group.first_board(), blob)), Ok(None));
     world.run_until("some has come", |_| received.get() > 200_000);
-    world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
+    world.act(bob, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
     for _ in 0..100 {
         world.run_for(ms(100));
-        let fetched = world.act(bob, |core| core.attachment(group, blob)).ok().flatten();
+        let fetched = world.act(bob, |core| core.attachment(group.first_board(), blob)).ok().flatten();
         assert!(fetched.is_none_or(|fetched| fetched == content));
     }
 }
@@ -189,10 +189,10 @@ fn an_attachment_whose_author_is_away_is_waited_for_without_a_fuss() {
     let mut world = World::new(4);
     let ([ann, bob], group) = team(&mut world);
     world.isolate(ann);
-    let blob = world.act(ann, |core| core.add_attachment(group, &[7; 100_000])).unwrap();
+    let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 100_000])).unwrap();
     let wait_a_minute = |world: &mut World| {
         for _ in 0..60 {
-            assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
+            assert_eq!(world.act(bob, |core| core.attachment(group.first_board(), blob)), Ok(None));
             world.run_for(Duration::from_secs(1));
         }
     };
@@ -210,19 +210,19 @@ fn an_attachment_whose_author_is_away_is_waited_for_without_a_fuss() {
     world.heal();
     let is_ready = |event: &Event| matches!(event, Event::AttachmentReady { .. });
     world.run_until("it has come", |world| crate::count_events(world, bob, is_ready) > 0);
-    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(Some(vec![7; 100_000])));
+    assert_eq!(world.act(bob, |core| core.attachment(group.first_board(), blob)), Ok(Some(vec![7; 100_000])));
 }
 
 #[test]
 fn chunks_that_a_relay_spoils_are_fetched_from_another() {
     let mut world = World::new(5);
     let ([ann, bob], group) = team(&mut world);
-    let blob = world.act(ann, |core| core.add_attachment(group, &[1; 300_000])).unwrap();
+    let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[1; 300_000])).unwrap();
     world.run_for(Duration::from_secs(5));
     world.make_liar(relay(1), &[Lie::Corrupt], 1.0);
     let is_here = |world: &mut World| {
         world.run_for(Duration::from_secs(1));
-        world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(vec![1; 300_000]))
+        world.act(bob, |core| core.attachment(group.first_board(), blob)) == Ok(Some(vec![1; 300_000]))
     };
     assert!((0..5).any(|_| is_here(&mut world)));
     assert_ne!(relay_of(&world, bob), Some(relay(1)));
@@ -236,7 +236,7 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
     world.prefer_relay(ann, relay(1));
     world.prefer_relay(bob, relay(0));
     world.run_for(ms(20_000));
-    world.act(ann, |core| core.add_attachment(group, b"content")).unwrap();
+    world.act(ann, |core| core.add_attachment(group.first_board(), b"content")).unwrap();
     world.run_for(ms(2_000));
     let saved =
         |event: &Event| if let Event::AttachmentSaved { blob, .. } = event { Some(*blob) } else { None };
@@ -261,7 +261,8 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
         }
         Fate::Deliver
     });
-    let fetch = |world: &mut World| world.act(bob, |core| core.attachment(group, blob)).unwrap();
+    let fetch =
+        |world: &mut World| world.act(bob, |core| core.attachment(group.first_board(), blob)).unwrap();
     assert_eq!(fetch(&mut world), None);
     world.run_for(ms(300));
     assert!(has_spoiled.get());
@@ -291,7 +292,7 @@ fn a_blob_that_lies_in_two_logs_is_downloaded_once() {
     world.heal();
     world.run_for(Duration::from_secs(10));
     let owner = world.federation().owner(relay(1), group.shard());
-    assert_eq!(world.store(owner).logs(&Topic::Blob(group, blob.get().unwrap())).len(), 2);
+    assert_eq!(world.store(owner).logs(&Topic::Blob(group.first_board(), blob.get().unwrap())).len(), 2);
 
     let bytes = meter(&mut world, blob_bytes_to(bob));
     world.open(bob, group);
@@ -308,7 +309,8 @@ fn a_relay_that_keeps_adding_to_a_blob_does_not_keep_a_saved_edit_from_its_reade
     let blob = watch_uploads(&mut world, ann);
     let edit = world.set(ann, group, "large", &"x".repeat(100_000));
     world.run_until("it is saved", |world| world.is_saved(edit));
-    let (topic, log) = (Topic::Blob(group, blob.get().unwrap()), LogId { relay: relay(4), run: 1 });
+    let (topic, log) =
+        (Topic::Blob(group.first_board(), blob.get().unwrap()), LogId { relay: relay(4), run: 1 });
     world.distrust(relay(4));
     world.tamper(move |packet| match message_to(packet, bob) {
         Some(_) => Fate::Delay(ms(20)),
@@ -388,9 +390,9 @@ fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
         Fate::Deliver
     });
     world.open(bob, group);
-    assert!(
-        !world.run_within(Duration::from_secs(60), |world| world.device(bob).board_status(group).is_synced)
-    );
+    assert!(!world.run_within(Duration::from_secs(60), |world| {
+        world.device(bob).board_status(group.first_board()).is_synced
+    }));
     world.settle();
     assert!(world.board(bob, group).contains_key("large"));
 }
@@ -405,10 +407,11 @@ fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed
     world.run_until("it is saved", |world| world.is_saved(edit));
     world.run_for(Duration::from_secs(2));
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
-    let blob = Topic::Blob(group, blob.get().unwrap());
+    let blob = Topic::Blob(group.first_board(), blob.get().unwrap());
 
     // The liar keeps the records that the others trim.
-    let (board, liar) = (Topic::Board(group), world.federation().owner(relay(1), group.shard()));
+    let (board, liar) =
+        (Topic::Board(group.first_board()), world.federation().owner(relay(1), group.shard()));
     let mut kept: Vec<Run> = Vec::new();
     for round in 0..100 {
         let store = world.store(liar);
@@ -442,9 +445,9 @@ fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed
         Fate::Replace(vec![Packet { from: packet.to, to: packet.from, message: Message::ToDevice(answer) }])
     });
     world.open(bob, group);
-    assert!(
-        !world.run_within(Duration::from_secs(60), |world| world.device(bob).board_status(group).is_synced)
-    );
+    assert!(!world.run_within(Duration::from_secs(60), |world| {
+        world.device(bob).board_status(group.first_board()).is_synced
+    }));
     assert!(count_events(&world, bob, |event| matches!(event, Event::Merged { .. })) > 0);
     world.stop_tampering();
     world.settle();
@@ -527,7 +530,7 @@ fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
         matches!(message_to(packet, bob), Some(ToDevice::Page { topic: Topic::Blob(..), .. })).into()
     });
     world.open(bob, group);
-    world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
     assert!(pages.get() > 0 && world.board(bob, group).is_empty());
 }
 
@@ -546,7 +549,7 @@ fn an_author_gives_up_a_blob_that_relays_have_freed_since() {
     world.kill(earlier);
     world.heal();
     world.run_until("it is saved", |world| world.is_saved(edit));
-    let topic = Topic::Blob(group, blob.get().unwrap());
+    let topic = Topic::Blob(group.first_board(), blob.get().unwrap());
     for nth in 0..20 {
         world.set(bob, group, "other", &nth.to_string());
         world.run_for(Duration::from_secs(2));
@@ -555,8 +558,10 @@ fn an_author_gives_up_a_blob_that_relays_have_freed_since() {
 
     world.destroy(ann);
     world.start(earlier);
-    assert_eq!(world.device(earlier).board_status(group).unsaved, 1);
-    world.run_until("it is saved again", |world| world.device(earlier).board_status(group).unsettled == 0);
+    assert_eq!(world.device(earlier).board_status(group.first_board()).unsaved, 1);
+    world.run_until("it is saved again", |world| {
+        world.device(earlier).board_status(group.first_board()).unsettled == 0
+    });
     world.settle();
 }
 
@@ -615,16 +620,17 @@ fn the_attachments_that_were_read_longest_ago_make_room_unless_relays_may_lack_t
     let mut world = World::new(1);
     world.device_config.attachment_cache_bytes = 7 * SIZE as u64 / 2;
     let ([ann, bob], group) = team(&mut world);
-    let add =
-        |world: &mut World, nth| world.act(ann, |core| core.add_attachment(group, &[nth; SIZE])).unwrap();
+    let add = |world: &mut World, nth| {
+        world.act(ann, |core| core.add_attachment(group.first_board(), &[nth; SIZE])).unwrap()
+    };
     let is_stored = |world: &World, device, blob| {
-        let prefix = [&b"d"[..], &Topic::Blob(group, blob).key()].concat();
+        let prefix = [&b"d"[..], &Topic::Blob(group.first_board(), blob).key()].concat();
         !world.device(device).store().keys(&prefix).unwrap().is_empty()
     };
     let stored = |world: &World, device, blobs: [BlobId; 6]| blobs.map(|blob| is_stored(world, device, blob));
     let read = |world: &mut World, device, blob| {
         world.run_until("it is here", |world| {
-            world.act(device, |core| core.attachment(group, blob)).unwrap().is_some()
+            world.act(device, |core| core.attachment(group.first_board(), blob)).unwrap().is_some()
         });
         world.run_for(ms(10));
     };
@@ -642,12 +648,17 @@ fn the_attachments_that_were_read_longest_ago_make_room_unless_relays_may_lack_t
     [0, 1, 2, 0, 3, 4].into_iter().for_each(|nth| read(&mut world, bob, blobs[nth]));
     assert_eq!(stored(&world, bob, blobs), [true, false, false, true, true, false]);
     read(&mut world, bob, blobs[1]);
-    assert_eq!(world.act(bob, |core| core.attachment(group, blobs[1])), Ok(Some(vec![1; SIZE])));
+    assert_eq!(
+        world.act(bob, |core| core.attachment(group.first_board(), blobs[1])),
+        Ok(Some(vec![1; SIZE]))
+    );
 
     // Relays hand a former member nothing, so what it has stays.
     world.commit(ann, group, Change::Remove { user: world.user(bob) });
     let (before, own) = (stored(&world, bob, blobs), world.group_of(bob, &[]));
-    (0..6).for_each(|nth| _ = world.act(bob, |core| core.add_attachment(own, &[nth; SIZE])).unwrap());
+    (0..6).for_each(|nth| {
+        _ = world.act(bob, |core| core.add_attachment(own.first_board(), &[nth; SIZE])).unwrap()
+    });
     world.run_for(Duration::from_secs(10));
     assert_eq!(stored(&world, bob, blobs), before);
 }

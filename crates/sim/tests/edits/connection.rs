@@ -163,7 +163,11 @@ fn a_device_that_finds_no_majority_says_so_and_goes_on_saving() {
     });
     assert!(world.is_saved(edit));
     await_key(&mut world, bob, group, "key");
-    assert_eq!(world.device(ann).board_status(group).unsettled, 1, "two receipts do not empty the outbox");
+    assert_eq!(
+        world.device(ann).board_status(group.first_board()).unsettled,
+        1,
+        "two receipts do not empty the outbox"
+    );
     world.settle();
     world.run_until("it is online", |world| {
         matches!(world.device(ann).connectivity(), Connectivity::Online { .. })

@@ -210,7 +210,7 @@ fn a_crowd_that_waits_for_backfill_is_served_once_and_holds_up_no_live_work() {
     }
     assert!(rounds > 5, "the crowd was gone after {rounds} edits");
     world.run_until("all have the board", |world| {
-        readers.iter().all(|reader| world.device(*reader).board_status(big).is_synced)
+        readers.iter().all(|reader| world.device(*reader).board_status(big.first_board()).is_synced)
     });
     assert!(readers.iter().all(|reader| world.board(*reader, big).len() == 400));
     // A record adds about a sixth to its edit here.

@@ -166,10 +166,10 @@ fn a_fence_that_a_liar_shows_to_one_device_counts_for_nothing() {
     world.heal();
     world.run_for(Duration::from_secs(15));
 
-    let (liar, topic): (RelayId, _) = (relay(1), Topic::Board(group));
+    let (liar, topic): (RelayId, _) = (relay(1), Topic::Board(group.first_board()));
     let node = world.federation().owner(liar, group.shard());
     let heads = world.store(node).logs(&topic).iter().map(|span| (span.log, span.head)).collect();
-    let fence = Record::Fence(world.signer(liar).sign(Fence { group, epoch, heads }));
+    let fence = Record::Fence(world.signer(liar).sign(Fence { board: group.first_board(), epoch, heads }));
     let run = Run {
         log: LogId { relay: liar, run: 1 },
         after: Head::START,
@@ -294,9 +294,14 @@ fn a_fence_over_a_story_that_a_liar_shows_to_one_device_counts_for_nothing() {
     world.run_for(Duration::from_secs(30));
 
     let story = run(2, edit.iter().chain([&b"x"[..]]).collect());
-    let digests = story.records.iter().map(|record| Record::digest(&Topic::Board(group), record));
+    let digests =
+        story.records.iter().map(|record| Record::digest(&Topic::Board(group.first_board()), record));
     let heads = vec![(story.log, Head::START.followed_by(&digests.collect::<Vec<_>>()))];
-    let fence = encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })));
+    let fence = encode(&Record::Fence(world.signer(relay(4)).sign(Fence {
+        board: group.first_board(),
+        epoch,
+        heads,
+    })));
     show(&mut world, bob, group, story);
     relay(4).others().for_each(|peer| tell(&mut world, peer, group, run(3, Records::one(&fence))));
     world.run_for(Duration::from_secs(60));
@@ -315,7 +320,14 @@ fn remove_with_an_edit_at_one_relay(world: &mut World, ann: Dev, eve: Dev, group
     let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
     world.stop_tampering();
     world.run_for(Duration::from_secs(60));
-    run(3, Records::one(&encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })))))
+    run(
+        3,
+        Records::one(&encode(&Record::Fence(world.signer(relay(4)).sign(Fence {
+            board: group.first_board(),
+            epoch,
+            heads,
+        })))),
+    )
 }
 
 fn tell_all(world: &mut World, group: GroupId, run: &Run) {
@@ -362,7 +374,7 @@ fn a_viewer_from_whom_a_snapshot_hides_a_fenced_head_is_not_synced_until_a_write
     tell_all(&mut world, group, &fence);
 
     world.open(cat, group);
-    let is_synced = |world: &mut World| world.device(cat).board_status(group).is_synced;
+    let is_synced = |world: &mut World| world.device(cat).board_status(group.first_board()).is_synced;
     assert!(!world.run_within(Duration::from_secs(60), is_synced) && world.board(cat, group).is_empty());
     world.start(ann);
     world.run_until("it is synced", is_synced);
@@ -382,7 +394,7 @@ fn such_a_viewer_is_synced_with_nobody_else_online() {
     world.kill(ann);
     tell_all(&mut world, group, &fence);
     world.open(cat, group);
-    let is_synced = |world: &mut World| world.device(cat).board_status(group).is_synced;
+    let is_synced = |world: &mut World| world.device(cat).board_status(group.first_board()).is_synced;
     assert!(world.run_within(Duration::from_secs(60), is_synced), "the viewer waits for a writer");
 }
 

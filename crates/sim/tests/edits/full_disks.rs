@@ -20,14 +20,14 @@ fn a_full_node_copies_no_edits_and_catches_up_once_it_has_room() {
     let ([ann, bob], group) = team(&mut world);
     let full = world.federation().owner(relay(1), group.shard());
     set_full(&mut world, 1, group, true);
-    let blob = world.act(ann, |core| core.add_attachment(group, &[1; 100_000])).unwrap();
+    let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[1; 100_000])).unwrap();
     world.set(ann, group, "key", "1");
     let is_seen =
         world.run_within(Duration::from_secs(3), |world| world.board(bob, group).contains_key("key"));
     assert!(is_seen, "its reader was not sent elsewhere");
 
     world.run_for(Duration::from_secs(30));
-    let topics = [Topic::Board(group), Topic::Blob(group, blob)];
+    let topics = [Topic::Board(group.first_board()), Topic::Blob(group.first_board(), blob)];
     assert!(topics.iter().all(|topic| world.store(full).logs(topic).is_empty()));
     assert!(!world.status(full).unwrap().is_repaired && relay_of(&world, bob) != Some(relay(1)));
 
@@ -62,10 +62,10 @@ fn four_full_nodes_vouch_for_no_edit_and_still_commit_a_removal() {
     (1..5).for_each(|seat| set_full(&mut world, seat, group, true));
     let edit = world.set(ann, group, "key", "1");
     world.run_for(Duration::from_secs(5));
-    world.act(bob, |core| core.sync_board(group));
-    assert!(
-        !world.run_within(Duration::from_secs(10), |world| world.device(bob).board_status(group).is_synced)
-    );
+    world.act(bob, |core| core.sync_board(group.first_board()));
+    assert!(!world.run_within(Duration::from_secs(10), |world| {
+        world.device(bob).board_status(group.first_board()).is_synced
+    }));
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     assert!(!world.is_saved(edit));
     world.settle();
@@ -199,14 +199,17 @@ fn three_full_relays_that_have_rebooted_serve_all_but_the_boards_that_they_lack(
     }
     let [cat] = world.add_users();
     world.commit(ann, quiet, Change::Add { users: vec![world.user(cat)], role: Role::Editor });
-    [quiet, edited].into_iter().for_each(|group| world.act(bob, |core| core.sync_board(group)));
+    [quiet, edited].into_iter().for_each(|group| world.act(bob, |core| core.sync_board(group.first_board())));
     world.run_for(Duration::from_secs(10));
-    assert_eq!([quiet, edited].map(|group| world.device(bob).board_status(group).is_synced), [true, false]);
+    assert_eq!(
+        [quiet, edited].map(|group| world.device(bob).board_status(group.first_board()).is_synced),
+        [true, false]
+    );
 
     world.destroy(ann);
     (0..3).for_each(|seat| set_full(&mut world, seat, edited, false));
     let owner = world.federation().owner(relay(0), edited.shard());
     world.run_until("it is repaired", |world| world.status(owner).unwrap().is_repaired);
-    assert!(!world.store(owner).logs(&Topic::Board(edited)).is_empty());
+    assert!(!world.store(owner).logs(&Topic::Board(edited.first_board())).is_empty());
     world.settle();
 }

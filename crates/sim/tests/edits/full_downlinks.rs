@@ -73,7 +73,7 @@ fn so_is_one_whose_line_is_full_of_cursors() {
     let mut moves = 0_u8;
     let slowest = slowest_key(&mut world, [ann, bob], group, |world| {
         moves = moves.wrapping_add(1);
-        world.act(bob, |core| core.set_presence(group, vec![moves; 2_000])).unwrap();
+        world.act(bob, |core| core.set_presence(group.first_board(), vec![moves; 2_000])).unwrap();
     });
     assert!(slowest < ms(1000), "a key stayed unseen for {slowest:?}");
     world.set(bob, group, "last", "1");
@@ -100,7 +100,7 @@ fn a_far_line_with_room_is_not_taken_for_a_full_one() {
     });
     for step in 0..300_u32 {
         world.set(bob, group, "dragging", "1");
-        world.act(bob, |core| core.set_presence(group, vec![step as u8; 2_500])).unwrap();
+        world.act(bob, |core| core.set_presence(group.first_board(), vec![step as u8; 2_500])).unwrap();
         world.run_for(ms(20));
     }
     // Bob sends 75.

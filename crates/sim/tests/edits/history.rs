@@ -8,7 +8,7 @@ use yrs::{Doc, Map, Options, ReadTxn, StateVector, Transact};
 use crate::{add_member, team};
 
 fn export(world: &World, device: Dev, group: GroupId) -> Vec<u8> {
-    world.device(device).board_state(group).unwrap().encode()
+    world.device(device).board_state(group.first_board()).unwrap().encode()
 }
 
 fn holds(world: &World, device: Dev, group: GroupId, text: &str) -> bool {
@@ -16,7 +16,7 @@ fn holds(world: &World, device: Dev, group: GroupId, text: &str) -> bool {
 }
 
 fn keeps_history(world: &World, device: Dev, group: GroupId) -> bool {
-    world.device(device).board_state(group).unwrap().keeps_history()
+    world.device(device).board_state(group.first_board()).unwrap().keeps_history()
 }
 
 fn write_and_replace(world: &mut World, device: Dev, group: GroupId, text: &str) {
@@ -33,7 +33,7 @@ fn a_newcomer_that_asks_for_history_keeps_its_own_deletions_and_revives_no_earli
     let bob = add_member(&mut world, ann, group, 1, Role::Editor);
     world.isolate(bob);
     world.open(bob, group);
-    world.act(bob, |core| core.keep_history(group)).unwrap();
+    world.act(bob, |core| core.keep_history(group.first_board())).unwrap();
     write_and_replace(&mut world, bob, group, "a first draft");
     world.run_for(ms(100));
     world.restart(bob);
@@ -48,11 +48,11 @@ fn a_newcomer_that_asks_for_history_keeps_its_own_deletions_and_revives_no_earli
 fn a_plain_import_takes_over_neither_history_nor_the_keeping_of_it() {
     let mut world = World::new(2);
     let ([ann], original) = team(&mut world);
-    world.act(ann, |core| core.keep_history(original)).unwrap();
+    world.act(ann, |core| core.keep_history(original.first_board())).unwrap();
     write_and_replace(&mut world, ann, original, "the password");
     assert!(holds(&world, ann, original, "the password"));
     let (file, copy) = (export(&world, ann, original), world.group_of(ann, &[]));
-    world.act(ann, |core| core.import(copy, &file, false)).unwrap();
+    world.act(ann, |core| core.import(copy.first_board(), &file, false)).unwrap();
     assert_eq!(world.board(ann, copy), world.board(ann, original));
     assert!(!keeps_history(&world, ann, copy) && !holds(&world, ann, copy, "the password"));
 }
@@ -67,7 +67,7 @@ fn an_import_that_shares_a_client_id_with_the_board_is_refused() {
     };
     let mut world = World::new(4);
     let ([ann], group) = team(&mut world);
-    let mut import = |file: Vec<u8>| world.act(ann, |core| core.import(group, &file, false));
+    let mut import = |file: Vec<u8>| world.act(ann, |core| core.import(group.first_board(), &file, false));
     assert!(import(file("owner", &["ann"])).unwrap().is_some());
     for titles in [&["plan"][..], &["draft", "plan"]] {
         assert!(import(file("title", titles)).unwrap_err().to_string().contains("shared a client id"));
@@ -87,13 +87,13 @@ fn a_second_import_brings_the_history_that_the_first_dropped() {
         let mut world = World::new(3);
         let ([ann, bob], group) = team(&mut world);
         write_and_replace(&mut world, ann, group, "the password");
-        world.act(ann, |core| core.import(group, &file, false)).unwrap();
+        world.act(ann, |core| core.import(group.first_board(), &file, false)).unwrap();
         if has_history_already {
-            world.act(ann, |core| core.keep_history(group)).unwrap();
+            world.act(ann, |core| core.keep_history(group.first_board())).unwrap();
         }
-        assert!(world.act(ann, |core| core.import(group, &file, true)).unwrap().is_some());
+        assert!(world.act(ann, |core| core.import(group.first_board(), &file, true)).unwrap().is_some());
         world.settle();
         assert!(holds(&world, bob, group, "version one") && !holds(&world, bob, group, "the password"));
-        assert_eq!(world.act(bob, |core| core.import(group, &file, true)).unwrap(), None);
+        assert_eq!(world.act(bob, |core| core.import(group.first_board(), &file, true)).unwrap(), None);
     }
 }

@@ -88,7 +88,7 @@ fn repair_does_not_overtake_a_removal() {
         world.set(ann, group, "secret", "1");
         world.run_for(Duration::from_secs(1));
         // The witnesses' answers make relay 4 pull at once.
-        world.act(eve, |core| core.sync_board(group));
+        world.act(eve, |core| core.sync_board(group.first_board()));
     });
 }
 
@@ -96,7 +96,9 @@ fn repair_does_not_overtake_a_removal() {
 fn presence_does_not_overtake_a_removal() {
     remove_behind_relay_4(
         |_| false,
-        |world, [ann, ..], group| world.act(ann, |core| core.set_presence(group, vec![1])).unwrap(),
+        |world, [ann, ..], group| {
+            world.act(ann, |core| core.set_presence(group.first_board(), vec![1])).unwrap()
+        },
     );
 }
 
@@ -105,9 +107,9 @@ fn an_attachment_does_not_overtake_a_removal() {
     remove_behind_relay_4(
         |_| false,
         |world, [ann, _, eve], group| {
-            let blob = world.act(ann, |core| core.add_attachment(group, &[1; 1000])).unwrap();
+            let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[1; 1000])).unwrap();
             world.run_for(Duration::from_secs(2));
-            world.act(eve, |core| core.attachment(group, blob)).unwrap();
+            world.act(eve, |core| core.attachment(group.first_board(), blob)).unwrap();
         },
     );
 }
@@ -326,9 +328,11 @@ fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
         if let Message::Peer(PeerMessage::Down(frame)) = &mut packet.message
             && packet.from != owner.into()
         {
-            let message = encode(&ToDevice::Presence { group, records: Default::default() }).into();
+            let message =
+                encode(&ToDevice::Presence { board: group.first_board(), records: Default::default() })
+                    .into();
             frame.messages.push(Down::FanOut {
-                topic: Topic::Board(group),
+                topic: Topic::Board(group.first_board()),
                 pace: Pace::Soon,
                 author: None,
                 for_author: None,

@@ -166,8 +166,9 @@ fn a_device_hears_of_hidden_edits_to_all_its_closed_boards_within_two_idle_check
     world.run_for(Duration::from_secs(5));
     withhold(&mut world, relay(1), bob, |message| matches!(message, ToDevice::Changed { .. }));
     let told = |world: &World| -> Vec<usize> {
-        let hints =
-            |group: &GroupId| count_events(world, bob, |event| *event == Event::Changed { group: *group });
+        let hints = |group: &GroupId| {
+            count_events(world, bob, |event| *event == Event::Changed { board: group.first_board() })
+        };
         groups.iter().map(hints).collect()
     };
     assert_eq!(told(&world), [0; 6]);

@@ -24,7 +24,7 @@ pub fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
 }
 
 pub fn tell_signing_all_but(world: &mut World, peer: RelayId, group: GroupId, run: Run, except: Vec<u16>) {
-    tell_in(world, peer, Topic::Board(group), run, except);
+    tell_in(world, peer, Topic::Board(group.first_board()), run, except);
 }
 
 pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except: Vec<u16>) {
@@ -43,7 +43,7 @@ pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except:
 /// Relay 4 gives the run to one device alone.
 pub fn show(world: &mut World, device: Dev, group: GroupId, run: Run) {
     let from = world.federation().owner(relay(4), group.shard()).into();
-    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group), run });
+    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group.first_board()), run });
     world.inject(Packet { from, to: device.into(), message });
 }
 
@@ -67,7 +67,12 @@ pub fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &s
 
 pub fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> Vec<(LogId, Head)> {
     let owner = world.federation().owner(relay, group.shard());
-    world.store(owner).logs(&Topic::Board(group)).iter().map(|span| (span.log, span.head)).collect()
+    world
+        .store(owner)
+        .logs(&Topic::Board(group.first_board()))
+        .iter()
+        .map(|span| (span.log, span.head))
+        .collect()
 }
 
 #[test]
@@ -89,7 +94,9 @@ fn two_stories_that_part_after_a_trim_both_reach_every_member() {
     for (device, key) in [(ann, "eve"), (bob, "eve"), (cat, "dan")] {
         await_key(&mut world, device, group, key);
         world.restart(device);
-        world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+        world.run_until("it is synced", |world| {
+            world.device(device).board_status(group.first_board()).is_synced
+        });
     }
 }
 
@@ -149,7 +156,7 @@ fn an_edit_that_a_relay_shows_only_to_its_own_devices_reaches_every_member() {
     move_to(&mut world, eve, relay(1));
     world.distrust(relay(1));
     world.tamper(move |packet| {
-        let board = Topic::Board(group);
+        let board = Topic::Board(group.first_board());
         let is_of_board = match &packet.message {
             Message::Peer(PeerMessage::Batch(batch)) => {
                 batch.entries.iter().any(|entry| entry.topic == board)
@@ -271,13 +278,13 @@ fn settle_with_an_edit_lost_at(taker: RelayId) {
     let run_of = |relay, records| Run { log: LogId { relay, run: 1 }, after: Head::START, records };
     let run = run_of(taker, swallow_last_edit(&mut world, ann, group, "key"));
     let from = world.federation().owner(taker, group.shard()).into();
-    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group), run });
+    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group.first_board()), run });
     world.inject(Packet { from, to: cat.into(), message });
     await_key(&mut world, cat, group, "key");
     let second = run_of(relay(4), swallow_last_edit(&mut world, cat, group, "key"));
     (0..4).for_each(|seat| tell(&mut world, relay(seat), group, second.clone()));
     world.run_for(Duration::from_secs(2));
-    assert!(world.device(bob).board_state(group).unwrap().is_missing_dependencies());
+    assert!(world.device(bob).board_state(group.first_board()).unwrap().is_missing_dependencies());
     world.settle();
 }
 

@@ -26,7 +26,9 @@ fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
         _ if packet.from.relay() != Some(relay(1)) => Fate::Deliver,
         Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
         Message::Peer(PeerMessage::Batch(batch)) => {
-            for entry in batch.entries.iter_mut().filter(|entry| entry.topic == Topic::Board(group)) {
+            for entry in
+                batch.entries.iter_mut().filter(|entry| entry.topic == Topic::Board(group.first_board()))
+            {
                 if entry.run.records.iter().filter_map(Header::of).any(|header| header.author == hidden) {
                     return Fate::Drop;
                 }
@@ -71,12 +73,15 @@ fn an_edit_that_builds_on_nothing_recent_waits_for_nothing() {
     use yrs::{Map, WriteTxn};
     let (mut world, [_, bob], group) = show_only_to_bob(4);
     let edit = world.act(bob, |core| {
-        let board = core.document(group).unwrap();
+        let board = core.document(group.first_board()).unwrap();
         let (_, update) = board.edit(|edit| edit.get_or_insert_map("map").insert(edit, "other", "1"));
-        core.submit_edit(group, update.unwrap()).unwrap()
+        core.submit_edit(group.first_board(), update.unwrap()).unwrap()
     });
     world.run_for(ms(500));
-    assert_eq!(world.device(bob).edit_state(group, edit), Ok(tessellate_device::EditState::Saved));
+    assert_eq!(
+        world.device(bob).edit_state(group.first_board(), edit),
+        Ok(tessellate_device::EditState::Saved)
+    );
 }
 
 #[test]
@@ -186,8 +191,10 @@ fn a_writer_with_a_lasting_gap_visits_the_one_relay_that_holds_more() {
     world.set(bob, group, "key", "bob");
     world.run_for(ms(300));
     world.destroy(bob);
-    world.act(ann, |core| core.sync_board(group));
-    let has_gap = |world: &mut World| world.device(ann).board_state(group).unwrap().is_missing_dependencies();
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    let has_gap = |world: &mut World| {
+        world.device(ann).board_state(group.first_board()).unwrap().is_missing_dependencies()
+    };
     world.run_for(Duration::from_secs(5));
     assert!(has_gap(&mut world));
     assert!(world.run_within(Duration::from_secs(40), |world| !has_gap(world)));
@@ -207,7 +214,7 @@ fn a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed() {
     world.open(bob, group);
     let is_told = |event: &Event| matches!(event, Event::Merged { edits, .. } if edits.contains(edit));
     assert!(world.board(bob, group).contains_key("late") && !world.events(bob).iter().any(is_told));
-    assert!(world.device(bob).merged_edits(group).iter().any(|edits| edits.contains(edit)));
+    assert!(world.device(bob).merged_edits(group.first_board()).iter().any(|edits| edits.contains(edit)));
 }
 
 /// Beyond the tolerated faults: Eve's edit is saved at two relays, Bob reads it, and then she and both disks are lost.

@@ -100,10 +100,10 @@ fn an_heir_raises_no_fence_for_a_removal_that_its_keeper_knew_of() {
     world.run_for(Duration::from_secs(1));
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.settle();
-    let before = world.store(node(1, 0)).logs(&Topic::Board(group));
+    let before = world.store(node(1, 0)).logs(&Topic::Board(group.first_board()));
     world.move_shards(relay(0), &[1]);
     world.settle();
-    assert_eq!(world.store(node(1, 0)).logs(&Topic::Board(group)), before);
+    assert_eq!(world.store(node(1, 0)).logs(&Topic::Board(group.first_board())), before);
 }
 
 /// Release 0.4 trimmed without endorsements.
@@ -125,7 +125,7 @@ fn five_heirs_take_over_a_trimmed_board_whose_signers_have_left() {
     await_handovers(&mut world);
     world.start(bob);
     world.open(bob, group);
-    world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
     assert_eq!(world.board(bob, group).len(), 30);
 }
 
@@ -146,7 +146,7 @@ fn heirs_that_have_caught_up_only_with_each_other_call_no_board_complete() {
         (0..keepers_told).for_each(|seat| world.start(node(seat, 0)));
         world.start(bob);
         world.open(bob, group);
-        let is_synced = |world: &mut World| world.device(bob).board_status(group).is_synced;
+        let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
         assert!(!world.run_within(Duration::from_secs(30), is_synced));
         world.stop_tampering();
         world.settle();
@@ -165,17 +165,17 @@ fn an_heir_ends_up_with_each_of_its_keepers_rows() {
     let mut world = snapshots::world(6, 20);
     let ([ann, bob, eve], group) = team(&mut world);
     let [freed, _] = [1, 2].map(|byte| {
-        let blob = world.act(eve, |core| core.add_attachment(group, &[byte; 100])).unwrap();
+        let blob = world.act(eve, |core| core.add_attachment(group.first_board(), &[byte; 100])).unwrap();
         world.run_for(Duration::from_secs(2));
         blob
     });
-    world.act(ann, |core| core.remove_attachment(group, freed)).unwrap();
+    world.act(ann, |core| core.remove_attachment(group.first_board(), freed)).unwrap();
     for _ in 0..3 {
         snapshots::write(&mut world, eve, group, 60);
         snapshots::ask_for_snapshot(&mut world, eve, 2, group);
         world.run_for(Duration::from_secs(10));
     }
-    assert!(world.store(node(0, 0)).logs(&Topic::Blob(group, freed)).is_empty());
+    assert!(world.store(node(0, 0)).logs(&Topic::Blob(group.first_board(), freed)).is_empty());
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.commit(bob, group, Change::Rotate);
     world.run_for(Duration::from_secs(60));
@@ -218,7 +218,7 @@ fn an_empty_heir_and_a_node_that_has_lost_data_do_not_fill_each_other_in() {
         world.run_for(Duration::from_secs(10));
         world.start(bob);
         world.open(bob, group);
-        let is_synced = |world: &mut World| world.device(bob).board_status(group).is_synced;
+        let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
         assert!(!world.run_within(Duration::from_secs(10), is_synced));
         world.start(relay(2));
         world.run_until("it is synced", is_synced);
@@ -238,8 +238,8 @@ fn two_heirs_whose_keepers_are_gone_and_a_rebooted_node_fill_each_other_in_once_
     tell_all(&mut world);
     world.start(relay(2));
     world.run_for(Duration::from_secs(10));
-    world.act(bob, |core| core.sync_board(group));
-    assert!(
-        world.run_within(Duration::from_secs(10), |world| world.device(bob).board_status(group).is_synced)
-    );
+    world.act(bob, |core| core.sync_board(group.first_board()));
+    assert!(world.run_within(Duration::from_secs(10), |world| {
+        world.device(bob).board_status(group.first_board()).is_synced
+    }));
 }

@@ -21,8 +21,8 @@ use crate::stories::tell_stories;
 use crate::{add_member, await_key, count_events, message_to, meter, move_to, relay_of, team};
 
 fn await_sync(world: &mut World, device: Dev, group: GroupId) {
-    world.act(device, |core| core.sync_board(group));
-    world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+    world.act(device, |core| core.sync_board(group.first_board()));
+    world.run_until("it is synced", |world| world.device(device).board_status(group.first_board()).is_synced);
 }
 
 fn paged_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
@@ -277,8 +277,10 @@ fn two_witnesses_with_a_head_that_cannot_be_matched_hold_up_no_sync() {
         }
         Fate::Deliver
     });
-    world.act(ann, |core| core.sync_board(group));
-    assert!(world.run_within(ms(1000), |world| world.device(ann).board_status(group).is_synced));
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    assert!(
+        world.run_within(ms(1000), |world| world.device(ann).board_status(group.first_board()).is_synced)
+    );
 }
 
 #[test]
@@ -291,7 +293,9 @@ fn a_relay_starts_no_log_at_a_peers_base_for_a_story_that_it_holds() {
     let other_name = log.graft(&head.hash);
     world.tamper(move |packet| {
         if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message {
-            for page in pages.iter_mut().filter(|page| page.holding.topic == Topic::Board(group)) {
+            for page in
+                pages.iter_mut().filter(|page| page.holding.topic == Topic::Board(group.first_board()))
+            {
                 page.trimmed.push((other_name, Head { position: 1, hash: Hash([1; 32]) }));
                 page.holding.heads.push((other_name, head));
             }
@@ -328,7 +332,7 @@ fn a_reader_leaves_a_relay_whose_page_does_not_follow_its_last_one() {
         Fate::Deliver
     });
     world.open(cat, group);
-    world.run_until("it is synced", |world| world.device(cat).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(cat).board_status(group.first_board()).is_synced);
     assert_eq!(world.board(cat, group).len(), 400);
     assert!(pages.get() <= 3, "it has read {} spoilt pages", pages.get());
 }

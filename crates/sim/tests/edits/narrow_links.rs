@@ -7,7 +7,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay, time_for};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Part, Then};
-use tessellate_wire::{BlobId, GroupId, Time, encode};
+use tessellate_wire::{BlobId, BoardId, GroupId, Time, encode};
 
 use crate::{count_events, message_to, meter, move_to, relay_of, team};
 
@@ -116,12 +116,12 @@ impl Scene {
 
     fn attach(&mut self, device: Dev) -> BlobId {
         let (content, group) = (vec![7; self.bytes], self.small);
-        self.world.act(device, |core| core.add_attachment(group, &content)).unwrap()
+        self.world.act(device, |core| core.add_attachment(group.first_board(), &content)).unwrap()
     }
 }
 
 fn is_all_saved(world: &World, device: Dev, group: GroupId) -> bool {
-    let status = world.device(device).board_status(group);
+    let status = world.device(device).board_status(group.first_board());
     status.unsaved + status.unsaved_attachments == 0
 }
 
@@ -144,7 +144,7 @@ fn a_board_loads() {
             scene.fill(bob, edit_bytes);
             scene.world.run_for(ms(5_000));
             scene.world.open(ann, large);
-            scene.finish(|world| world.device(ann).board_status(large).is_synced);
+            scene.finish(|world| world.device(ann).board_status(large.first_board()).is_synced);
             assert_eq!(scene.world.board(ann, large), scene.world.board(bob, large));
         }
     }
@@ -156,7 +156,7 @@ fn an_attachment_comes_down() {
         let Scene { ann, bob, small, .. } = scene;
         let blob = scene.attach(bob);
         scene.world.run_for(ms(5_000));
-        assert_eq!(scene.world.act(ann, |core| core.attachment(small, blob)), Ok(None));
+        assert_eq!(scene.world.act(ann, |core| core.attachment(small.first_board(), blob)), Ok(None));
         scene.finish(|world| has_attachment(world, ann));
     }
 }
@@ -196,7 +196,7 @@ fn an_upload_and_a_download_together_beat_one_after_the_other() {
         let Scene { ann, bob, small, .. } = scene;
         let blob = scene.attach(bob);
         scene.world.run_for(ms(5_000));
-        scene.world.act(ann, |core| core.attachment(small, blob)).unwrap();
+        scene.world.act(ann, |core| core.attachment(small.first_board(), blob)).unwrap();
         scene.attach(ann);
         let (need, began) = (time_for(2 * scene.bytes, scene.kbit_s), scene.world.now());
         scene.world.take_traffic(ann);
@@ -221,7 +221,9 @@ fn many_attachments_at_once_are_each_sent_once() {
     scene.bytes = 60_000;
     let blobs = [(); 20].map(|()| scene.attach(bob));
     scene.world.run_for(ms(5_000));
-    blobs.iter().for_each(|blob| _ = scene.world.act(ann, |core| core.attachment(small, *blob)));
+    blobs
+        .iter()
+        .for_each(|blob| _ = scene.world.act(ann, |core| core.attachment(small.first_board(), *blob)));
     scene.bytes *= blobs.len();
     scene.finish(|world| {
         count_events(world, ann, |event| matches!(event, Event::AttachmentReady { .. })) == blobs.len()
@@ -236,7 +238,7 @@ fn live_records_that_take_seconds_each_come_down() {
         scene.fill(bob, 30_000);
         scene.world.set(bob, large, "last", "small");
         let records = scene.bytes / 30_000;
-        let is_merged = |event: &Event| matches!(event, Event::Merged { group, .. } if *group == large);
+        let is_merged = |event: &Event| matches!(event, Event::Merged { board: BoardId { group, .. }, .. } if *group == large);
         scene.finish(|world| count_events(world, ann, is_merged) > records);
     }
 }
@@ -270,7 +272,7 @@ fn what_has_yet_to_leave_when_a_member_is_removed_is_sealed_again() {
     let mut world = World::new(1);
     let ([bob, ann, eve], group) = team(&mut world);
     world.narrow(ann, 64, 64);
-    world.act(ann, |core| core.add_attachment(group, &[7; 200_000])).unwrap();
+    world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 200_000])).unwrap();
     world.set(ann, group, "key", &"x".repeat(40_000));
     world.commit(bob, group, Change::Remove { user: world.user(eve) });
     // The checks see each record as its last part leaves.
@@ -340,11 +342,12 @@ fn on_a_fast_link_a_page_takes_one_round_trip() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     move_to(&mut world, ann, relay(1));
-    let blob =
-        world.act(bob, |core| core.add_attachment(group, &vec![7; 1_000_000 * PAGES as usize])).unwrap();
+    let blob = world
+        .act(bob, |core| core.add_attachment(group.first_board(), &vec![7; 1_000_000 * PAGES as usize]))
+        .unwrap();
     world.run_until("it is saved", |world| is_attached(world, bob));
     world.run_for(ms(5_000));
-    world.act(ann, |core| core.attachment(group, blob)).unwrap();
+    world.act(ann, |core| core.attachment(group.first_board(), blob)).unwrap();
     let (began, round_trip) = (world.now(), ms(103));
     world.run_until("it has come", |world| has_attachment(world, ann));
     assert!(world.now() - began < round_trip * (PAGES + 6), "{:?}", world.now() - began);
@@ -406,9 +409,9 @@ fn no_standby_is_dialled_between_asking_for_a_download_and_its_first_bytes() {
         let Scene { ann, large, small, .. } = scene;
         if is_board {
             scene.world.open(ann, large);
-            scene.finish(|world| world.device(ann).board_status(large).is_synced);
+            scene.finish(|world| world.device(ann).board_status(large.first_board()).is_synced);
         } else {
-            scene.world.act(ann, |core| core.attachment(small, blob)).unwrap();
+            scene.world.act(ann, |core| core.attachment(small.first_board(), blob)).unwrap();
             scene.finish(|world| has_attachment(world, ann));
         }
     }

@@ -53,7 +53,7 @@ fn missed_by_a_newcomer(mut world: World, stores_one_in: u64, edits_between: usi
 
     [1, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
     world.open(newcomer, group);
-    let is_synced = |world: &mut World| world.device(newcomer).board_status(group).is_synced;
+    let is_synced = |world: &mut World| world.device(newcomer).board_status(group.first_board()).is_synced;
     world.run_within(Duration::from_secs(3), is_synced);
     world.stop_tampering();
     world.run_until("it is synced", is_synced);

@@ -18,7 +18,7 @@ fn set(document: &YrsDocument, key: &str) -> Vec<u8> {
 fn send_unchecked(world: &mut World, writer: Dev, group: GroupId, updates: Vec<Vec<u8>>) {
     world.close(writer, group);
     for update in updates {
-        world.act(writer, |core| core.apply_edit(group, update)).unwrap();
+        world.act(writer, |core| core.apply_edit(group.first_board(), update)).unwrap();
     }
     world.run_for(Duration::from_secs(2));
 }
@@ -54,8 +54,8 @@ fn what_follows_a_gap_that_no_relay_can_fill_is_shown_once_synced_and_stays() {
     let document = YrsDocument::new(7);
     let [_, second] = ["skipped", "second"].map(|key| set(&document, key));
     send_unchecked(&mut world, bob, group, vec![second]);
-    world.act(ann, |core| core.sync_board(group));
-    world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    world.run_until("it is synced", |world| world.device(ann).board_status(group.first_board()).is_synced);
     assert!(world.board(ann, group).contains_key("second"));
     reopen_offline(&mut world, ann, group);
     assert!(world.board(ann, group).contains_key("second"));
@@ -71,7 +71,7 @@ fn nested_maps(updates: usize) -> Vec<Vec<u8>> {
 }
 
 fn depth(world: &World, device: Dev, group: GroupId) -> usize {
-    let transaction = world.device(device).document(group).unwrap().doc().transact();
+    let transaction = world.device(device).document(group.first_board()).unwrap().doc().transact();
     let inner = |map: &MapRef| map.get(&transaction, "n")?.cast().ok();
     std::iter::successors(transaction.get_map("deep"), inner).count() - 1
 }
@@ -81,10 +81,10 @@ fn depth_that_builds_up_over_several_edits_is_refused() {
     let mut world = World::new(3);
     let ([ann], group) = team(&mut world);
     let [first, second] = nested_maps(2).try_into().unwrap();
-    world.act(ann, |core| core.apply_edit(group, first)).unwrap();
-    let refusal = world.act(ann, |core| core.apply_edit(group, second.clone())).unwrap_err();
+    world.act(ann, |core| core.apply_edit(group.first_board(), first)).unwrap();
+    let refusal = world.act(ann, |core| core.apply_edit(group.first_board(), second.clone())).unwrap_err();
     assert!(refusal.to_string().contains("nested more than 512 deep"), "{refusal}");
-    assert!(world.act(ann, |core| core.import(group, &second, false)).is_err());
+    assert!(world.act(ann, |core| core.import(group.first_board(), &second, false)).is_err());
 }
 
 #[test]
@@ -94,9 +94,11 @@ fn a_board_that_holds_deeper_types_opens_and_can_lose_them() {
     send_unchecked(&mut world, bob, group, nested_maps(75));
     assert_eq!(depth(&world, ann, group), 512);
     world.act(ann, |core| {
-        let (_, update) =
-            core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("deep").clear(edit));
-        core.submit_edit(group, update.unwrap()).unwrap()
+        let (_, update) = core
+            .document(group.first_board())
+            .unwrap()
+            .edit(|edit| edit.get_or_insert_map("deep").clear(edit));
+        core.submit_edit(group.first_board(), update.unwrap()).unwrap()
     });
     world.set(ann, group, "key", "1");
     let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
@@ -110,8 +112,8 @@ fn text_in_an_array_is_refused_and_where_it_is_saved_not_shown() {
     let ([ann, bob], group) = team(&mut world);
     let array = encode(&([1u8, 1, 50, 0, 0x27, 1], "map", "list", [0u8, 0]));
     let text = encode(&([1u8, 1, 80, 0, 4, 0, 50, 0], "😀", 0u8));
-    world.act(ann, |core| core.apply_edit(group, array)).unwrap();
-    assert!(world.act(ann, |core| core.apply_edit(group, text.clone())).is_err());
+    world.act(ann, |core| core.apply_edit(group.first_board(), array)).unwrap();
+    assert!(world.act(ann, |core| core.apply_edit(group.first_board(), text.clone())).is_err());
     send_unchecked(&mut world, bob, group, vec![text]);
     assert_eq!(world.board(ann, group)["list"], "[]");
 }

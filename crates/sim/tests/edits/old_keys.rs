@@ -225,7 +225,7 @@ fn a_device_that_sends_only_its_cursor_finds_out_at_the_pace_of_a_board_in_use()
         let committed_at = world.now();
         while world.group(bob, group).unwrap().epoch == earlier {
             assert!(world.now() < committed_at + ms(40_000), "{lies:?} kept the old key in use");
-            world.act(bob, |core| core.set_presence(group, vec![1])).unwrap();
+            world.act(bob, |core| core.set_presence(group.first_board(), vec![1])).unwrap();
             world.run_for(ms(200));
         }
         println!("{lies:?}: the cursor has the new key after {:?}", world.now() - committed_at);

@@ -128,7 +128,7 @@ fn four_relays_sync_a_board_whose_early_edit_has_its_blob_only_at_the_fifth() {
     world.stop_tampering();
     world.prefer_relay(bob, relay(1));
     world.start(bob);
-    let is_synced = |world: &mut World| world.device(bob).board_status(group).is_synced;
+    let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
     let was_synced = world.run_within(Duration::from_secs(60), is_synced);
     world.start(relay(0));
     assert!(world.run_within(Duration::from_secs(60), is_synced), "not even five relays sync it");

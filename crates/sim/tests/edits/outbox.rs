@@ -33,7 +33,7 @@ fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
         // A power loss may or may not keep an unsynced write.
         let is_kept = world.board(ann, group).contains_key("key");
         let expected = if is_kept { Ok(EditState::Local) } else { Err(Error::UnknownEdit) };
-        assert_eq!(world.device(ann).edit_state(group, edit), expected);
+        assert_eq!(world.device(ann).edit_state(group.first_board(), edit), expected);
         forgotten += usize::from(!is_kept);
         world.settle();
         assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
@@ -48,15 +48,17 @@ fn a_burst_of_edits_in_one_turn_shares_a_record() {
     let ([ann, bob], group) = team(&mut world);
     let edits: Vec<_> = world.act(ann, |core| {
         let set = |key: u32| {
-            let ((), update) = core.document(group).unwrap().edit(|transaction| {
+            let ((), update) = core.document(group.first_board()).unwrap().edit(|transaction| {
                 transaction.get_or_insert_map("map").insert(transaction, key.to_string(), "imported");
             });
-            core.submit_edit(group, update.unwrap()).unwrap()
+            core.submit_edit(group.first_board(), update.unwrap()).unwrap()
         };
         (0..100).map(set).collect()
     });
     world.run_until("each is saved", |world| {
-        edits.iter().all(|edit| world.device(ann).edit_state(group, *edit) == Ok(EditState::Saved))
+        edits
+            .iter()
+            .all(|edit| world.device(ann).edit_state(group.first_board(), *edit) == Ok(EditState::Saved))
     });
     await_key(&mut world, bob, group, "99");
     assert_eq!((sent_epochs(&world, ann).len(), world.board(bob, group).len()), (1, 100));
@@ -124,7 +126,7 @@ fn a_demoted_editor_can_export_its_refused_edits_and_loses_them_from_the_board()
     world.settle();
     assert_eq!(world.edit_state(late), Some(EditState::Refused));
     assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["saved"]);
-    let refused = world.device(bob).refused_edits(group).unwrap();
+    let refused = world.device(bob).refused_edits(group.first_board()).unwrap();
     assert_eq!(refused.iter().map(|(edit, _)| *edit).collect::<Vec<_>>(), [late]);
 
     world.commit(ann, group, Change::SetRole { user, role: Role::Editor });
@@ -176,7 +178,7 @@ fn a_store_that_fails_stops_the_device_before_anything_more_leaves() {
     assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Failed(_))), 1);
     assert_eq!(submits.get(), 0);
     world.restart(Place::from(ann));
-    assert_eq!(world.device(ann).edit_state(group, lost), Err(Error::UnknownEdit));
+    assert_eq!(world.device(ann).edit_state(group.first_board(), lost), Err(Error::UnknownEdit));
     world.set(ann, group, "kept", "1");
     world.settle();
     assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["kept"]);

@@ -39,7 +39,7 @@ fn type_for(world: &mut World, authors: &[Dev], viewer: Dev, group: GroupId, sec
 
 /// The edit records that the relay holds of the board, and how many of them differ.
 fn edits_at(world: &mut World, relay: RelayId, group: GroupId) -> (usize, usize) {
-    let (node, topic) = (world.federation().owner(relay, group.shard()), Topic::Board(group));
+    let (node, topic) = (world.federation().owner(relay, group.shard()), Topic::Board(group.first_board()));
     let store = world.store(node);
     let runs: Vec<_> =
         store.logs(&topic).iter().filter_map(|span| store.read(&topic, span.log, 0, usize::MAX)).collect();
@@ -180,7 +180,7 @@ fn a_node_whose_epochs_are_slow_to_come_pulls_an_attachment_once() {
     let mut world = World::new(6);
     let ([ann, _, eve], group) = team(&mut world);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
-    world.act(ann, |core| core.add_attachment(group, &[1; 200_000])).unwrap();
+    world.act(ann, |core| core.add_attachment(group.first_board(), &[1; 200_000])).unwrap();
     world.settle();
     let pulled = meter(&mut world, |packet| match &packet.message {
         Message::Peer(message @ PeerMessage::Repair(Pulled { .. })) => encode(message).len(),

@@ -87,7 +87,7 @@ fn a_device_that_never_runs_for_long_still_settles_a_doubtful_edit() {
         let has_finished = (0..3).any(|_| {
             world.restart(bob);
             world.run_within(Duration::from_secs(2), |world| {
-                let status = world.device(bob).board_status(group);
+                let status = world.device(bob).board_status(group.first_board());
                 status.is_synced && status.unsaved == 0
             })
         });
@@ -111,7 +111,8 @@ fn a_reader_is_not_synced_without_a_saved_edit_whose_author_is_being_removed() {
         world.change(ann, group, Change::Remove { user: world.user(eve) });
         world.run_for(ms(head_start));
         world.open(bob, group);
-        world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+        world
+            .run_until("it is synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
         assert!(world.board(bob, group).contains_key("key"), "opened {head_start} ms after the request");
     }
 }
@@ -133,7 +134,7 @@ fn witnesses_from_before_a_removal_do_not_settle_its_writers_edits() {
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.run_for(ms(300));
     world.stop_tampering();
-    world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
     assert!(world.board(bob, group).contains_key("key"));
 }
 
@@ -171,7 +172,7 @@ fn build_on_two_removed_writers(seed: u64, dans_value: &str) {
     world.heal();
     world.run_for(Duration::from_secs(30));
     world.open(ann, group);
-    world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(ann).board_status(group.first_board()).is_synced);
     assert_eq!(world.board(ann, group).get("key").map(String::as_str), Some("bob"), "seed {seed}");
 }
 
@@ -216,6 +217,6 @@ fn a_reader_that_is_behind_its_relay_is_not_synced_without_a_needed_edit() {
         Fate::Deliver
     });
     world.open(ann, group);
-    world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(ann).board_status(group.first_board()).is_synced);
     assert_eq!(world.board(ann, group).get("key").map(String::as_str), Some("bob"));
 }

@@ -12,7 +12,7 @@ use tessellate_wire::peer::{PeerMessage, PresenceMessage};
 use crate::{add_member, message_to, meter, move_to, team};
 
 fn point(world: &mut World, device: Dev, group: GroupId, state: &[u8]) {
-    world.act(device, |core| core.set_presence(group, state.to_vec())).unwrap();
+    world.act(device, |core| core.set_presence(group.first_board(), state.to_vec())).unwrap();
 }
 
 /// The state of `author` that `viewer` shows.

@@ -81,7 +81,9 @@ fn a_closed_board_gets_one_hint_and_no_records() {
     let runs = meter(&mut world, move |packet| {
         usize::from(matches!(message_to(packet, bob), Some(ToDevice::Run { .. })))
     });
-    let hints = |world: &World| count_events(world, bob, |event| *event == Event::Changed { group });
+    let hints = |world: &World| {
+        count_events(world, bob, |event| *event == Event::Changed { board: group.first_board() })
+    };
     for value in 0..20 {
         world.set(ann, group, "key", &value.to_string());
         world.run_for(ms(200));
@@ -100,7 +102,7 @@ fn only_the_newest_presence_is_sent() {
     let ([ann, bob], group) = team(&mut world);
     world.run_for(Duration::from_secs(1));
     for position in 0..100 {
-        world.act(ann, |core| core.set_presence(group, vec![position])).unwrap();
+        world.act(ann, |core| core.set_presence(group.first_board(), vec![position])).unwrap();
         world.run_for(ms(5));
     }
     world.run_for(Duration::from_secs(1));
@@ -125,7 +127,7 @@ fn a_board_is_live_though_an_older_subscription_is_answered_as_it_opens() {
     world.open(bob, group);
     world.resume(bob);
     world.run_for(Duration::from_secs(1));
-    world.act(ann, |core| core.set_presence(group, vec![7])).unwrap();
+    world.act(ann, |core| core.set_presence(group.first_board(), vec![7])).unwrap();
     world.run_for(Duration::from_secs(1));
     assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Presence { .. })), 1);
 }
@@ -137,8 +139,8 @@ fn an_update_that_is_not_yjs_is_skipped_by_everyone() {
     world.close(ann, group);
     // Only a light board sends whatever it is given.
     world.act(ann, |core| {
-        core.open_light_board(group, false);
-        core.submit_edit(group, vec![1, 1, 0xff, 0xff, 0xff]).unwrap()
+        core.open_light_board(group.first_board(), false);
+        core.submit_edit(group.first_board(), vec![1, 1, 0xff, 0xff, 0xff]).unwrap()
     });
     world.open(ann, group);
     world.set(ann, group, "key", "1");
@@ -155,9 +157,9 @@ fn an_edit_that_other_members_would_skip_is_not_taken() {
     let ([ann, bob], group) = team(&mut world);
     let too_deep = (0..600).fold(Any::Null, |inner, _| Any::from(vec![inner]));
     let outcome = world.act(ann, |core| {
-        let board = core.document(group).unwrap();
+        let board = core.document(group.first_board()).unwrap();
         let (_, update) = board.edit(|edit| edit.get_or_insert_map("map").insert(edit, "deep", too_deep));
-        core.submit_edit(group, update.unwrap())
+        core.submit_edit(group.first_board(), update.unwrap())
     });
     assert!(matches!(outcome, Err(Error::BadUpdate(_))), "{outcome:?}");
     world.set(ann, group, "key", "1");
@@ -170,7 +172,7 @@ fn records_that_a_relay_makes_up_are_never_merged_and_do_not_pile_up() {
     let mut world = World::new(6);
     let ([ann, bob], group) = team(&mut world);
     world.distrust(relay(0));
-    let (topic, key) = (Topic::Board(group), world.signer(relay(0)).secret.clone());
+    let (topic, key) = (Topic::Board(group.first_board()), world.signer(relay(0)).secret.clone());
     let (log, mut after) = (LogId { relay: relay(0), run: 1 }, Head::START);
     let from = world.federation().owner(relay(0), group.shard()).into();
     for sequence in 0..700 {
@@ -212,7 +214,9 @@ fn a_relay_takes_an_edit_once_however_many_writers_hand_it_in() {
     devices[..3].iter().for_each(|device| world.prefer_relay(*device, relay(0)));
     world.kill(relay(4));
     world.run_for(Duration::from_secs(10));
-    let logs = world.store(world.federation().owner(relay(0), group.shard())).logs(&Topic::Board(group));
+    let logs = world
+        .store(world.federation().owner(relay(0), group.shard()))
+        .logs(&Topic::Board(group.first_board()));
     let taken = logs.iter().filter(|span| span.log.relay == relay(0)).map(|span| span.head.position);
     assert_eq!(taken.sum::<u64>(), 1);
 }
@@ -237,8 +241,8 @@ fn a_reader_is_not_synced_while_it_fetches_the_epoch_of_a_saved_edit() {
     let edit = world.set(bob, group, "key", "1");
     world.run_for(Duration::from_secs(1));
     assert!(world.is_saved(edit) && world.board(ann, group).is_empty());
-    world.act(ann, |core| core.sync_board(group));
-    let is_synced = |world: &mut World| world.device(ann).board_status(group).is_synced;
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
     assert!(!world.run_within(Duration::from_secs(5), is_synced));
     world.stop_tampering();
     world.run_until("it is synced", is_synced);

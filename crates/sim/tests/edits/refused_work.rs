@@ -31,7 +31,7 @@ fn demoted_while_offline(seed: u64) -> Scene {
     await_key(&mut world, bob, group, "owner");
     go_offline(&mut world, bob);
     let edit = world.set(bob, group, "goal", "June");
-    let photo = world.act(bob, |core| core.add_attachment(group, &PHOTO)).unwrap();
+    let photo = world.act(bob, |core| core.add_attachment(group.first_board(), &PHOTO)).unwrap();
     world.close(bob, group);
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
     world.heal();
@@ -47,7 +47,7 @@ fn go_offline(world: &mut World, device: Dev) {
 
 fn exported(world: &World, device: Dev, group: GroupId) -> [Option<String>; 2] {
     let mut copy = YrsDocument::new(1);
-    copy.apply(&world.device(device).export(group).unwrap().unwrap()).unwrap();
+    copy.apply(&world.device(device).export(group.first_board()).unwrap().unwrap()).unwrap();
     let read = copy.doc().transact();
     ["goal", "owner"].map(|key| Some(read.get_map("map")?.get(&read, key)?.to_string(&read)))
 }
@@ -91,40 +91,44 @@ fn a_refused_attachment_goes_out_once_its_author_may_write_again() {
     world.restart(bob);
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
     world.settle();
-    world.act(ann, |core| core.attachment(group, photo)).unwrap();
+    world.act(ann, |core| core.attachment(group.first_board(), photo)).unwrap();
     world.run_for(Duration::from_secs(10));
-    assert!(world.act(ann, |core| core.attachment(group, photo)) == Ok(Some(PHOTO.into())), "it never came");
+    assert!(
+        world.act(ann, |core| core.attachment(group.first_board(), photo)) == Ok(Some(PHOTO.into())),
+        "it never came"
+    );
 }
 
 #[test]
 fn refused_work_is_reported_until_it_is_discarded() {
     let Scene { mut world, ann, bob, group, edit, photo } = demoted_while_offline(4);
     let refused = |world: &World| {
-        let status = world.device(bob).board_status(group);
+        let status = world.device(bob).board_status(group.first_board());
         (status.refused, status.refused_attachments, world.device(bob).has_unsaved_work())
     };
     assert_eq!(
-        count_events(&world, bob, |event| *event == Event::AttachmentRefused { group, blob: photo }),
+        count_events(&world, bob, |event| *event
+            == Event::AttachmentRefused { board: group.first_board(), blob: photo }),
         1
     );
     world.open(bob, group);
     world.settle();
     world.restart(bob);
     assert_eq!(refused(&world), (1, 1, true));
-    assert!(world.act(bob, |core| core.attachment(group, photo)) == Ok(Some(PHOTO.into())));
+    assert!(world.act(bob, |core| core.attachment(group.first_board(), photo)) == Ok(Some(PHOTO.into())));
 
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
     world.run_until("the photo is saved", |world| {
-        world.events(bob).contains(&Event::AttachmentSaved { group, blob: photo })
+        world.events(bob).contains(&Event::AttachmentSaved { board: group.first_board(), blob: photo })
     });
     world.settle();
     assert_eq!(refused(&world), (1, 0, true));
-    world.act(bob, |core| core.discard_refused(group));
+    world.act(bob, |core| core.discard_refused(group.first_board()));
     world.run_for(Duration::from_secs(10));
     world.restart(bob);
     assert_eq!(refused(&world), (0, 0, false));
     assert_eq!(exported(&world, bob, group), whole("May"));
-    assert_eq!(world.device(bob).edit_state(group, edit), Ok(EditState::Refused));
+    assert_eq!(world.device(bob).edit_state(group.first_board(), edit), Ok(EditState::Refused));
 }
 
 #[test]
@@ -133,8 +137,8 @@ fn importing_the_export_saves_refused_edits_after_all() {
     world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
     world.open(bob, group);
     world.settle();
-    let export = world.device(bob).export(group).unwrap().unwrap();
-    world.act(bob, |core| core.import(group, &export, false)).unwrap();
+    let export = world.device(bob).export(group.first_board()).unwrap().unwrap();
+    world.act(bob, |core| core.import(group.first_board(), &export, false)).unwrap();
     assert!(world.device(bob).has_unsaved_work());
     world.run_until("it is saved", |world| !world.device(bob).has_unsaved_work());
     world.run_until("Ann has it", |world| world.board(ann, group)["goal"] == "June");
@@ -158,12 +162,15 @@ fn leaving_waits_for_the_work_that_came_before_it() {
     let ([ann, bob], group) = team(&mut world);
     go_offline(&mut world, bob);
     let edit = world.set(bob, group, "long", &"x".repeat(300_000));
-    let photo = world.act(bob, |core| core.add_attachment(group, &PHOTO.repeat(20))).unwrap();
+    let photo = world.act(bob, |core| core.add_attachment(group.first_board(), &PHOTO.repeat(20))).unwrap();
     let left = world.change(bob, group, Change::Leave);
     world.heal();
     world.await_outcome(bob, left).unwrap();
     assert!(
-        world.is_saved(edit) && world.events(bob).contains(&Event::AttachmentSaved { group, blob: photo })
+        world.is_saved(edit)
+            && world
+                .events(bob)
+                .contains(&Event::AttachmentSaved { board: group.first_board(), blob: photo })
     );
     await_key(&mut world, ann, group, "long");
 }
@@ -189,7 +196,7 @@ fn a_saved_edit_behind_a_proof_is_still_saved_after_a_restart() {
     world.run_until("it is saved", |world| world.is_saved(second));
     world.isolate(bob);
     world.run_for(Duration::from_secs(1));
-    assert_eq!(world.device(bob).board_status(group).unsettled, 1);
+    assert_eq!(world.device(bob).board_status(group.first_board()).unsettled, 1);
     world.restart(bob);
-    assert_eq!(world.device(bob).edit_state(group, second), Ok(EditState::Saved));
+    assert_eq!(world.device(bob).edit_state(group.first_board(), second), Ok(EditState::Saved));
 }

@@ -66,7 +66,7 @@ fn a_device_gets_its_work_done_at_another_relay_within_a_commands_time() {
             let change = is_change.then(|| world.change(ann, group, Change::Rotate));
             let is_done = world.run_within(Duration::from_secs(18), |world| {
                 edit.is_none_or(|edit| world.is_saved(edit))
-                    && world.device(ann).board_status(group).is_synced
+                    && world.device(ann).board_status(group.first_board()).is_synced
                     && change.is_none_or(|change| world.outcome(ann, change).is_some_and(|it| it.is_ok()))
             });
             stuck.extend((!is_done).then_some((operation, is_change, refusal)));

@@ -142,7 +142,7 @@ fn a_removed_author_proves_a_saved_edit_that_only_one_relay_fences() {
     assert!(world.board(bob, group).is_empty());
     world.start(eve);
     await_key(&mut world, bob, group, "late");
-    assert_eq!(world.device(eve).refused_edits(group), Ok(Vec::new()));
+    assert_eq!(world.device(eve).refused_edits(group.first_board()), Ok(Vec::new()));
     world.settle();
 }
 
@@ -215,5 +215,9 @@ fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() 
     world.start(backup);
     world.run_for(Duration::from_secs(30));
     assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
-    assert_eq!(world.device(backup).board_status(group).refused, 0, "it calls a saved edit refused");
+    assert_eq!(
+        world.device(backup).board_status(group.first_board()).refused,
+        0,
+        "it calls a saved edit refused"
+    );
 }

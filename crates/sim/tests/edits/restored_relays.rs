@@ -32,11 +32,12 @@ fn content(number: u8) -> Vec<u8> {
 }
 
 fn attach(world: &mut World, device: Dev, group: GroupId, number: u8) -> BlobId {
-    world.act(device, |core| core.add_attachment(group, &content(number))).unwrap()
+    world.act(device, |core| core.add_attachment(group.first_board(), &content(number))).unwrap()
 }
 
 fn fetch(world: &mut World, device: Dev, group: GroupId, blob: BlobId) -> Option<Vec<u8>> {
-    let read = |world: &mut World| world.act(device, |core| core.attachment(group, blob)).unwrap();
+    let read =
+        |world: &mut World| world.act(device, |core| core.attachment(group.first_board(), blob)).unwrap();
     world.run_within(Duration::from_secs(60), |world| read(world).is_some());
     read(world)
 }
@@ -87,7 +88,7 @@ fn an_attachment_that_was_removed_is_not_uploaded_again() {
     let (mut world, [ann, bob, _], _, blob) = restore_after(|world, [ann, bob, _], group| {
         let blob = attach(world, ann, group, 1);
         fetch(world, bob, group, blob).unwrap();
-        world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
+        world.act(bob, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
         blob
     });
     [ann, bob].into_iter().for_each(|writer| assert_eq!(uploads_of(&mut world, writer, &[blob]), [0, 0]));
@@ -100,14 +101,19 @@ fn an_attachment_that_was_removed_after_the_backups_stays_removed() {
             Event::AttachmentSaved { blob, .. } => Some(*blob),
             _ => None,
         });
-        world.act(ann, |core| core.remove_attachment(group, blob.unwrap())).unwrap();
+        world.act(ann, |core| core.remove_attachment(group.first_board(), blob.unwrap())).unwrap();
         blob.unwrap()
     });
     uploads_of(&mut world, ann, &[]);
     let newcomer = add_member(&mut world, ann, group, 2, Role::Viewer);
     world.open(newcomer, group);
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
-    assert!(world.act(newcomer, |core| core.attachment(group, blob)).is_err(), "the attachment is back");
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
+    assert!(
+        world.act(newcomer, |core| core.attachment(group.first_board(), blob)).is_err(),
+        "the attachment is back"
+    );
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Upload {
         world.narrow(ann, kbit_s, kbit_s);
         prepare(&mut world, ann);
         world.take_traffic(ann);
-        let blob = world.act(ann, |core| core.add_attachment(group, &[7; BYTES])).unwrap();
+        let blob = world.act(ann, |core| core.add_attachment(group.first_board(), &[7; BYTES])).unwrap();
         Upload { world, ann, bob, eve, group, blob }
     }
 
@@ -43,7 +43,7 @@ impl Upload {
         self.world.stop_tampering();
         self.world.settle();
         self.world.run_until("another member reads it", |world| {
-            world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(vec![7; BYTES]))
+            world.act(bob, |core| core.attachment(group.first_board(), blob)) == Ok(Some(vec![7; BYTES]))
         });
         (traffic.up_bytes as f64 / BYTES as f64, traffic.dials)
     }
@@ -134,7 +134,7 @@ fn leaving_a_relay_in_mid_upload_takes_one_dial() {
     let Upload { ann, group, .. } = upload;
     upload.world.run_for(ms(1_000));
     // No honest relay has more and sends none of it.
-    let page = ToDevice::Page { topic: Topic::Board(group), runs: Vec::new(), more: true };
+    let page = ToDevice::Page { topic: Topic::Board(group.first_board()), runs: Vec::new(), more: true };
     let from = upload.world.federation().owner(relay(0), group.shard()).into();
     upload.world.inject(Packet { from, to: ann.into(), message: Message::ToDevice(page) });
     upload.world.run_until("it has left", |world| relay_of(world, ann) != Some(relay(0)));

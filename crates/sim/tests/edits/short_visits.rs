@@ -30,7 +30,9 @@ fn visits_that_end_before_a_snapshots_receipts_store_no_more_copies() {
         world.restart(ann);
         world.open(ann, group);
         if visit == 0 {
-            world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+            world.run_until("it is synced", |world| {
+                world.device(ann).board_status(group.first_board()).is_synced
+            });
             ask_for_snapshot(&mut world, ann, 0, group);
         }
         world.run_until("the snapshot's only chunk is sent", |_| sent.get().is_some());
@@ -61,7 +63,9 @@ fn a_board_that_only_has_short_visits_is_trimmed() {
             let writer = writers[visit % WRITERS];
             world.start(writer);
             world.open(writer, group);
-            world.run_until("it is synced", |world| world.device(writer).board_status(group).is_synced);
+            world.run_until("it is synced", |world| {
+                world.device(writer).board_status(group.first_board()).is_synced
+            });
             let edit = world.set(writer, group, &visit.to_string(), &"x".repeat(1_000));
             world.run_until("it is saved", |world| world.is_saved(edit));
             world.kill(writer);

@@ -29,13 +29,15 @@ fn sign(world: &mut World, writer: Dev, group: GroupId, stream: u8, update: &[u8
 fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let newcomer = add_member(world, admin, group, 4, Role::Viewer);
     world.open(newcomer, group);
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
     newcomer
 }
 
 /// The simulator's checks tell edits apart by their marks, which these lack. So they go to a map of their own.
 fn forged(world: &World, device: Dev, group: GroupId) -> BTreeMap<String, String> {
-    let transaction = world.device(device).document(group).unwrap().doc().transact();
+    let transaction = world.device(device).document(group.first_board()).unwrap().doc().transact();
     let entries = transaction.get_map(FORGED).map(|map| {
         map.iter(&transaction).map(|(key, value)| (key.into(), value.to_string(&transaction))).collect()
     });
@@ -45,7 +47,10 @@ fn forged(world: &World, device: Dev, group: GroupId) -> BTreeMap<String, String
 /// The forged keys of the board that they all hold.
 fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String> {
     let of = |device: &Dev| {
-        (forged(world, *device, group), world.device(*device).board_state(group).unwrap().encode())
+        (
+            forged(world, *device, group),
+            world.device(*device).board_state(group.first_board()).unwrap().encode(),
+        )
     };
     assert!(devices.iter().all(|device| of(device) == of(&devices[0])), "the boards differ");
     forged(world, devices[0], group).into_keys().collect()
@@ -199,14 +204,14 @@ fn keys_after_a_second_spell(
     };
     let edits = [edit(old, 0, "rival"), edit(epoch(&world), 1, "next")];
     let rng = &mut Rng::seed_from_u64(seed);
-    world.submit_forged(eve, Topic::Board(group), &edits[..1 + usize::from(goes_on)], rng);
+    world.submit_forged(eve, Topic::Board(group.first_board()), &edits[..1 + usize::from(goes_on)], rng);
     world.run_for(Duration::from_secs(60));
     if is_removed_again {
         pin(&mut world, eve, relay(1));
         world.run_for(Duration::from_secs(30));
         cut_from_peers(&mut world, relay(1));
         world.commit(ann, group, Change::Remove { user });
-        world.submit_forged(eve, Topic::Board(group), &[edit(old, 0, "far too late")], rng);
+        world.submit_forged(eve, Topic::Board(group.first_board()), &[edit(old, 0, "far too late")], rng);
         world.run_for(Duration::from_secs(10));
         world.heal();
         world.run_for(Duration::from_secs(60));
@@ -249,7 +254,7 @@ fn a_newcomer_reads_a_removed_writers_rivals_before_it_is_synced_and_then_rests(
 fn an_app_cannot_displace_content_by_using_a_client_id_again() {
     let mut world = World::new(5);
     let ([ann], group) = team(&mut world);
-    let mut apply = |update| world.act(ann, |core| core.apply_edit(group, update)).is_ok();
+    let mut apply = |update| world.act(ann, |core| core.apply_edit(group.first_board(), update)).is_ok();
     assert_eq!(
         [("b", "0"), ("b", "0"), ("a", "1")].map(|(key, value)| apply(setting(7, key, value))),
         [true, true, false]

@@ -27,14 +27,14 @@ fn saved_attachments(world: &World, device: Dev) -> usize {
 
 pub fn attach(world: &mut World, device: Dev, group: GroupId, bytes: usize) -> BlobId {
     let before = saved_attachments(world, device);
-    let blob = world.act(device, |core| core.add_attachment(group, &vec![7; bytes])).unwrap();
+    let blob = world.act(device, |core| core.add_attachment(group.first_board(), &vec![7; bytes])).unwrap();
     let is_saved = world.run_within(MINUTE, |world| saved_attachments(world, device) > before);
     assert!(is_saved, "the attachment is not saved");
     blob
 }
 
 pub fn remove(world: &mut World, device: Dev, group: GroupId, blob: BlobId) {
-    let removal = world.act(device, |core| core.remove_attachment(group, blob)).unwrap();
+    let removal = world.act(device, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
     let is_saved = |event: &Event| matches!(event, Event::Edits { edits, state: EditState::Saved, .. } if edits.contains(removal));
     assert!(
         world.run_within(MINUTE, |world| count_events(world, device, is_saved) > 0),
@@ -80,7 +80,7 @@ fn restarts_neither_send_nor_store_again_what_two_relays_have_saved() {
             if is_full { set_full(&mut world, seat, group, true) } else { world.kill(relay(seat)) }
         }
         world.run_for(ms(10_000));
-        let topic = Topic::Blob(group, attach(&mut world, ann, group, 500_000));
+        let topic = Topic::Blob(group.first_board(), attach(&mut world, ann, group, 500_000));
         // A relay learns that its peers are full once they have turned something away.
         world.run_for(ms(2_000));
         let chunks = records_at(&mut world, 0, topic);
@@ -106,7 +106,10 @@ fn restarts_store_no_copies_in_a_second_spell_with_two_other_relays() {
     let ([ann], group) = team(&mut world);
     (2..5).for_each(|seat| world.kill(relay(seat)));
     world.run_for(ms(10_000));
-    let topics = [Topic::Blob(group, attach(&mut world, ann, group, 50_000)), Topic::Board(group)];
+    let topics = [
+        Topic::Blob(group.first_board(), attach(&mut world, ann, group, 50_000)),
+        Topic::Board(group.first_board()),
+    ];
     assert!(save(&mut world, ann, group, "1"));
     world.kill(ann);
     world.kill(relay(0));
@@ -154,7 +157,7 @@ fn small_attachments_count_towards_the_quota() {
     let ([ann, _], group) = team(&mut world);
     (0..20).for_each(|_| _ = attach(&mut world, ann, group, 7_000));
     world.run_for(2 * MINUTE);
-    world.act(ann, |core| core.add_attachment(group, &[7; 7_000])).unwrap();
+    world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 7_000])).unwrap();
     assert!(world.run_within(MINUTE, |world| is_refused(world, ann)), "nothing is refused");
 }
 
@@ -219,7 +222,7 @@ fn a_removal_behind_its_authors_refused_edits_makes_room() {
         let blob = attach(&mut world, writers[0], group, 4_000_000);
         let refused = writers.map(|writer| fill(&mut world, writer, group));
         remove(&mut world, writers[0], group, blob);
-        let is_freed = |world: &mut World| records_at(world, 0, Topic::Blob(group, blob)) == 0;
+        let is_freed = |world: &mut World| records_at(world, 0, Topic::Blob(group.first_board(), blob)) == 0;
         assert!((0..5).any(|_| (world.run_for(MINUTE), is_freed(&mut world)).1), "nothing is freed");
         assert!(refused.iter().all(|edit| world.is_saved(*edit)));
         attach(&mut world, writers[0], group, 1_000);
@@ -267,7 +270,7 @@ fn seeded_full_groups_make_room() {
         let is_over = (0..15).any(|_| {
             world.run_for(MINUTE);
             edits.iter().all(|edit| world.is_saved(*edit))
-                && records_at(&mut world, 0, Topic::Blob(group, blob)) == 0
+                && records_at(&mut world, 0, Topic::Blob(group.first_board(), blob)) == 0
         });
         assert!(is_over, "seed {seed}: the group stays full");
     }
@@ -281,14 +284,18 @@ fn more_removed_attachments_than_one_notice_names_are_all_freed() {
     let mut blobs = vec![first];
     blobs.extend((0..1_030).map(|_| attach(&mut world, ann, group, 10)));
     for blob in &blobs {
-        world.act(ann, |core| core.remove_attachment(group, *blob)).unwrap();
+        world.act(ann, |core| core.remove_attachment(group.first_board(), *blob)).unwrap();
     }
     for _ in 0..2 {
         write(&mut world, ann, group, 1_900);
         world.run_for(MINUTE);
     }
-    assert_eq!(records_at(&mut world, 0, Topic::Blob(group, blobs[1_030])), 0);
-    assert_eq!(records_at(&mut world, 0, Topic::Blob(group, first)), 0, "the first is never freed");
+    assert_eq!(records_at(&mut world, 0, Topic::Blob(group.first_board(), blobs[1_030])), 0);
+    assert_eq!(
+        records_at(&mut world, 0, Topic::Blob(group.first_board(), first)),
+        0,
+        "the first is never freed"
+    );
 }
 
 #[test]
@@ -296,7 +303,7 @@ fn a_restart_stores_no_copy_while_a_third_receipt_is_only_late() {
     let mut world = World::new(2);
     let ([ann, _], group) = team(&mut world);
     crate::resuming::withhold_third_receipts(&mut world, ann);
-    let topic = Topic::Blob(group, attach(&mut world, ann, group, 200_000));
+    let topic = Topic::Blob(group.first_board(), attach(&mut world, ann, group, 200_000));
     world.run_for(ms(200));
     let chunks = records_at(&mut world, 0, topic);
     world.restart(ann);
@@ -332,7 +339,7 @@ fn seeded_spells_with_two_relays_save_all_work_and_store_few_copies() {
             }
         }
         world.settle();
-        for topic in attachments.into_iter().map(|blob| Topic::Blob(group, blob)) {
+        for topic in attachments.into_iter().map(|blob| Topic::Blob(group.first_board(), blob)) {
             for seat in 0..5 {
                 let (stored, distinct) =
                     (records_at(&mut world, seat, topic), chunks_in(&mut world, seat, topic));
@@ -379,7 +386,8 @@ fn short_visits_without_edits_leave_few_snapshots() {
         world.open(ann, group);
         let edit = (visit < 40).then(|| world.set(ann, group, &visit.to_string(), &"x".repeat(10_000)));
         world.run_until("the visit is over", |world| {
-            world.device(ann).board_status(group).is_synced && edit.is_none_or(|edit| world.is_saved(edit))
+            world.device(ann).board_status(group.first_board()).is_synced
+                && edit.is_none_or(|edit| world.is_saved(edit))
         });
         world.run_for(ms(20));
         world.kill(ann);
@@ -421,7 +429,7 @@ fn saved_chunks_are_sealed_only_once_more_in_a_new_epoch() {
     let mut world = World::new(2);
     let ([ann, bob], group) = team(&mut world);
     crate::resuming::withhold_third_receipts(&mut world, ann);
-    let topic = Topic::Blob(group, attach(&mut world, ann, group, 200_000));
+    let topic = Topic::Blob(group.first_board(), attach(&mut world, ann, group, 200_000));
     world.commit(bob, group, Change::Rotate);
     let restart = |_| {
         world.restart(ann);

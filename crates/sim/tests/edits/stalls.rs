@@ -345,7 +345,8 @@ fn six_copies_of_a_device_sync_after_all_relays_were_paused() {
     world.run_for(Duration::from_secs(11));
     RelayId::ALL.into_iter().for_each(|relay| world.resume(relay));
     copies.into_iter().for_each(|copy| world.open(copy, group));
-    let are_synced =
-        |world: &mut World| copies.iter().all(|copy| world.device(*copy).board_status(group).is_synced);
+    let are_synced = |world: &mut World| {
+        copies.iter().all(|copy| world.device(*copy).board_status(group.first_board()).is_synced)
+    };
     assert!(world.run_within(Duration::from_secs(10), are_synced));
 }

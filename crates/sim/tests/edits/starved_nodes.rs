@@ -99,7 +99,7 @@ fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
     });
     world.run_for(ms(1000));
     let dials = count_dials(&mut world, bob, &[0, 1, 2, 3]);
-    world.act(bob, |core| core.sync_board(group));
+    world.act(bob, |core| core.sync_board(group.first_board()));
     world.run_for(Duration::from_secs(10));
     assert_eq!(dials(), 0);
     // It may have made the others' load up.

@@ -78,10 +78,10 @@ fn a_log_inside_another_that_is_a_branch_elsewhere_holds_up_no_sync() {
     world.run_for(Duration::from_secs(60));
     tell_stories(&mut world, group, &[(2, 2, "a")]);
     world.run_for(Duration::from_secs(1));
-    world.act(ann, |core| core.sync_board(group));
-    assert!(
-        world.run_within(Duration::from_secs(1), |world| world.device(ann).board_status(group).is_synced)
-    );
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    assert!(world.run_within(Duration::from_secs(1), |world| {
+        world.device(ann).board_status(group.first_board()).is_synced
+    }));
 }
 
 #[test]

@@ -24,12 +24,15 @@ fn swap(world: &mut World, writer: Dev, group: GroupId) {
 fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let newcomer = add_member(world, admin, group, 4, Role::Viewer);
     world.open(newcomer, group);
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
     newcomer
 }
 
 fn assert_same_board(world: &World, group: GroupId, devices: [Dev; 2]) {
-    let [one, other] = devices.map(|device| world.device(device).board_state(group).unwrap().encode());
+    let [one, other] =
+        devices.map(|device| world.device(device).board_state(group.first_board()).unwrap().encode());
     assert!(one == other, "the boards differ");
 }
 
@@ -61,10 +64,10 @@ fn every_member_gets_the_same_attachment() {
     let mut world = World::new(3);
     let ([ann, bob], group) = team(&mut world);
     let content = PLAINTEXT.repeat(5000).into_bytes();
-    let blob = world.act(bob, |core| core.add_attachment(group, &content)).unwrap();
+    let blob = world.act(bob, |core| core.add_attachment(group.first_board(), &content)).unwrap();
     world.settle();
     swap(&mut world, bob, group);
-    let read = |world: &mut World| world.act(ann, |core| core.attachment(group, blob)).unwrap();
+    let read = |world: &mut World| world.act(ann, |core| core.attachment(group.first_board(), blob)).unwrap();
     world.run_until("it is downloaded", |world| read(world).is_some());
     assert!(read(&mut world) == Some(content), "the attachment differs");
 }
@@ -74,9 +77,13 @@ fn post(world: &mut World, writer: Dev, group: GroupId, notice: &SnapshotNotice,
     let header = Header { kind: Kind::Snapshot, epoch, author, stream: StreamId([9; 8]), sequence };
     world.act(writer, |core| {
         core.with_membership(|groups, host| {
-            let record =
-                Record::author(&Topic::Board(group), header, &encode(notice), &groups.identity().key);
-            host.post(Topic::Board(group), record.into());
+            let record = Record::author(
+                &Topic::Board(group.first_board()),
+                header,
+                &encode(notice),
+                &groups.identity().key,
+            );
+            host.post(Topic::Board(group.first_board()), record.into());
         })
     });
 }
@@ -100,14 +107,21 @@ fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotN
     ask_for_snapshot(world, writer, 1, group);
     world.run_until("it is proposed", |_| proposed.borrow().is_some());
     let notice = proposed.take().unwrap();
-    let [chunk] = &world.unsealed_records(writer, relay(1), Topic::Blob(group, notice.blob))[..] else {
+    let [chunk] =
+        &world.unsealed_records(writer, relay(1), Topic::Blob(group.first_board(), notice.blob))[..]
+    else {
         panic!()
     };
     let name = Hash::of("tessellate blob", &(chunk.header.author, chunk.header.stream));
     let blob = BlobId(*name.0.first_chunk().unwrap());
     let plaintext = chunk.plaintext[chunk.plaintext.len() - notice.bytes as usize..].to_vec();
     let unbound = Unsealed { plaintext, ..chunk.clone() };
-    world.submit_forged(writer, Topic::Blob(group, blob), &[unbound], &mut Rng::seed_from_u64(2));
+    world.submit_forged(
+        writer,
+        Topic::Blob(group.first_board(), blob),
+        &[unbound],
+        &mut Rng::seed_from_u64(2),
+    );
     world.run_for(Duration::from_secs(1));
     world.destroy(writer);
     world.stop_tampering();
@@ -126,9 +140,10 @@ fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
     let header = Header { kind: Kind::Chunk, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
     let blob = BlobId(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
     let chunk = Unsealed { header, count: 1, plaintext: PLAINTEXT.into() };
-    world.submit_forged(bob, Topic::Blob(group, blob), &[chunk], &mut Rng::seed_from_u64(1));
+    world.submit_forged(bob, Topic::Blob(group.first_board(), blob), &[chunk], &mut Rng::seed_from_u64(1));
     let read = |world: &mut World, reader: Dev| {
-        let read = |world: &mut World| world.act(reader, |core| core.attachment(group, blob)).unwrap();
+        let read =
+            |world: &mut World| world.act(reader, |core| core.attachment(group.first_board(), blob)).unwrap();
         world.run_within(Duration::from_secs(10), |world| read(world).is_some());
         read(world)
     };
@@ -145,7 +160,7 @@ fn an_id_that_nobody_has_made_is_no_attachment() {
     let ([ann], group) = team(&mut world);
     let has_ended = |world: &mut World| {
         world.run_for(Duration::from_secs(1));
-        world.act(ann, |core| core.attachment(group, BlobId([7; 16]))).is_err()
+        world.act(ann, |core| core.attachment(group.first_board(), BlobId([7; 16]))).is_err()
     };
     assert!(world.run_within(Duration::from_secs(60), has_ended), "the call waits");
 }

@@ -16,12 +16,12 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 use crate::{add_member, await_key, count_events, meter, move_to, pin, request_from, team};
 
 fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
-    world.device(device).board_status(group).is_synced
+    world.device(device).board_status(group.first_board()).is_synced
 }
 
 /// Syncs afresh. `None` if that takes longer, and otherwise whether the board then has the key.
 fn has_when_synced(world: &mut World, device: Dev, group: GroupId, within_s: u64) -> Option<bool> {
-    world.act(device, |core| core.sync_board(group));
+    world.act(device, |core| core.sync_board(group.first_board()));
     let is_synced = world.run_within(Duration::from_secs(within_s), |world| is_synced(world, device, group));
     is_synced.then(|| world.board(device, group).contains_key("key"))
 }
@@ -192,7 +192,9 @@ fn restore_all(seed: u64, is_bob_online: bool, rest: Duration) -> (World, [Dev; 
         world.kill(bob);
     }
     world.set(ann, group, "key", "1");
-    world.run_until("it has left the outbox", |world| world.device(ann).board_status(group).unsettled == 0);
+    world.run_until("it has left the outbox", |world| {
+        world.device(ann).board_status(group.first_board()).unsettled == 0
+    });
     world.run_for(rest);
     devices.into_iter().for_each(|device| world.kill(device));
     RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
@@ -241,8 +243,9 @@ fn an_author_notices_a_lost_edit_although_a_later_one_comes_back() {
     world.restart(bob);
     world.run_until("Bob has confirmed it", |world| is_synced(world, bob, group));
     world.set(ann, group, "second", "1");
-    world
-        .run_until("both have left the outbox", |world| world.device(ann).board_status(group).unsettled == 0);
+    world.run_until("both have left the outbox", |world| {
+        world.device(ann).board_status(group.first_board()).unsettled == 0
+    });
     assert!(world.board(bob, group).contains_key("second"));
 
     world.pause(ann);
@@ -303,7 +306,7 @@ fn leave_three_with_only_the_record(seed: u64) -> (World, [Dev; 3], GroupId) {
     world.run_for(Duration::from_secs(10));
     world.destroy(cat);
     let third = world.federation().owner(relay(2), group.shard());
-    assert!(!world.store(third).logs(&Topic::Board(group)).is_empty());
+    assert!(!world.store(third).logs(&Topic::Board(group.first_board())).is_empty());
     (world, devices, group)
 }
 
@@ -354,7 +357,7 @@ fn a_sync_waits_for_a_blob_that_hides_an_edit_which_a_majority_holds() {
 
         world.open(ann, group);
         assert_eq!(has_when_synced(&mut world, ann, group, 60), None);
-        assert!(world.device(ann).board_status(group).has_all_in_reach);
+        assert!(world.device(ann).board_status(group.first_board()).has_all_in_reach);
         let own = world.set(ann, group, "own", "1");
         world.run_until("it is saved", |world| world.is_saved(own));
         world.start(relay(0));

@@ -21,7 +21,9 @@ fn a_newcomer_writes_little_more_than_it_reads_although_records_wait_behind_larg
     }
     let newcomer = add_member(&mut world, ann, group, 0, Role::Viewer);
     world.open(newcomer, group);
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
     assert_eq!(world.board(newcomer, group).len(), 60);
     let times = world.disk_history(newcomer).len() as f64 / 3e6;
     assert!(times < 5.0, "it has written the edits {times:.1} times");
@@ -43,7 +45,12 @@ fn a_start_hands_in_nothing_of_a_closed_board_that_the_relay_holds() {
     world.kill(ann);
     let owner = world.federation().owner(relay(0), group.shard());
     let records = |world: &mut World| -> u64 {
-        world.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.head.position).sum()
+        world
+            .store(owner)
+            .logs(&Topic::Board(group.first_board()))
+            .iter()
+            .map(|span| span.head.position)
+            .sum()
     };
     let before = records(&mut world);
     for _ in 0..3 {

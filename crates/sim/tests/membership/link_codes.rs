@@ -200,14 +200,14 @@ fn work_on_a_board_of_a_device_whose_code_was_used_is_refused_and_can_be_exporte
     world.isolate(late);
     let (group, _) = world.create_group(late);
     let edit = world.set(late, group, "key", "only copy");
-    world.act(late, |core| core.add_attachment(group, &[7; 10])).unwrap();
+    world.act(late, |core| core.add_attachment(group.first_board(), &[7; 10])).unwrap();
     world.heal();
     world.run_for(seconds(30));
-    let (device, status) = (world.device(late), world.device(late).board_status(group));
+    let (device, status) = (world.device(late), world.device(late).board_status(group.first_board()));
     assert_eq!((status.unsaved, status.refused, status.refused_attachments), (0, 1, 1));
-    assert_eq!(device.edit_state(group, edit), Ok(tessellate_device::EditState::Refused));
-    assert_eq!(device.groups_with_refused_work().collect::<Vec<_>>(), [group]);
-    assert!(device.export(group).unwrap().unwrap().windows(9).any(|text| text == b"only copy"));
-    world.act(late, |core| core.discard_refused(group));
-    assert_eq!(world.device(late).groups_with_refused_work().count(), 0);
+    assert_eq!(device.edit_state(group.first_board(), edit), Ok(tessellate_device::EditState::Refused));
+    assert_eq!(device.boards_with_refused_work().collect::<Vec<_>>(), [group.first_board()]);
+    assert!(device.export(group.first_board()).unwrap().unwrap().windows(9).any(|text| text == b"only copy"));
+    world.act(late, |core| core.discard_refused(group.first_board()));
+    assert_eq!(world.device(late).boards_with_refused_work().count(), 0);
 }

@@ -423,7 +423,7 @@ fn a_node_that_gets_erased_shards_back_copies_them_from_its_peers_again() {
     world.move_shards(relay(0), &[0]);
     tell_all(&mut world);
     world.run_until("it has caught up", |world| world.status(node(0, 0)).unwrap().is_level);
-    let [own, peers] = [0, 1].map(|seat| world.store(node(seat, 0)).logs(&Topic::Board(group)));
+    let [own, peers] = [0, 1].map(|seat| world.store(node(seat, 0)).logs(&Topic::Board(group.first_board())));
     assert!(!own.is_empty() && own == peers);
 }
 
@@ -441,7 +441,7 @@ fn shards_that_an_earlier_release_left_behind_are_handed_over_and_freed() {
     world.run_for(seconds(1));
     world.restart(node(0, 0));
     world.run_for(seconds(30));
-    assert!(world.store(node(0, 0)).topics(&[], usize::MAX).contains(&Topic::Board(group)));
+    assert!(world.store(node(0, 0)).topics(&[], usize::MAX).contains(&Topic::Board(group.first_board())));
     assert!(!world.status(node(0, 0)).unwrap().kept_shards.is_empty());
 
     world.start(node(0, 1));

@@ -38,7 +38,7 @@ fn count_answers(world: &mut World, device: Dev, is_it: fn(&ToDevice) -> bool) -
 fn fill_line(world: &mut World, ann: Dev, bob: Dev, busy: GroupId, for_s: usize) {
     let from = world.federation().owner(relay(0), busy.shard()).into();
     let records = [world.device_id(bob).0.repeat(30)].into_iter().collect();
-    let message = Message::ToDevice(ToDevice::Presence { group: busy, records });
+    let message = Message::ToDevice(ToDevice::Presence { board: busy.first_board(), records });
     (0..8 * for_s).for_each(|_| world.inject(Packet { from, to: ann.into(), message: message.clone() }));
 }
 

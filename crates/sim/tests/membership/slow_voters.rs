@@ -81,7 +81,7 @@ fn assert_syncs_take_two_writes(seed: u64) {
         let is_synced = |world: &mut World| {
             // This keeps the disk busy.
             world.set(bob, group, "typing", "1");
-            world.device(ann).board_status(group).is_synced
+            world.device(ann).board_status(group.first_board()).is_synced
         };
         let began = world.now();
         while !is_synced(&mut world) {

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, LogId};
 use tessellate_wire::prefetch::{prefetch, prefetch_room};
-use tessellate_wire::{Malformed, Map, Topic, codec};
+use tessellate_wire::{Malformed, Map, Topic, TopicKey, codec};
 
 use super::layout::Chunk;
 use super::log_ends::LogEnds;
@@ -173,7 +173,7 @@ impl Tail {
 
     /// The keys of changed topics, from `from` on, and whether each still has a log. Those after the first
     /// `count` that do may be left out.
-    pub fn keys_from(&self, from: &[u8], count: usize) -> Vec<([u8; Topic::KEY_BYTES], bool)> {
+    pub fn keys_from(&self, from: &[u8], count: usize) -> Vec<(TopicKey, bool)> {
         let mut index = self.linked_index();
         let later = index.unindexed.keys().copied().filter(|prefix| *prefix >= prefix_of(from));
         // All topics of the first prefix may lie before `from`.

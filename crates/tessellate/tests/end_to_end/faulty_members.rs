@@ -142,7 +142,7 @@ async fn relays_refuse_a_viewers_edit_that_its_own_device_lets_through() {
     let relays = Relays::start();
     let (team, eve) = group_with_eve(&relays, Role::Viewer).await;
     let (info, identity) = (team[0].1.group().info().unwrap().unwrap(), eve.identity());
-    let (topic, stream) = (Topic::Board(info.group), StreamId([0; 8]));
+    let (topic, stream) = (Topic::Board(info.group.first_board()), StreamId([0; 8]));
     let header =
         Header { kind: Kind::Edit, epoch: info.epoch, author: identity.device(), stream, sequence: 0 };
     let record = Record::author(&topic, header, b"graffiti", &identity.key);

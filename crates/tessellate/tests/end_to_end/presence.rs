@@ -41,8 +41,8 @@ async fn only_the_newest_presence_travels_sealed_and_none_is_stored() {
     let [(_, alices), _bob] = team([relays.options(0), watcher]).await;
     let (tap, group) = (Puppet::new_user(&relays, 2), alices.group().id());
     soon(alices.group().add(&[tap.user()], Role::Viewer).unwrap()).await.unwrap();
-    tap.lock().core.open_board(group, YrsDocument::new(1)).unwrap();
-    eventually(|| tap.lock().core.board_status(group).is_synced);
+    tap.lock().core.open_board(group.first_board(), YrsDocument::new(1)).unwrap();
+    eventually(|| tap.lock().core.board_status(group.first_board()).is_synced);
 
     (0..1000).for_each(|nth| alices.set_presence(format!("cursor {nth:03}").into()).unwrap());
     eventually(|| has(&seen, "cursor 999"));
@@ -91,8 +91,8 @@ async fn a_selection_of_a_thousand_shapes_is_not_sent_with_each_move() {
     let [(_, alices), _bob, (carol, carols)] = team([relays.options(0), watcher, latecomer]).await;
     let (tap, group) = (Puppet::new_user(&relays, 3), alices.group().id());
     soon(alices.group().add(&[tap.user()], Role::Viewer).unwrap()).await.unwrap();
-    tap.lock().core.open_board(group, YrsDocument::new(1)).unwrap();
-    eventually(|| tap.lock().core.board_status(group).is_synced);
+    tap.lock().core.open_board(group.first_board(), YrsDocument::new(1)).unwrap();
+    eventually(|| tap.lock().core.board_status(group.first_board()).is_synced);
     drop(carols);
 
     let selection: String =

@@ -63,15 +63,15 @@ async fn with_two_editors(relays: &Relays) -> ([(Client, Board); 1], [Puppet; 2]
     let group = admin[0].1.group();
     soon(group.add(&editors.each_ref().map(Puppet::user), Role::Editor).unwrap()).await.unwrap();
     for (id, editor) in (1..).zip(&editors) {
-        editor.lock().core.open_board(group.id(), YrsDocument::new(id)).unwrap();
+        editor.lock().core.open_board(group.id().first_board(), YrsDocument::new(id)).unwrap();
         await_sync(editor, group.id());
     }
     (admin, editors)
 }
 
 fn await_sync(editor: &Puppet, group: GroupId) {
-    editor.lock().core.sync_board(group);
-    eventually(|| editor.lock().core.board_status(group).is_synced);
+    editor.lock().core.sync_board(group.first_board());
+    eventually(|| editor.lock().core.board_status(group.first_board()).is_synced);
 }
 
 /// Counts the snapshots that the editor proposes, and those that it confirms.
@@ -104,9 +104,13 @@ async fn a_wrong_snapshot_is_not_confirmed_and_a_later_one_is() {
     write(board, "early", 20).await;
     await_sync(&faulty, group);
     // Its copy of the board loses its contents, and only it takes snapshots.
-    let ((), clearing) =
-        faulty.lock().core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("board").clear(edit));
-    faulty.lock().core.spoil_board(group, clearing.unwrap());
+    let ((), clearing) = faulty
+        .lock()
+        .core
+        .document(group.first_board())
+        .unwrap()
+        .edit(|edit| edit.get_or_insert_map("board").clear(edit));
+    faulty.lock().core.spoil_board(group.first_board(), clearing.unwrap());
     checker.lock().incoming = Box::new(|message| !asks_for_snapshot(message));
     let notices = count_notices(&checker);
 
@@ -119,7 +123,7 @@ async fn a_wrong_snapshot_is_not_confirmed_and_a_later_one_is() {
     assert_eq!((notices[1].load(Relaxed), trimmed(&relays)), (0, 0));
 
     faulty.restart_after(Duration::ZERO);
-    faulty.lock().core.open_board(group, YrsDocument::new(3)).unwrap();
+    faulty.lock().core.open_board(group.first_board(), YrsDocument::new(3)).unwrap();
     await_sync(&faulty, group);
     write(board, "late", 300).await;
     eventually(|| trimmed(&relays) > 0);

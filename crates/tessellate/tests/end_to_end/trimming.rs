@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, Mutex};
 
-use tessellate_device::{Event, membership};
-use tessellate_sdk::{Client, Enrolment, Role, SqliteStorage, generate_recovery_key};
+use tessellate_device::membership;
+use tessellate_sdk::{Client, Enrolment, Event, Role, SqliteStorage, generate_recovery_key};
 
 use crate::harness::{Relays, contents, eventually, new_user, set, soon};
 

@@ -202,7 +202,7 @@ mod tests {
             let mut owed: [VecDeque<Bytes>; 4] = Default::default();
             let last = steps.len() - 1;
             for (nth, (step, lane, size, polls)) in steps.into_iter().enumerate() {
-                let topic = Some(Topic::Board(GroupId([lane; 32])));
+                let topic = Some(Topic::of_group(GroupId([lane; 32])));
                 let message = |lane| (0..size).map(|at| if at == 0 { lane } else { (at + nth) as u8 }).collect();
                 let mut parts = Vec::new();
                 match step {

@@ -37,7 +37,7 @@ impl Kept {
     pub fn review_authors<S: Store>(&mut self, core: &mut Core<S>) {
         for merged in &mut self.records {
             let authority =
-                parse_authored(&merged.record).map(|record| core.authority(self.group, &record.header));
+                parse_authored(&merged.record).map(|record| core.authority(self.board.group, &record.header));
             if let Some(Authority::LostIn(epoch)) = authority
                 && merged.lost_in.replace(epoch).is_none()
             {
@@ -90,27 +90,28 @@ impl Kept {
 
 #[cfg(test)]
 mod tests {
+    use tessellate_wire::RelayId;
     use tessellate_wire::log::{Head, LogId};
-    use tessellate_wire::{GroupId, RelayId};
 
     use super::*;
 
     /// Otherwise it stays lost, and is published again without end.
     #[test]
     fn a_lost_record_is_given_up_although_an_earlier_one_of_its_stream_is_kept() {
-        let (log, group) = (LogId { relay: RelayId::ALL[0], run: 1 }, GroupId([0; 32]));
+        let (log, board) =
+            (LogId { relay: RelayId::ALL[0], run: 1 }, tessellate_wire::GroupId([0; 32]).first_board());
         let cursor = Cursor::at(vec![(log, Head { position: 1, ..Head::START })], true);
-        let mut kept = Kept::new(group);
+        let mut kept = Kept::new(board);
         for position in [1, 2] {
             let digest = Hash([position; 32]);
             kept.add(&cursor, digest, Bytes::new(), Some((log, position.into())), 0);
         }
-        let give_up_at = kept.weigh(&cursor, &Replica::new(group), Time(0), true).unwrap();
+        let give_up_at = kept.weigh(&cursor, &Replica::new(board), Time(0), true).unwrap();
         let lost: Set<Hash> = kept.lost(give_up_at).into_iter().map(|lost| lost.digest).collect();
         assert_eq!(lost.len(), 1);
 
         kept.remove(&lost);
-        assert_eq!(kept.weigh(&cursor, &Replica::new(group), give_up_at, true), None);
+        assert_eq!(kept.weigh(&cursor, &Replica::new(board), give_up_at, true), None);
         assert_eq!(kept.places().collect::<Vec<_>>(), [(log, 1)]);
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, head_of};
-use tessellate_wire::{GroupId, Hash, Map, Set, Time};
+use tessellate_wire::{BoardId, Hash, Map, Set, Time};
 
 pub(super) use self::doubts::Lost;
 use super::replica::{Pending, StreamKey};
@@ -20,7 +20,7 @@ use crate::reading::renaming::Renaming;
 use crate::sealing::parse_authored;
 
 pub(super) struct Kept {
-    group: GroupId,
+    board: BoardId,
     records: VecDeque<Merged>,
     /// The serial numbers of the records that the own relay has not delivered.
     orphans: Map<Hash, u64>,
@@ -52,10 +52,10 @@ struct Merged {
 }
 
 impl Kept {
-    fn new(group: GroupId) -> Kept {
+    fn new(board: BoardId) -> Kept {
         let (records, orphans, missed_at, doubted_at, rows, have_overlaps_changed) = Default::default();
         Kept {
-            group,
+            board,
             records,
             orphans,
             missed_at,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Map, Topic};
+use tessellate_wire::{BoardId, Hash, Map, Topic};
 
 use super::{Kept, lies_beyond};
 use crate::Store;
@@ -14,11 +14,11 @@ use crate::rows::{Rows, Table};
 type Row = Vec<(Bytes, Option<Place>)>;
 
 impl Kept {
-    pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
-        let mut kept = Kept::new(group);
+    pub fn load<S: Store>(core: &mut Core<S>, board: BoardId, cursor: &Cursor) -> Kept {
+        let mut kept = Kept::new(board);
         let overlaps: Map<Hash, u64> =
-            core.context.rows.get(&Table::Overlaps.of_group(group)).unwrap_or_default();
-        for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_group(group)) {
+            core.context.rows.get(&Table::Overlaps.of_board(board)).unwrap_or_default();
+        for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_board(board)) {
             kept.next_serial = end.saturating_sub(row.len() as u64);
             for (record, place) in row {
                 let digest = Record::digest(&topic, &record);
@@ -33,14 +33,14 @@ impl Kept {
     }
 
     /// The stored records of a board that is not open, which a relay with these heads lacks.
-    pub fn stored<S: Store>(rows: &Rows<S>, group: GroupId, heads: &Heads) -> Vec<Bytes> {
-        let rows = rows.scan::<Row>(&Table::Kept.of_group(group)).into_iter();
+    pub fn stored<S: Store>(rows: &Rows<S>, board: BoardId, heads: &Heads) -> Vec<Bytes> {
+        let rows = rows.scan::<Row>(&Table::Kept.of_board(board)).into_iter();
         let missing = rows.flat_map(|(_, _, row)| row).filter(|(_, place)| lies_beyond(*place, heads));
         missing.map(|(record, _)| record).collect()
     }
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
-        let topic = Topic::Board(self.group);
+        let topic = Topic::Board(self.board);
         if std::mem::take(&mut self.are_rows_outdated) {
             self.rows.drain(..).for_each(|end| rows.delete(Table::Kept.numbered(topic, end)));
         }

@@ -13,7 +13,7 @@ use tessellate_wire::codec::decode;
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{DeviceId, GroupId, Map, StreamId, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, Map, StreamId, Time, Topic, encode};
 
 use self::patch::Patch;
 use crate::board::timers::{EDIT_WITHIN, REPEAT_AFTER, SEND_EVERY};
@@ -87,10 +87,10 @@ impl Presence {
     pub fn advance<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         edit_sent_at: Option<Time>,
     ) -> bool {
-        let (topic, now) = (Topic::Board(group), core.context.now());
+        let (topic, now) = (Topic::Board(board), core.context.now());
         if let Some(base) = &self.base
             && base.is_lacked
             && core.context.is_due(topic, base.sent_at + REPEAT_AFTER)
@@ -103,7 +103,7 @@ impl Presence {
         if !core.context.is_due(topic, self.next_send.max(next_edit.unwrap_or_default())) {
             return false;
         }
-        let Some((epoch, key)) = core.sealing_key(group) else { return false };
+        let Some((epoch, key)) = core.sealing_key(board.group) else { return false };
         if self.asked_at.is_some_and(|at| now - at >= REPEAT_AFTER) {
             (self.lacked, self.asked_at) = Default::default();
         }
@@ -116,27 +116,27 @@ impl Presence {
         self.unsent_since = None;
         self.next_send = now + SEND_EVERY.max(Duration::from_millis((record.len() / BYTES_PER_MS) as u64));
         let waited_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
-        core.context.send(Request::Presence { group, record, waited_ms });
+        core.context.send(Request::Presence { board, record, waited_ms });
         true
     }
 
     pub fn handle_record<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
+        board: BoardId,
         record: &[u8],
     ) -> Option<()> {
-        let (topic, record) = (Topic::Board(group), parse_authored(record)?);
+        let (topic, record) = (Topic::Board(board), parse_authored(record)?);
         let header @ Header { kind, epoch, author, stream, sequence } = record.header;
         let is_old = self.others.get(&author).is_some_and(|Other { header: newest, .. }| {
             epoch < newest.epoch || (stream == newest.stream && sequence <= newest.sequence)
         });
         let is_presence = matches!(kind, Kind::Presence | Kind::PresenceChange);
-        if !is_presence || author == core.id || is_old || Some(epoch) > core.epoch(group) {
+        if !is_presence || author == core.id || is_old || Some(epoch) > core.epoch(board.group) {
             return None;
         }
-        core.membership.user_of(&mut core.context, group, author)?;
-        let plaintext = unseal(&topic, &record, &core.content_key(group, epoch)?)
+        core.membership.user_of(&mut core.context, board.group, author)?;
+        let plaintext = unseal(&topic, &record, &core.content_key(board.group, epoch)?)
             .filter(|_| record.is_signed_for(&topic))?;
         let Plaintext { content, lacked } = decode(&plaintext).ok()?;
         if let Some(base) = &mut self.base
@@ -162,7 +162,7 @@ impl Presence {
             },
             Content::Nothing => return None,
         };
-        core.context.emit(Event::Presence { group, device: author, state });
+        core.context.emit(Event::Presence { board, device: author, state });
         Some(())
     }
 

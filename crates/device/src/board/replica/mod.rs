@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
 use self::opening::Opened;
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
@@ -30,7 +30,7 @@ type WaitingKey = (StreamKey, u64, Hash);
 const UNKNOWN_SIGNER: StreamKey = (DeviceId([0; 32]), StreamId([0; 8]));
 
 pub(super) struct Replica {
-    group: GroupId,
+    board: BoardId,
     /// Each stream's next sequence number.
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
@@ -109,11 +109,11 @@ pub(super) fn first_edits((author, stream): StreamKey, count: u64) -> Edits {
 }
 
 impl Replica {
-    pub fn new(group: GroupId) -> Replica {
+    pub fn new(board: BoardId) -> Replica {
         let (streams, pending, changed_streams) = Default::default();
         let (has_pending_changed, is_blocked, lacks_blob, early) = Default::default();
         Replica {
-            group,
+            board,
             streams,
             pending,
             hearsay: Vec::new(),
@@ -140,7 +140,7 @@ impl Replica {
 
     /// Nothing can be checked about the authors of these, so a relay could make up any amount.
     pub fn early_bytes<S: Store>(&self, core: &Core<S>) -> usize {
-        if self.early.0 == core.epoch(self.group) { self.early.1 } else { 0 }
+        if self.early.0 == core.epoch(self.board.group) { self.early.1 } else { 0 }
     }
 
     /// Own edits are in the document before they come back from a relay.
@@ -177,11 +177,11 @@ impl Replica {
     /// A notice has room only for the end of the list. So what a confirmed one has named goes to the front, and
     /// the next names the others. Nothing is taken out, since a relay may not have acted on this one.
     fn note_notice<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
-        let Some((header, notice)) = parse_notice(self.group, record) else { return };
+        let Some((header, notice)) = parse_notice(self.board, record) else { return };
         let is_confirmation = header.sequence == Stance::Confirms as u64;
-        if is_confirmation && core.authority(self.group, &header) != Authority::Never {
+        if is_confirmation && core.authority(self.board.group, &header) != Authority::Never {
             self.confirmed_snapshots.push(notice.blob);
-            blob::drop_if_scarce(&mut core.context, self.group, &notice.releases);
+            blob::drop_if_scarce(&mut core.context, self.board, &notice.releases);
         }
         if is_confirmation && notice.releases.len() < self.pending.spent.len() {
             let named: Set<BlobId> = notice.releases.into_iter().collect();
@@ -229,7 +229,7 @@ impl Replica {
             checks.push((was_good, edit.is_some()));
             unchecked.extend(edit.filter(|_| !was_good).map(|(record, _)| record));
         }
-        let are_signed = are_all_signed(&Topic::Board(self.group), &unchecked);
+        let are_signed = are_all_signed(&Topic::Board(self.board), &unchecked);
         let offers = arrivals.into_iter().zip(checks);
         offers
             .filter_map(|(arrival, (was_good, is_batched))| {
@@ -251,7 +251,7 @@ impl Replica {
                 let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
                 let next = self.next(&stream);
                 if let Some(index) = self.pending.unechoed.iter().position(|(edit, _)| *edit == edits.first)
-                    && record.is_signed_for(&Topic::Board(self.group))
+                    && record.is_signed_for(&Topic::Board(self.board))
                 {
                     let (_, blob) = self.pending.unechoed.swap_remove(index);
                     self.spend(blob);
@@ -261,14 +261,15 @@ impl Replica {
                     self.repeats.extend(Some(arrival).filter(|_| !is_known));
                     return None;
                 }
-                if !(is_signed || record.is_signed_for(&Topic::Board(self.group))) {
+                if !(is_signed || record.is_signed_for(&Topic::Board(self.board))) {
                     return None;
                 }
-                match core.authority(self.group, &record.header) {
+                match core.authority(self.board.group, &record.header) {
                     Authority::Never => return None,
                     Authority::Unknown => {
-                        core.hear_of_epoch(self.group, record.header.epoch, None);
-                        self.early = (core.epoch(self.group), self.early_bytes(core) + arrival.record.len());
+                        core.hear_of_epoch(self.board.group, record.header.epoch, None);
+                        self.early =
+                            (core.epoch(self.board.group), self.early_bytes(core) + arrival.record.len());
                     }
                     Authority::Holds if is_fresh && sequence <= next => {
                         if let Some(opened) = self.open(core, &record, edits) {
@@ -286,7 +287,7 @@ impl Replica {
                 self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
             }
             other => {
-                let evidence = Evidence::in_record(other, self.group, &core.context.config.federation)?;
+                let evidence = Evidence::in_record(other, self.board, &core.context.config.federation)?;
                 self.hearsay.push(Hearsay { evidence, place: arrival.place, heard_at: core.context.now() });
             }
         }
@@ -307,7 +308,7 @@ impl Replica {
         let edits = edits.starting_at(self.next(&stream_of(&edits)));
         self.advance_stream(stream_of(&edits), edits.sequences().end);
         if let Some(blob) = spends {
-            match (Topic::Blob(self.group, blob), update.is_empty()) {
+            match (Topic::Blob(self.board, blob), update.is_empty()) {
                 (topic, true) => blob::delete(&mut core.context.rows, topic),
                 (topic, false) => blob::keep_while_scarce(&mut core.context, topic),
             }

@@ -22,7 +22,7 @@ pub(super) struct Opened {
 impl Replica {
     /// The update of a record that was merged earlier, unless it came in a blob.
     pub fn open_inline<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
-        match self.payload(record, &core.content_key(self.group, record.header.epoch)?) {
+        match self.payload(record, &core.content_key(self.board.group, record.header.epoch)?) {
             Some(Payload::Update(update)) => Some(unless_malformed(update)),
             Some(Payload::Blob(_)) => None,
             Some(Payload::Release(_)) | None => Some(Bytes::new()),
@@ -31,11 +31,11 @@ impl Replica {
 
     /// The update of a record that stays waiting, or an empty one if it cannot be had. `None` while its blob is fetched.
     pub fn peek<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
-        let key = core.content_key(self.group, record.header.epoch);
+        let key = core.content_key(self.board.group, record.header.epoch);
         let update = match key.and_then(|key| self.payload(record, &key)) {
             Some(Payload::Update(update)) => update,
             Some(Payload::Blob(blob)) => {
-                match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
+                match blob::request(&mut core.context, Topic::Blob(self.board, blob)) {
                     Availability::Stored(update) => update.into(),
                     Availability::Fetching => return None,
                     Availability::NotFound(_) => Bytes::new(),
@@ -54,14 +54,14 @@ impl Replica {
         edits: Edits,
     ) -> Option<Opened> {
         let epoch = record.header.epoch;
-        let key = core.content_key(self.group, epoch);
+        let key = core.content_key(self.board.group, epoch);
         self.is_blocked |= key.is_none();
         let (update, spends) = match self.payload(record, &key?) {
             None => (Bytes::new(), None),
             Some(Payload::Update(update)) => (update, None),
             Some(Payload::Release(blob)) => (Bytes::new(), Some(blob)),
             Some(Payload::Blob(blob)) => {
-                match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
+                match blob::request(&mut core.context, Topic::Blob(self.board, blob)) {
                     Availability::Stored(update) => (update.into(), Some(blob)),
                     Availability::Fetching => {
                         (self.is_blocked, self.is_fetching_blob) = (true, true);
@@ -80,7 +80,7 @@ impl Replica {
     }
 
     pub(super) fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
-        decode(&unseal(&Topic::Board(self.group), record, key)?).ok()
+        decode(&unseal(&Topic::Board(self.board), record, key)?).ok()
     }
 }
 

@@ -25,7 +25,7 @@ enum Holds {
 impl Replica {
     /// Drops the repeats whose updates the board `has`, which takes a pass over it. Returns whether there is a new rival.
     pub fn sift_repeats<S: Store>(&mut self, core: &mut Core<S>, has: impl Fn(&[&[u8]]) -> bool) -> bool {
-        let (repeats, topic) = (std::mem::take(&mut self.repeats), Topic::Board(self.group));
+        let (repeats, topic) = (std::mem::take(&mut self.repeats), Topic::Board(self.board));
         self.is_sifting_due = false;
         let mut holds: Vec<Holds> =
             repeats.iter().map(|repeat| self.look_into(core, &repeat.record)).collect();
@@ -58,7 +58,9 @@ impl Replica {
 
     fn look_into<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Holds {
         let Some((record, _)) = parse_edit(record) else { return Holds::Nothing };
-        let Some(key) = core.content_key(self.group, record.header.epoch) else { return Holds::Unknown };
+        let Some(key) = core.content_key(self.board.group, record.header.epoch) else {
+            return Holds::Unknown;
+        };
         match self.payload(&record, &key) {
             Some(Payload::Update(update)) => Holds::Update(unless_malformed(update)),
             Some(Payload::Blob(blob) | Payload::Release(blob)) if !self.pending.has_spent(blob) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::record::{Authored, Record};
-use tessellate_wire::{BlobId, GroupId, Hash, RelaySet, Topic};
+use tessellate_wire::{BlobId, BoardId, Hash, RelaySet, Topic};
 
 use super::opening::Opened;
 use super::{
@@ -36,8 +36,8 @@ impl Pending {
 
     /// Whether each waiting record is the one that its key names, and signed. A snapshot's are checked nowhere else,
     /// and the writer that confirms it compares only the keys.
-    pub fn is_genuine(&self, group: GroupId) -> bool {
-        let topic = Topic::Board(group);
+    pub fn is_genuine(&self, board: BoardId) -> bool {
+        let topic = Topic::Board(board);
         self.waiting.iter().all(|((stream, sequence, digest), Waiting { record, .. })| {
             let is_as_named = |(record, edits): (Authored, Edits)| {
                 (stream_of(&edits), edits.first.sequence) == (*stream, *sequence)
@@ -96,7 +96,7 @@ impl Replica {
                 }
                 continue;
             }
-            let verdict = match core.authority(self.group, &record.header) {
+            let verdict = match core.authority(self.board.group, &record.header) {
                 Authority::Holds => Verdict::Counts,
                 Authority::LostIn(epoch) => self.judge(core, cursor, &key, &places, epoch),
                 Authority::Unknown => Verdict::Waits,
@@ -133,7 +133,7 @@ impl Replica {
             if *sequence <= next
                 && let Some((record, edits)) = parse_edit(record)
                 && edits.sequences().end > next
-                && let Authority::LostIn(epoch) = core.authority(self.group, &record.header)
+                && let Authority::LostIn(epoch) = core.authority(self.board.group, &record.header)
             {
                 let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
                 // If it was saved, its origin has published a pledge with its fence, and so has one of any four relays.
@@ -153,8 +153,8 @@ impl Replica {
     /// Whether a record waits for an epoch that the device is still fetching. It gives up on one that never comes.
     pub fn awaits_epoch<S: Store>(&self, core: &Core<S>) -> bool {
         let mut records = self.pending.waiting.values().filter_map(|waiting| parse_authored(&waiting.record));
-        !core.membership.is_current(self.group)
-            && records.any(|record| Some(record.header.epoch) > core.epoch(self.group))
+        !core.membership.is_current(self.board.group)
+            && records.any(|record| Some(record.header.epoch) > core.epoch(self.board.group))
     }
 
     /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
@@ -177,7 +177,7 @@ impl Replica {
                 && let Some(&place) = waiting.places.last()
                 && let Some((record, edits)) = parse_edit(&waiting.record)
                 && edits.sequences().end > next
-                && matches!(core.authority(self.group, &record.header), Authority::LostIn(_))
+                && matches!(core.authority(self.board.group, &record.header), Authority::LostIn(_))
                 && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
             {
                 let ends_chain = is_needed(&edits, &update);
@@ -258,7 +258,7 @@ impl Replica {
             return;
         }
         self.release(key);
-        if let Some(evidence) = record.and_then(|record| Evidence::in_record(record, self.group, federation))
+        if let Some(evidence) = record.and_then(|record| Evidence::in_record(record, self.board, federation))
         {
             let heard_at = core.context.now();
             self.hearsay.extend(places.iter().map(|&place| Hearsay {
@@ -302,16 +302,16 @@ mod tests {
 
     #[test]
     fn a_snapshot_cannot_carry_other_bytes_under_a_waiting_records_name() {
-        let (group, rng) = (GroupId([0; 32]), &mut Rng::seed_from_u64(1));
-        let (topic, [author, forger]) = (Topic::Board(group), [(); 2].map(|()| SecretKey::generate(rng)));
+        let (board, rng) = (tessellate_wire::GroupId([0; 32]).first_board(), &mut Rng::seed_from_u64(1));
+        let (topic, [author, forger]) = (Topic::Board(board), [(); 2].map(|()| SecretKey::generate(rng)));
         let stream = (DeviceId(author.public().0), StreamId([0; 8]));
         let header = Header { kind: Kind::Edit, epoch: 1, author: stream.0, stream: stream.1, sequence: 5 };
         let [real, other, forged] = [(1, &author), (2, &author), (1, &forger)]
             .map(|(text, key)| Record::author(&topic, header, &[1, text], key));
         let is_genuine = |named: &[u8], carried: &[u8]| {
-            let (mut replica, place) = (Replica::new(group), (LogId { relay: RelayId::ALL[0], run: 1 }, 1));
+            let (mut replica, place) = (Replica::new(board), (LogId { relay: RelayId::ALL[0], run: 1 }, 1));
             replica.hold((stream, 5, Record::digest(&topic, named)), carried, place);
-            replica.pending.is_genuine(group)
+            replica.pending.is_genuine(board)
         };
         assert!(is_genuine(&real, &real));
         assert!(!is_genuine(&real, &other) && !is_genuine(&forged, &forged));

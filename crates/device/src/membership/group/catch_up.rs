@@ -202,7 +202,7 @@ impl Group {
             if catch_up.offer.is_none() && fruitless >= FETCHES_PER_OFFER && !catch_up.may_seal() {
                 let (nonce, relays) = (context.host.rng().random(), RelayId::ALL.into_iter().collect());
                 (catch_up.nonce, catch_up.denials) = (Some(nonce), RelaySet::default());
-                let topic = Topic::Board(group);
+                let topic = Topic::of_group(group);
                 context.host.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
             }
             catch_up.fetched_at = Some(context.host.clock().now);

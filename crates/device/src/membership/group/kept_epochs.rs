@@ -44,7 +44,7 @@ impl Group {
                 .get_bytes(&Table::Epochs.of(&(self.id(), last + 1 - EPOCHS_PER_QUESTION)))
                 .is_some()
         {
-            let (topic, nonce) = (Topic::Board(self.id()), host.rng().random());
+            let (topic, nonce) = (Topic::of_group(self.id()), host.rng().random());
             let relays = RelayId::ALL.into_iter().collect();
             host.send(Request::AskWitnesses { topic, nonce, relays, is_routine: true });
             self.old_epochs = Some(Box::new(Question { nonce, last, holders: RelaySet::default() }));

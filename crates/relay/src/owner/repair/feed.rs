@@ -11,7 +11,7 @@ use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Fill, Mark, RepairMessage};
-use tessellate_wire::{NodeId, Set, Shard, Time, Topic};
+use tessellate_wire::{NodeId, Set, Shard, Time, Topic, TopicKey};
 
 use crate::owner::Shared;
 use crate::owner::rows::Table;
@@ -189,7 +189,7 @@ impl Feed {
         let is_late = *so_far > 0 && shared.cx.now() - *began >= PAGE_TIME;
         let cost = if let Some(topic) = todo.pop() {
             let holding = shared.peek(&topic, |state, _| state.holding(topic));
-            *bytes += Topic::KEY_BYTES + size_of_val(&holding.heads[..]);
+            *bytes += TopicKey::USUAL_BYTES + size_of_val(&holding.heads[..]);
             holdings.push(holding);
             shared.peek_cost(&topic)
         } else if is_at_end || is_pruned || is_late || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
@@ -232,11 +232,11 @@ impl Feed {
 /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
 fn list_all(shared: &mut Shared<impl Store>, from: &[u8], end_shard: u16) -> (Vec<Topic>, Option<Vec<u8>>) {
     // A peer chose this key, and the disk panics on a very long one.
-    let from = &from[..from.len().min(Topic::KEY_BYTES)];
+    let from = &from[..from.len().min(TopicKey::MAX_BYTES)];
     let group_from = &from[..from.len().min(32)];
     let groups = shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
     let mut topics = shared.store.topics(from, ROW_TOPICS + 1);
-    topics.extend(groups.into_iter().map(Topic::Board).filter(|board| &board.key()[..] >= from));
+    topics.extend(groups.into_iter().map(Topic::of_group).filter(|board| &board.key()[..] >= from));
     topics.retain(|topic| topic.shard().0 < end_shard);
     topics.sort_unstable_by_key(Topic::key);
     topics.dedup();

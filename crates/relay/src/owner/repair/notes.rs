@@ -14,7 +14,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
-use tessellate_wire::{BlobId, GroupId, NodeId, Shard, Time, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shard, Time, Topic, decode, encode};
 
 use crate::owner::replication::pledges::copying::{self, Pledged};
 use crate::owner::space::snapshot_list::Snapshots;
@@ -36,9 +36,9 @@ enum Note {
     Fork(Box<[Certificate; 2]>),
     Intent(GroupId, Bytes),
     /// The records of each confirmed snapshot.
-    Snapshots(GroupId, Vec<Records>),
-    Released(GroupId, BlobId),
-    Upload(GroupId, BlobId),
+    Snapshots(BoardId, Vec<Records>),
+    Released(BoardId, BlobId),
+    Upload(BoardId, BlobId),
 }
 
 pub struct Question {
@@ -131,12 +131,12 @@ impl<S: Store> Owner<S> {
             // This node's own fence lacks whatever it pulled after it had learned of the removal.
             Note::Board(Holding { topic, epoch, heads }) => {
                 let epoch = epoch.map_or(1, |epoch| epoch + 1);
-                if let Topic::Board(group) = topic
-                    && let Some(standing) = self.shared.peek(&topic, |state, _| state.standing)
+                if let Topic::Board(board) = topic
+                    && let Some(standing) = self.shared.peek(&topic, |state, _| state.group.standing)
                     && standing.last_revocation >= epoch
                     && !standing.is_deleted
                 {
-                    self.append_fence(Fence { group, epoch, heads });
+                    self.append_fence(Fence { board, epoch, heads });
                 }
             }
             Note::Fork(evidence) => self.run_epochs(|epochs, host| {
@@ -147,17 +147,17 @@ impl<S: Store> Owner<S> {
                     self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
                 }
             }
-            Note::Snapshots(group, snapshots) => {
-                if !self.shared.peek(&Topic::Board(group), |state, _| state.is_gone()) {
+            Note::Snapshots(board, snapshots) => {
+                if !self.shared.peek(&Topic::Board(board), |state, _| state.is_gone()) {
                     for records in &snapshots {
                         records
                             .iter()
-                            .for_each(|record| self.note_voucher(group, keeper.relay, record, records));
+                            .for_each(|record| self.note_voucher(board, keeper.relay, record, records));
                     }
                 }
             }
-            Note::Released(group, blob) => self.shared.release_blob(group, blob),
-            Note::Upload(group, blob) => self.shared.inherit_upload(group, blob),
+            Note::Released(board, blob) => self.shared.release_blob(board, blob),
+            Note::Upload(board, blob) => self.shared.inherit_upload(board, blob),
         }
     }
 }
@@ -247,18 +247,22 @@ fn read_row(store: &impl Store, shards: &Range<u16>, from: &[u8], page: &mut Pag
 
 fn note_of(table: Table, id: &[u8], row: &[u8]) -> Option<Note> {
     let group = GroupId(*id.first_chunk()?);
-    let blob = || {
-        Topic::from_key(id).and_then(|topic| if let Topic::Blob(_, blob) = topic { Some(blob) } else { None })
+    let of_blob = |note: fn(BoardId, BlobId) -> Note| match Topic::from_key(id)? {
+        Topic::Blob(board, blob) => Some(note(board, blob)),
+        _ => None,
     };
     Some(match table {
         Table::Forks => Note::Fork(parse(row)),
         Table::Intents => Note::Intent(group, parse::<(u64, Bytes)>(row).1),
         Table::Snapshots => {
             let confirmed = parse::<Snapshots>(row).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
-            Note::Snapshots(group, confirmed.map(|snapshot| snapshot.records.iter().collect()).collect())
+            Note::Snapshots(
+                BoardId::from_bytes(id)?,
+                confirmed.map(|snapshot| snapshot.records.iter().collect()).collect(),
+            )
         }
-        Table::Released => Note::Released(group, blob()?),
-        Table::Uploads => Note::Upload(group, blob()?),
+        Table::Released => of_blob(Note::Released)?,
+        Table::Uploads => of_blob(Note::Upload)?,
         _ => unreachable!("each of the tables has its note"),
     })
 }

@@ -8,7 +8,7 @@ use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage};
-use tessellate_wire::{Map, NodeId, Time, Topic};
+use tessellate_wire::{BoardId, Map, NodeId, Time, Topic};
 
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
@@ -242,7 +242,8 @@ impl Pulls {
             ready.extend(put_off.extract_if(.., |_, (_, due)| *due <= now).map(|(_, (holding, _))| holding));
             let is_due = |(holding, asked_at): &mut (Holding, Time)| {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
-                let board = holding.topic.group().and_then(|group| shared.topics.get(&Topic::Board(group)));
+                let board =
+                    holding.topic.group().and_then(|group| shared.topics.get(&Topic::of_group(group)));
                 let has_come = board.is_some_and(|state| state.epoch() >= holding.epoch);
                 has_come || now - *asked_at >= FETCH_TIMEOUT + 4 * shared.cx.own_lag()
             };
@@ -460,10 +461,10 @@ impl Backlog {
 /// Has the acceptor fetch the peer's epochs, if they are newer than ours. It may then have learned one, on which
 /// the owner must act before it takes or serves a record.
 pub fn asks_for_epochs(shared: &mut Shared<impl Store>, peer: NodeId, holding: &Holding) -> bool {
-    let (Topic::Board(group) | Topic::Blob(group, _), Some(epoch)) = (holding.topic, holding.epoch) else {
+    let (Some(BoardId { group, .. }), Some(epoch)) = (holding.topic.board(), holding.epoch) else {
         return false;
     };
-    let is_behind = shared.peek(&Topic::Board(group), |state, _| state.epoch()) < Some(epoch);
+    let is_behind = shared.peek(&Topic::of_group(group), |state, _| state.epoch()) < Some(epoch);
     if is_behind {
         shared.with_epochs(|epochs, host| epochs.catch_up(host, group, Some((peer, epoch))));
     }

@@ -72,7 +72,9 @@ impl Unwelcomed {
 
     /// Whether the peer's listing of the topic must wait for its answer.
     pub fn asks(&mut self, shared: &mut Shared<impl Store>, peer: NodeId, topic: Topic) -> bool {
-        let Topic::Board(group) = topic else { return false };
+        let Some(group) = topic.group().filter(|group| topic == Topic::of_group(*group)) else {
+            return false;
+        };
         let now = shared.cx.now();
         match self.questions.remove(&(group, peer)) {
             _ if !self.groups.contains(&group) => return false,
@@ -131,7 +133,7 @@ impl<S: Store> Owner<S> {
             }
             Table::Unwelcomed.delete(&mut self.shared.store, &row_id(group, epoch));
             // Peers that had the epoch from this node ask again.
-            self.feed.note_change(&mut self.shared, &Topic::Board(group));
+            self.feed.note_change(&mut self.shared, &Topic::of_group(group));
         }
         if has_no_more {
             questions.insert((group, from), Question::Answered);
@@ -140,7 +142,7 @@ impl<S: Store> Owner<S> {
 }
 
 fn listing(group: GroupId) -> Holding {
-    Holding { topic: Topic::Board(group), epoch: None, heads: Vec::new() }
+    Holding { topic: Topic::of_group(group), epoch: None, heads: Vec::new() }
 }
 
 fn row_id(group: GroupId, epoch: u64) -> Vec<u8> {

@@ -133,7 +133,7 @@ mod tests {
         let mut push = |group: u8, position: u64, likely| {
             let log = LogId { relay: RelayId::ALL[0], run: 1 };
             let run = Run { log, after: head(position), records: Records::default() };
-            let topic = Topic::Board(GroupId([group; 32]));
+            let topic = Topic::of_group(GroupId([group; 32]));
             let entry = BatchEntry { topic, run, builds_on: SmallVec::new(), revoked: Default::default() };
             let leaf = Leaf { digest: Hash::ZERO, session: None, is_excepted: false, is_stale: false };
             batch.push(

@@ -49,7 +49,7 @@ pub enum Need {
 impl Need {
     /// The topic that keeps the slot of an entry of `topic`. Only a board hears of new epochs.
     pub fn parked_on(self, topic: Topic) -> Topic {
-        topic.group().filter(|_| self == Need::Revocation).map_or(topic, Topic::Board)
+        topic.group().filter(|_| self == Need::Revocation).map_or(topic, Topic::of_group)
     }
 }
 

@@ -76,7 +76,7 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn retry_revoked(&mut self) {
         while let Some(group) = self.copies.poll_revoked() {
-            for slot in self.shared.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
+            for slot in self.shared.topic(&Topic::of_group(group)).parked.take_awaiting_revocation() {
                 let Some(topic) = self.retry(slot) else { continue };
                 self.retry_parked(topic);
                 // No pull was made for it so far, since the answer would have had to wait as well.

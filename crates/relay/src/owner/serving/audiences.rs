@@ -13,7 +13,7 @@ use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
-use tessellate_wire::{GroupId, Map, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, Map, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -24,7 +24,7 @@ use crate::epochs::Caller;
 const ENCODED_BYTES: usize = 32 << 10;
 
 /// When each board that holds presence back must let it go.
-type Ticks = BTreeSet<(Time, GroupId)>;
+type Ticks = BTreeSet<(Time, BoardId)>;
 
 #[derive(Default)]
 pub struct Audiences {
@@ -37,7 +37,7 @@ pub struct Audiences {
     releases: BTreeSet<(Time, Topic)>,
     ticks: Ticks,
     /// Boards that have got their first viewer, of which the other relays have yet to be told.
-    pub newly_viewed: Vec<GroupId>,
+    pub newly_viewed: Vec<BoardId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,8 +118,8 @@ impl Audiences {
         if seat == Seat::Live {
             audience.release(&mut self.links, topic);
             audience.shorthand.restart();
-            if let (Topic::Board(group), true) = (topic, audience.live_links.is_empty()) {
-                self.newly_viewed.push(group);
+            if let (Topic::Board(board), true) = (topic, audience.live_links.is_empty()) {
+                self.newly_viewed.push(board);
             }
             let link = LinkNumber::of(caller.session);
             match audience.live_links.iter_mut().find(|(known, _)| *known == link) {
@@ -218,10 +218,10 @@ impl Audiences {
                 audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
             }
         }
-        while let Some(&(_, group)) = self.ticks.first().filter(|(due, _)| *due <= now) {
+        while let Some(&(_, board)) = self.ticks.first().filter(|(due, _)| *due <= now) {
             self.ticks.pop_first();
-            if let Some(audience) = self.by_topic.get_mut(&Topic::Board(group)) {
-                audience.show_cursors(&mut self.links, &mut self.ticks, Topic::Board(group), now);
+            if let Some(audience) = self.by_topic.get_mut(&Topic::Board(board)) {
+                audience.show_cursors(&mut self.links, &mut self.ticks, Topic::Board(board), now);
             }
         }
     }
@@ -231,25 +231,25 @@ impl Audiences {
         release.into_iter().chain(self.ticks.first().map(|(due, _)| *due)).min()
     }
 
-    pub(super) fn has_viewers(&self, group: GroupId) -> bool {
-        self.by_topic.get(&Topic::Board(group)).is_some_and(|audience| !audience.live_links.is_empty())
+    pub(super) fn has_viewers(&self, board: BoardId) -> bool {
+        self.by_topic.get(&Topic::Board(board)).is_some_and(|audience| !audience.live_links.is_empty())
     }
 
     /// `None` unless the board has viewers here.
-    pub(super) fn cursors(&mut self, group: GroupId) -> Option<&mut Cursors> {
-        let audience = self.by_topic.get_mut(&Topic::Board(group))?;
+    pub(super) fn cursors(&mut self, board: BoardId) -> Option<&mut Cursors> {
+        let audience = self.by_topic.get_mut(&Topic::Board(board))?;
         (!audience.live_links.is_empty()).then(|| &mut **audience.cursors.get_or_insert_default())
     }
 
     /// Has the board's viewers here get the state by its next tick.
-    pub(super) fn hold_presence(&mut self, group: GroupId, state: State, now: Time) {
-        let Some(cursors) = self.cursors(group) else { return };
+    pub(super) fn hold_presence(&mut self, board: BoardId, state: State, now: Time) {
+        let Some(cursors) = self.cursors(board) else { return };
         let earlier = cursors.due();
         cursors.hold(state, now);
         let due = cursors.due();
-        reschedule(&mut self.ticks, group, earlier, due);
+        reschedule(&mut self.ticks, board, earlier, due);
         // In a drag the state follows an edit, whose writes have yet to be made.
-        let topic = Topic::Board(group);
+        let topic = Topic::Board(board);
         if let Some(audience) = self.by_topic.get_mut(&topic).filter(|audience| audience.delivered_at == now)
         {
             audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
@@ -309,11 +309,11 @@ impl Audience {
 
     /// Called at the board's tick, and with its edits, whose socket writes presence then shares.
     fn show_cursors(&mut self, links: &mut Downlinks, ticks: &mut Ticks, topic: Topic, now: Time) {
-        let (Topic::Board(group), Some(cursors)) = (topic, &mut self.cursors) else { return };
+        let (Topic::Board(board), Some(cursors)) = (topic, &mut self.cursors) else { return };
         let earlier = cursors.due();
         let Some(shown) = cursors.release(now) else { return };
-        reschedule(ticks, group, earlier, cursors.due());
-        let message = encode(&ToDevice::Presence { group, records: shown.records });
+        reschedule(ticks, board, earlier, cursors.due());
+        let message = encode(&ToDevice::Presence { board, records: shown.records });
         self.fan_out(
             links,
             topic,
@@ -346,9 +346,9 @@ impl Audience {
     }
 }
 
-fn reschedule(ticks: &mut Ticks, group: GroupId, earlier: Option<Time>, due: Option<Time>) {
+fn reschedule(ticks: &mut Ticks, board: BoardId, earlier: Option<Time>, due: Option<Time>) {
     if earlier != due {
-        earlier.map(|earlier| ticks.remove(&(earlier, group)));
-        ticks.extend(due.map(|due| (due, group)));
+        earlier.map(|earlier| ticks.remove(&(earlier, board)));
+        ticks.extend(due.map(|due| (due, board)));
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::peer::{Lane, PeerMessage, PresenceMessage};
-use tessellate_wire::{GroupId, NodeId, Refusal, RelayId, Topic};
+use tessellate_wire::{BoardId, NodeId, Refusal, RelayId, Topic};
 
 use super::cursors::State;
 use crate::epochs::Caller;
@@ -15,7 +15,7 @@ impl<S: Store> Shared<S> {
     pub(super) fn take_presence(
         &mut self,
         caller: Caller,
-        group: GroupId,
+        board: BoardId,
         record: Bytes,
         waited_ms: u8,
     ) -> Result<(), Refusal> {
@@ -30,15 +30,15 @@ impl<S: Store> Shared<S> {
             .filter(|state| state.header.author == caller.device)
             .ok_or_else(|| Refusal::Malformed("this is not a presence record of this device".into()))?;
         let (without_viewers, is_probe) =
-            self.audiences.cursors(group).map(|cursors| cursors.relays_to_spare(now)).unwrap_or_default();
-        self.audiences.hold_presence(group, state, now);
+            self.audiences.cursors(board).map(|cursors| cursors.relays_to_spare(now)).unwrap_or_default();
+        self.audiences.hold_presence(board, state, now);
         for relay in own.others().filter(|relay| is_probe || !without_viewers.contains(*relay)) {
-            let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(group)));
+            let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(board)));
             let expects_viewers = !without_viewers.contains(relay);
             self.tell(
                 relay,
-                group,
-                PresenceMessage::State { group, record, waited_ms, revoked, expects_viewers },
+                board,
+                PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers },
             );
         }
         Ok(())
@@ -46,22 +46,22 @@ impl<S: Store> Shared<S> {
 
     pub(in crate::owner) fn handle_presence(&mut self, from: NodeId, message: PresenceMessage) {
         match message {
-            PresenceMessage::State { group, record, waited_ms, revoked, expects_viewers } => {
-                let has_viewers = self.audiences.has_viewers(group);
+            PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers } => {
+                let has_viewers = self.audiences.has_viewers(board);
                 if has_viewers != expects_viewers {
-                    self.tell(from.relay, group, PresenceMessage::Viewers { group, has_viewers });
+                    self.tell(from.relay, board, PresenceMessage::Viewers { board, has_viewers });
                 }
                 if has_viewers
                     && record.len() <= MAX_RECORD_BYTES
-                    && !self.awaits_revocation(from, &Topic::Board(group), revoked)
+                    && !self.awaits_revocation(from, &Topic::Board(board), revoked)
                     && let Some(state) = State::parse(record, from.relay, None, waited_ms)
                 {
-                    self.audiences.hold_presence(group, state, self.cx.now());
+                    self.audiences.hold_presence(board, state, self.cx.now());
                 }
             }
-            PresenceMessage::Viewers { group, has_viewers } => {
+            PresenceMessage::Viewers { board, has_viewers } => {
                 self.audiences
-                    .cursors(group)
+                    .cursors(board)
                     .into_iter()
                     .for_each(|c| c.note_viewers(from.relay, has_viewers));
             }
@@ -69,16 +69,16 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn announce_viewers(&mut self) {
-        while let Some(group) = self.audiences.newly_viewed.pop() {
+        while let Some(board) = self.audiences.newly_viewed.pop() {
             for relay in self.cx.id.relay.others() {
-                self.tell(relay, group, PresenceMessage::Viewers { group, has_viewers: true });
+                self.tell(relay, board, PresenceMessage::Viewers { board, has_viewers: true });
             }
         }
     }
 
     /// It leaves with the next batch.
-    fn tell(&mut self, relay: RelayId, group: GroupId, message: PresenceMessage) {
-        let owner = self.cx.federation.owner(relay, group.shard());
+    fn tell(&mut self, relay: RelayId, board: BoardId, message: PresenceMessage) {
+        let owner = self.cx.federation.owner(relay, board.shard());
         if self.cx.peers.round_trip(owner).is_some() {
             self.cx.send(owner, Lane::Live, &PeerMessage::Presence(message));
         }

@@ -6,7 +6,7 @@ use tessellate_storage::Store;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::receipt::{Receipt, SavedProof};
-use tessellate_wire::{GroupId, Refusal, Topic};
+use tessellate_wire::{GroupId, Refusal};
 
 use crate::epochs::Caller;
 use crate::owner::Owner;
@@ -23,7 +23,7 @@ impl<S: Store> Owner<S> {
         proof: &SavedProof,
         bytes: usize,
     ) -> Result<(), Refusal> {
-        let exists = self.shared.topic(&Topic::Board(group)).standing.is_some_and(|it| !it.is_deleted);
+        let exists = self.shared.group(group).standing.is_some_and(|it| !it.is_deleted);
         // This relay may have yet to learn of the removal.
         if !exists
             || !self

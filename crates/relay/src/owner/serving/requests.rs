@@ -7,7 +7,7 @@ use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Kind, Record};
-use tessellate_wire::{GroupId, Hash, Refusal, Topic};
+use tessellate_wire::{BoardId, GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
@@ -15,6 +15,7 @@ use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::revocations::SUSPENDED;
 use crate::owner::space::allowances::charge_group;
+use crate::owner::topics::is_of_further_board;
 use crate::timers::RATE_BURST;
 
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
@@ -75,7 +76,9 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn check_reader(&mut self, caller: Caller, topic: Topic) -> Result<(), Refusal> {
         match topic {
-            Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => {
+            Topic::Board(BoardId { group, .. })
+            | Topic::Intents(group)
+            | Topic::Blob(BoardId { group, .. }, _) => {
                 self.check_access(caller, group, Access::Read)?;
                 if self.shared.epochs.is_suspended(group, caller.device) {
                     return Err(SUSPENDED);
@@ -92,6 +95,9 @@ impl<S: Store> Owner<S> {
         if !self.shared.cx.owns(request.topic().shard()) {
             return Err(Refusal::Later { retry_ms: 500 });
         }
+        if is_of_further_board(&request.topic()) {
+            return Err(Refusal::Malformed("a group has only its first board".into()));
+        }
         match request {
             Request::Submit { topic, records, resend } => {
                 if !self.shared.audiences.stays_blocked(&topic, caller.session, resend) {
@@ -99,9 +105,9 @@ impl<S: Store> Owner<S> {
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
-            Request::MakeRoom { group, removed, spent, has_notice, edit_bytes } => {
-                self.check_access(caller, group, Access::Write)?;
-                self.make_room(caller.device, group, &removed, &spent, has_notice, edit_bytes)?;
+            Request::MakeRoom { board, removed, spent, has_notice, edit_bytes } => {
+                self.check_access(caller, board.group, Access::Write)?;
+                self.make_room(caller.device, board, &removed, &spent, has_notice, edit_bytes)?;
             }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
@@ -116,15 +122,13 @@ impl<S: Store> Owner<S> {
                 self.check_reader(caller, topic)?;
                 self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
             }
-            Request::Presence { group, record, waited_ms } => {
-                self.check_access(caller, group, Access::Read)?;
-                self.shared.take_presence(caller, group, record, waited_ms)?;
+            Request::Presence { board, record, waited_ms } => {
+                self.check_access(caller, board.group, Access::Read)?;
+                self.shared.take_presence(caller, board, record, waited_ms)?;
             }
             Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
             Request::Epoch { group, request } => {
-                if matches!(request, EpochRequest::Create(_))
-                    && self.shared.topic(&Topic::Board(group)).epoch().is_none()
-                {
+                if matches!(request, EpochRequest::Create(_)) && self.shared.group(group).epoch().is_none() {
                     charge_group(&mut self.shared, caller)?;
                 }
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
@@ -160,10 +164,10 @@ impl<S: Store> Owner<S> {
     }
 
     fn recall(&mut self, caller: Caller, topic: Topic, stubs: &[Stub]) -> Result<(), Refusal> {
-        let (Topic::Blob(group, _), ..=MAX_RECALLED_CHUNKS) = (topic, stubs.len()) else {
+        let (Topic::Blob(board, _), ..=MAX_RECALLED_CHUNKS) = (topic, stubs.len()) else {
             return Err(Refusal::Malformed("only a few chunks of a blob can be recalled".into()));
         };
-        self.check_access(caller, group, Access::Write)?;
+        self.check_access(caller, board.group, Access::Write)?;
         let found =
             stubs.iter().filter_map(|stub| self.find_stored(&topic, &stub.start, stub.bytes as usize));
         let (runs, mut held) = (found.collect::<Vec<_>>(), Vec::new());
@@ -200,14 +204,14 @@ impl<S: Store> Owner<S> {
             };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
-        if let Topic::Board(group) = topic {
+        if let Topic::Board(board) = topic {
             if let Err(refusal) = verdict {
                 self.shared.audiences.seat(topic, caller, Seat::Waiting);
                 self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal);
             }
-            self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
+            self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, board.group));
             if is_member {
-                self.snapshot_questions.consider(&mut self.shared, group);
+                self.snapshot_questions.consider(&mut self.shared, board);
             }
             return Ok(());
         }
@@ -221,7 +225,7 @@ impl<S: Store> Owner<S> {
         }
         // The device may know an epoch that this relay has missed.
         self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
-        Err(match self.shared.topic(&Topic::Board(group)).epoch() {
+        Err(match self.shared.group(group).epoch() {
             Some(epoch) if access == Access::Read => Refusal::ReadOnly { epoch },
             epoch => Refusal::NotMember { epoch },
         })
@@ -257,8 +261,8 @@ impl<S: Store> Owner<S> {
         state.records.try_spend(now, 0, per_s, RATE_BURST)?;
         let mut count = 0;
         for bytes in records.iter() {
-            if let Topic::Blob(group, _) = topic {
-                self.shared.heavy_reads.check(group.0)?;
+            if let Topic::Blob(board, _) = topic {
+                self.shared.heavy_reads.check(board.group.0)?;
             }
             self.check_record(caller, topic, bytes)?;
             count += 1;
@@ -288,21 +292,21 @@ impl<S: Store> Owner<S> {
             || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
         let record = match (Record::parse(bytes).map_err(|error| Refusal::Malformed(error.0))?, topic) {
             (Record::Authored(record), _) => record,
-            (Record::Proof(proof), Topic::Board(group)) => {
-                return self.check_proof(caller, group, &proof, bytes.len());
+            (Record::Proof(proof), Topic::Board(board)) => {
+                return self.check_proof(caller, board.group, &proof, bytes.len());
             }
             _ => return Err(misplaced()),
         };
         let is_own = record.header.author == caller.device;
         match (topic, record.header.kind) {
-            (Topic::Board(group), Kind::Edit) => self.check_access(caller, group, Access::Write),
-            (Topic::Blob(group, blob), _)
-                if self.shared.would_alter_snapshot(group, blob, &record.header) =>
+            (Topic::Board(board), Kind::Edit) => self.check_access(caller, board.group, Access::Write),
+            (Topic::Blob(board, blob), _)
+                if self.shared.would_alter_snapshot(board, blob, &record.header) =>
             {
                 Err(Refusal::Gone)
             }
-            (Topic::Board(group), Kind::Snapshot) | (Topic::Blob(group, _), Kind::Chunk) if is_own => {
-                self.check_access(caller, group, Access::Write)
+            (Topic::Board(board), Kind::Snapshot) | (Topic::Blob(board, _), Kind::Chunk) if is_own => {
+                self.check_access(caller, board.group, Access::Write)
             }
             (Topic::Intents(group), Kind::Intent) => {
                 self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))

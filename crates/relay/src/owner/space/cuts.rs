@@ -22,7 +22,7 @@ const READ_BYTES: usize = 1 << 20;
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
-        self.heavy_row(Table::Cuts, group)
+        self.heavy_row(Table::Cuts, group, &group.0)
     }
 }
 

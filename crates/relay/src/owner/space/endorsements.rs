@@ -7,19 +7,19 @@ use bytes::Bytes;
 use tessellate_storage::Store;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Endorsement, Record};
-use tessellate_wire::{GroupId, NodeId, RelaySigned, encode};
+use tessellate_wire::{BoardId, NodeId, RelaySigned, encode};
 
 use super::snapshot_list::Snapshot;
 use crate::owner::shared::Shared;
 
 impl<S: Store> Shared<S> {
     /// Call it on confirming, since readers are then offered no older snapshot, and again on trimming.
-    pub(super) fn seek_endorsements(&mut self, group: GroupId, snapshot: &mut Snapshot) {
-        let statement = Endorsement { group, snapshot: snapshot.notice.digest() };
+    pub(super) fn seek_endorsements(&mut self, board: BoardId, snapshot: &mut Snapshot) {
+        let statement = Endorsement { board, snapshot: snapshot.notice.digest() };
         let own = self.cx.signer.sign(statement);
         snapshot.keep_endorsement(own.clone());
         for relay in self.cx.id.relay.others().filter(|_| !snapshot.is_endorsed()) {
-            let peer = self.cx.federation.owner(relay, group.shard());
+            let peer = self.cx.federation.owner(relay, board.shard());
             // A peer that confirmed it first has asked too soon.
             self.cx.send(peer, Lane::Live, &PeerMessage::Endorsement(own.clone()));
             self.cx.send(peer, Lane::Live, &PeerMessage::AskEndorsement(statement));
@@ -27,30 +27,30 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn endorse(&mut self, asker: NodeId, statement: Endorsement) {
-        if self.may_read_snapshots(statement.group)
-            && self.confirmed_snapshots(statement.group).contains(&statement.snapshot)
+        if self.may_read_snapshots(statement.board)
+            && self.confirmed_snapshots(statement.board).contains(&statement.snapshot)
         {
             self.cx.send(asker, Lane::Live, &PeerMessage::Endorsement(self.cx.signer.sign(statement)));
         }
     }
 
     pub(in crate::owner) fn handle_endorsement(&mut self, endorsement: RelaySigned<Endorsement>) {
-        let Endorsement { group, snapshot: digest } = endorsement.statement;
-        if !self.may_read_snapshots(group) {
+        let Endorsement { board, snapshot: digest } = endorsement.statement;
+        if !self.may_read_snapshots(board) {
             return;
         }
-        let mut snapshots = self.snapshots_of(group);
+        let mut snapshots = self.snapshots_of(board);
         let mut confirmed = snapshots.0.iter_mut().filter(|one| one.is_confirmed);
         if let Some(snapshot) = confirmed.find(|one| one.notice.digest() == digest)
             && endorsement.is_valid(&self.cx.federation)
             && snapshot.keep_endorsement(endorsement)
         {
-            self.save_snapshots(group, snapshots);
+            self.save_snapshots(board, snapshots);
         }
     }
 
-    fn may_read_snapshots(&self, group: GroupId) -> bool {
-        self.cx.owns(group.shard()) && !self.heavy_reads.are_spent_on(group.0)
+    fn may_read_snapshots(&self, board: BoardId) -> bool {
+        self.cx.owns(board.shard()) && !self.heavy_reads.are_spent_on(board.group.0)
     }
 }
 

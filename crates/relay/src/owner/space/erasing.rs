@@ -17,15 +17,15 @@ pub struct Erasing(VecDeque<Topic>);
 
 impl Erasing {
     pub fn open(store: &impl Store) -> Erasing {
-        Erasing(Table::Erasing.values(store).into_iter().map(Topic::Board).collect())
+        Erasing(Table::Erasing.values(store).into_iter().map(Topic::of_group).collect())
     }
 
     pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
         Table::Snapshots.delete(&mut shared.store, &group.0);
         Table::Cuts.delete(&mut shared.store, &group.0);
-        shared.forget_oversized_edits(group);
-        shared.set_more_to_free(group, false);
-        if let Some(next) = erase_from(shared, Topic::Board(group), TOPICS_AT_ONCE) {
+        shared.forget_oversized_edits(group.first_board());
+        shared.set_more_to_free(group.first_board(), false);
+        if let Some(next) = erase_from(shared, Topic::of_group(group), TOPICS_AT_ONCE) {
             Table::Erasing.put(&mut shared.store, &group.0, &group);
             self.0.push_back(next);
         }

@@ -8,7 +8,7 @@ use tessellate_storage::Store;
 use tessellate_wire::limits::SNAPSHOT_STREAM;
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::{Header, Record};
-use tessellate_wire::{BlobId, GroupId, Topic};
+use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::snapshot_list::Snapshots;
 use crate::epochs::Access;
@@ -24,15 +24,15 @@ impl<S: Store> Shared<S> {
     /// Only a writer's signature says that a blob is a snapshot, or a lying relay could have any attachment freed.
     pub(in crate::owner) fn note_upload(
         &mut self,
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
         header: &Header,
         chunk: &[u8],
     ) {
-        let topic = Topic::Blob(group, blob);
+        let topic = Topic::Blob(board, blob);
         if header.stream == SNAPSHOT_STREAM
             && header.sequence == 0
-            && self.access(group, header.author) == Access::Write
+            && self.access(board.group, header.author) == Access::Write
             && Table::Uploads.get::<Upload>(&self.store, &topic.key()).is_none()
             && matches!(Record::parse(chunk), Ok(Record::Authored(chunk)) if chunk.is_signed_for(&topic))
         {
@@ -41,8 +41,8 @@ impl<S: Store> Shared<S> {
     }
 
     /// The keeper saw the signature while its author could write.
-    pub(in crate::owner) fn inherit_upload(&mut self, group: GroupId, blob: BlobId) {
-        let topic = Topic::Blob(group, blob);
+    pub(in crate::owner) fn inherit_upload(&mut self, board: BoardId, blob: BlobId) {
+        let topic = Topic::Blob(board, blob);
         if !self.store.logs(&topic).is_empty()
             && Table::Uploads.get::<Upload>(&self.store, &topic.key()).is_none()
         {
@@ -51,9 +51,9 @@ impl<S: Store> Shared<S> {
     }
 
     /// Call it on trimming by a snapshot with these `covers`, when this node has caught up with its peers.
-    pub(super) fn free_orphans(&mut self, group: GroupId, covers: &Heads, listed: &Snapshots) {
+    pub(super) fn free_orphans(&mut self, board: BoardId, covers: &Heads, listed: &Snapshots) {
         let [first, last] =
-            [0, u8::MAX].map(|byte| Table::Uploads.key(&Topic::Blob(group, BlobId([byte; 16])).key()));
+            [0, u8::MAX].map(|byte| Table::Uploads.key(&Topic::Blob(board, BlobId([byte; 16])).key()));
         for (_, row) in self.store.scan(&first[..]..&last[..], BLOBS_PER_TRIM) {
             let (blob, bound): Upload = parse(&row);
             match bound {
@@ -61,16 +61,16 @@ impl<S: Store> Shared<S> {
                 Some(bound)
                     if bound.iter().all(|(log, head)| head_of(covers, *log).position >= head.position) =>
                 {
-                    self.release_blob(group, blob)
+                    self.release_blob(board, blob)
                 }
                 Some(_) => {}
                 None => {
                     // Devices know a liar's other stories by other names.
-                    let mut heads = self.topic(&Topic::Board(group)).heads();
+                    let mut heads = self.topic(&Topic::Board(board)).heads();
                     heads.retain(|(log, _)| !log.is_branch());
                     Table::Uploads.put(
                         &mut self.store,
-                        &Topic::Blob(group, blob).key(),
+                        &Topic::Blob(board, blob).key(),
                         &(blob, Some(heads)),
                     );
                 }

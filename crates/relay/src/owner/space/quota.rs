@@ -5,7 +5,7 @@ use tessellate_wire::codec::decode_first;
 use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SETTLED_RELAYS, SNAPSHOT_MARK};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{BlobId, DeviceId, GroupId, Refusal, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Refusal, Set, Topic};
 
 use crate::owner::{Owner, Shared};
 
@@ -34,13 +34,12 @@ impl<S: Store> Owner<S> {
         topic: Topic,
         records: &Records,
     ) -> Result<(), Refusal> {
-        let group = match topic {
-            Topic::Board(group) | Topic::Blob(group, _) if self.shared.is_over_quota(group) => group,
-            _ => return Ok(()),
+        let Some(board) = topic.board().filter(|board| self.shared.is_over_quota(board.group)) else {
+            return Ok(());
         };
+        let group = board.group;
         let quota = self.shared.cx.limits.group_stored_bytes;
-        let promised =
-            self.shared.topic(&Topic::Board(group)).room_promised.get(&device).copied().unwrap_or_default();
+        let promised = self.shared.group(group).room_promised.get(&device).copied().unwrap_or_default();
         let (extra, to_come) = match topic {
             _ if records.iter().all(is_of_snapshot) => {
                 (promised.for_snapshot.saturating_add(quota), records.iter().next().map_or(0, rest_of_blob))
@@ -51,7 +50,7 @@ impl<S: Store> Owner<S> {
         if self.shared.group_usage(group) > quota.saturating_add(extra)
             || !self.shared.leaves_room(group, to_come)
         {
-            self.snapshot_questions.consider(&mut self.shared, group);
+            self.snapshot_questions.consider(&mut self.shared, board);
             return Err(Refusal::Quota("a group's storage".into()));
         }
         Ok(())
@@ -62,35 +61,35 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn make_room(
         &mut self,
         device: DeviceId,
-        group: GroupId,
+        board: BoardId,
         removed: &[BlobId],
         spent: &[BlobId],
         has_notice: bool,
         edit_bytes: u64,
     ) -> Result<(), Refusal> {
-        let (shared, board) = (&mut self.shared, Topic::Board(group));
+        let (shared, group) = (&mut self.shared, board.group);
         if !shared.is_over_quota(group) || !shared.can_settle(group) || !shared.leaves_room(group, edit_bytes)
         {
             return Ok(());
         }
         shared.heavy_reads.check(group.0)?;
-        let snapshots = shared.snapshots_of(group).0;
-        let logs = shared.topic(&board).logs.clone();
+        let snapshots = shared.snapshots_of(board).0;
+        let logs = shared.topic(&Topic::Board(board)).logs.clone();
         let unconfirmed = snapshots.iter().filter(|snapshot| snapshot.may_be_confirmed(&logs));
         let mut proposed = unconfirmed.filter_map(|snapshot| Some((snapshot.signers.first()?.0, snapshot)));
-        let topic_of = |blob: &BlobId| Topic::Blob(group, *blob);
+        let topic_of = |blob: &BlobId| Topic::Blob(board, *blob);
         let mut freed: Set<Topic> = removed.iter().take(MAX_RELEASES).map(topic_of).collect();
         let has_removal = freed.iter().any(|topic| shared.topic_usage(*topic).charged > 0);
         // Without a removal, a further proposal would free no more than the one that nobody confirms.
         let may_propose = (has_removal || has_notice && proposed.clone().all(|(author, _)| author != device))
-            && snapshots.iter().all(|one| !shared.awaits_trim(group, one.notice.blob));
-        let to_confirm = proposed.rfind(|(author, _)| shared.seconders(group, *author)(device));
+            && snapshots.iter().all(|one| !shared.awaits_trim(board, one.notice.blob));
+        let to_confirm = proposed.rfind(|(author, _)| shared.seconders(board, *author)(device));
         if may_propose || to_confirm.is_some() {
-            freed.insert(board);
+            freed.insert(Topic::Board(board));
             let kept = to_confirm.filter(|_| !may_propose).map(|(_, snapshot)| snapshot.notice.blob);
             let replaced = snapshots.iter().map(|old| &old.notice.blob).filter(|blob| Some(**blob) != kept);
             // Other writers' large edits and snapshots go too, though this device may never have heard of them.
-            let passing = shared.passing_blobs(group).into_iter();
+            let passing = shared.passing_blobs(board).into_iter();
             let passing = passing.filter(|(blob, author)| *author != Some(device) && Some(*blob) != kept);
             freed.extend(passing.map(|(blob, _)| topic_of(&blob)));
             freed.extend(replaced.chain(spent.iter().take(MAX_RELEASES)).map(topic_of));
@@ -102,7 +101,7 @@ impl<S: Store> Owner<S> {
         let needed =
             shared.group_usage(group).saturating_add(edit_bytes).saturating_add(edit_bytes / OVERHEAD_SHARE);
         let needed = needed.saturating_sub(quota.saturating_add(quota / EDITS_SHARE));
-        let promised = shared.topic(&board).room_promised.entry(device).or_default();
+        let promised = shared.group(group).room_promised.entry(device).or_default();
         promised.for_snapshot = promised.for_snapshot.max(bytes);
         promised.for_edits = bytes.min(needed);
         Ok(())

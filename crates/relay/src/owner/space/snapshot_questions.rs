@@ -12,7 +12,7 @@ use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{BlobId, GroupId, Map, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Map, Time, Topic};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
@@ -33,8 +33,8 @@ const NOTICES: u64 = 2;
 /// The boards for which a snapshot is being taken or confirmed. Each has one timer, which outlasts its cache entry.
 #[derive(Default)]
 pub struct SnapshotQuestions {
-    open: Map<GroupId, Question>,
-    timers: BTreeSet<(Time, GroupId)>,
+    open: Map<BoardId, Question>,
+    timers: BTreeSet<(Time, BoardId)>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,24 +75,25 @@ pub struct SnapshotWatch {
 }
 
 impl SnapshotQuestions {
-    fn open(&mut self, group: GroupId, stage: Stage, asked: Option<u64>, now: Time, wait: Duration) {
-        self.close(group);
-        self.open.insert(group, Question { stage, asked_at: now, repeat_at: now + wait, asked });
-        self.timers.insert((now + wait, group));
+    fn open(&mut self, board: BoardId, stage: Stage, asked: Option<u64>, now: Time, wait: Duration) {
+        self.close(board);
+        self.open.insert(board, Question { stage, asked_at: now, repeat_at: now + wait, asked });
+        self.timers.insert((now + wait, board));
     }
 
-    fn close(&mut self, group: GroupId) -> Option<Question> {
-        self.open.remove(&group).inspect(|question| _ = self.timers.remove(&(question.repeat_at, group)))
+    fn close(&mut self, board: BoardId) -> Option<Question> {
+        self.open.remove(&board).inspect(|question| _ = self.timers.remove(&(question.repeat_at, board)))
     }
 
-    pub fn consider(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        if shared.heavy_reads.are_spent_on(group.0) {
-            return shared.topic(&Topic::Board(group)).snapshots.look_again();
+    pub fn consider(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        if shared.heavy_reads.are_spent_on(board.group.0) {
+            return shared.topic(&Topic::Board(board)).snapshots.look_again();
         }
-        let (Need { left, unconfirmed }, now) = (weigh_snapshots(shared, group), shared.cx.now());
-        let (usual, is_over_quota) = (shared.cx.limits.snapshot_after_records, shared.is_over_quota(group));
+        let (Need { left, unconfirmed }, now) = (weigh_snapshots(shared, board), shared.cx.now());
+        let (usual, is_over_quota) =
+            (shared.cx.limits.snapshot_after_records, shared.is_over_quota(board.group));
         let is_due = left == 0 || unconfirmed.is_some();
-        let watch = &mut shared.topic(&Topic::Board(group)).snapshots;
+        let watch = &mut shared.topic(&Topic::Board(board)).snapshots;
         watch.patience = if is_over_quota {
             0
         } else if is_due {
@@ -102,22 +103,22 @@ impl SnapshotQuestions {
         };
         let is_quiet = watch.is_quiet;
         let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
-        match self.open.get(&group).copied() {
+        match self.open.get(&board).copied() {
             _ if !is_due => {}
-            Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, group),
+            Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, board),
             // A writer may have opened the board since, and not stay until the wait is over.
             Some(Question { stage: Stage::Proposed, asked: None, .. }) => {
                 let is_live = |seat| seat == Seat::Live;
-                let asked = unconfirmed.and_then(|(one, _)| ask_a_writer(shared, group, Some(&one), is_live));
-                self.open.entry(group).and_modify(|question| question.asked = asked);
+                let asked = unconfirmed.and_then(|(one, _)| ask_a_writer(shared, board, Some(&one), is_live));
+                self.open.entry(board).and_modify(|question| question.asked = asked);
             }
             Some(Question { stage, asked_at, asked, .. })
                 if now - asked_at < SNAPSHOT_WITHIN
                     && (stage != Stage::Answered || is_quiet)
-                    && asked.is_none_or(|session| is_listening(shared, group, session)) => {}
+                    && asked.is_none_or(|session| is_listening(shared, board, session)) => {}
             _ => {
                 let unconfirmed = unconfirmed.filter(|_| left > 0);
-                self.ask_open_boards(shared, group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
+                self.ask_open_boards(shared, board, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
             }
         }
     }
@@ -125,118 +126,118 @@ impl SnapshotQuestions {
     pub fn inspect_chunk(
         &mut self,
         shared: &mut Shared<impl Store>,
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
         header: &Header,
         bytes: usize,
     ) {
         if header.stream.0.starts_with(EDIT_MARK) {
             if header.sequence == 0 {
-                shared.note_passing(group, blob, None);
+                shared.note_passing(board, blob, None);
             }
-            shared.count_oversized_edit(group, header.sequence, bytes as u64);
-            shared.topic(&Topic::Board(group)).snapshots.look_again();
+            shared.count_oversized_edit(board, header.sequence, bytes as u64);
+            shared.topic(&Topic::Board(board)).snapshots.look_again();
         } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
             if header.sequence == 0 {
-                shared.note_passing(group, blob, Some(header.author));
-                shared.forget_oversized_edits(group);
+                shared.note_passing(board, blob, Some(header.author));
+                shared.forget_oversized_edits(board);
             }
-            self.handle_chunk(shared, group);
+            self.handle_chunk(shared, board);
         }
     }
 
     /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
-    fn handle_chunk(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        if self.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
-            && !shared.audiences.listeners(&Topic::Board(group)).is_empty()
+    fn handle_chunk(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        if self.open.get(&board).is_none_or(|question| question.stage != Stage::Proposed)
+            && !shared.audiences.listeners(&Topic::Board(board)).is_empty()
         {
-            self.open(group, Stage::Asked(0), None, shared.cx.now(), SNAPSHOT_WITHIN);
+            self.open(board, Stage::Asked(0), None, shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
     /// Records may have piled up while it was made, and no more may come to prompt a look.
-    pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        self.open(group, Stage::Answered, None, shared.cx.now(), SNAPSHOT_WITHIN);
-        self.consider(shared, group);
+    pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        self.open(board, Stage::Answered, None, shared.cx.now(), SNAPSHOT_WITHIN);
+        self.consider(shared, board);
     }
 
     /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
     pub fn ask_open_boards(
         &mut self,
         shared: &mut Shared<impl Store>,
-        group: GroupId,
+        board: BoardId,
         unconfirmed: Option<&Snapshot>,
     ) {
-        let asked = ask_a_writer(shared, group, unconfirmed, |seat| seat == Seat::Live);
+        let asked = ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live);
         if let Some(snapshot) = unconfirmed {
             // A writer at another relay may be checking it, at about a megabyte a second.
-            let extra_s = rank(shared, group) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
+            let extra_s = rank(shared, board) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
             let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
-            self.open(group, Stage::Proposed, asked, shared.cx.now(), wait);
+            self.open(board, Stage::Proposed, asked, shared.cx.now(), wait);
         } else if asked.is_some() {
-            self.open(group, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
+            self.open(board, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
     pub fn tick(&mut self, shared: &mut Shared<impl Store>) {
         let now = shared.cx.now();
-        while let Some(&(_, group)) = self.timers.first().filter(|(at, _)| *at <= now) {
-            self.repeat(shared, group);
+        while let Some(&(_, board)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.repeat(shared, board);
         }
         let is_repeated = |question: &&Question| matches!(question.stage, Stage::Asked(2..));
         shared.cx.counters.snapshots_overdue = self.open.values().filter(is_repeated).count();
     }
 
     /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.
-    fn repeat(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        let stage = self.close(group).map(|question| question.stage);
-        let Need { left, unconfirmed } = weigh_snapshots(shared, group);
+    fn repeat(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        let stage = self.close(board).map(|question| question.stage);
+        let Need { left, unconfirmed } = weigh_snapshots(shared, board);
         let mut asked = unconfirmed.and_then(|(snapshot, _)| {
-            ask_a_writer(shared, group, Some(&snapshot), |seat| seat != Seat::Waiting)
+            ask_a_writer(shared, board, Some(&snapshot), |seat| seat != Seat::Waiting)
         });
         if left == 0 && !(asked.is_some() && stage == Some(Stage::Proposed)) {
-            asked = ask_a_writer(shared, group, None, |seat| seat == Seat::Live).or(asked);
+            asked = ask_a_writer(shared, board, None, |seat| seat == Seat::Live).or(asked);
         }
         if asked.is_some() {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
             let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
-            self.open(group, next, asked, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
+            self.open(board, next, asked, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
         }
     }
 }
 
-fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
-    let (least, rank) = (shared.cx.limits.snapshot_after_records, rank(shared, group));
-    let weight = record_weight(shared, group);
+fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
+    let (least, rank) = (shared.cx.limits.snapshot_after_records, rank(shared, board));
+    let weight = record_weight(shared, board);
     let threshold = |typical: u64| {
         let records = (typical / weight).max(least.min(FEWEST_RECORDS));
         records.saturating_add(records.saturating_mul(rank) / 8)
     };
-    let board = shared.topic(&Topic::Board(group));
-    let (heads, logs) = (board.heads(), board.logs.clone());
+    let state = shared.topic(&Topic::Board(board));
+    let (heads, logs) = (state.heads(), state.logs.clone());
     let since = |covers: &Heads| -> u64 {
         let later =
             heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position));
         later.fold(0, u64::saturating_add)
     };
-    let (total, is_over_quota) = (since(&Heads::new()), shared.is_over_quota(group));
+    let (total, is_over_quota) = (since(&Heads::new()), shared.is_over_quota(board.group));
     // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
     // large as the largest, so only the others are a saving.
-    let edits = shared.oversized_edits(group);
+    let edits = shared.oversized_edits(board);
     let oversized = edits.bytes - edits.largest;
     let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
-    let has_more_to_free = total >= MAX_RELEASES as u64 && shared.has_more_to_free(group);
+    let has_more_to_free = total >= MAX_RELEASES as u64 && shared.has_more_to_free(board);
     let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota && !has_more_to_free;
-    let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(group) };
+    let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(board) };
     let uncovered =
         snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
     let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
         let later = since(&notice.covers);
         let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
         let wanted = match is_confirmed {
-            true if has_more_to_free && !shared.awaits_trim(group, notice.blob) => 0,
+            true if has_more_to_free && !shared.awaits_trim(board, notice.blob) => 0,
             // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
-            true if is_over_quota && !shared.awaits_trim(group, notice.blob) => NOTICES + 1,
+            true if is_over_quota && !shared.awaits_trim(board, notice.blob) => NOTICES + 1,
             true => threshold(usual),
             // Each that nobody confirms doubles the wait, so that they do not pile up.
             false => threshold(usual).max(uncovered.saturating_sub(later)),
@@ -257,45 +258,45 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
 }
 
 /// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
-fn record_weight(shared: &mut Shared<impl Store>, group: GroupId) -> u64 {
-    let board = Topic::Board(group);
-    let logs = shared.topic(&board).logs.iter();
+fn record_weight(shared: &mut Shared<impl Store>, board: BoardId) -> u64 {
+    let topic = Topic::Board(board);
+    let logs = shared.topic(&topic).logs.iter();
     let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
     if stored < FEWEST_RECORDS {
         return 1;
     }
-    (shared.topic_usage(board).stored / stored / TYPICAL_RECORD_BYTES).max(1)
+    (shared.topic_usage(topic).stored / stored / TYPICAL_RECORD_BYTES).max(1)
 }
 
 /// Relays wait for different lengths, so that usually only one of them asks.
-fn rank(shared: &Shared<impl Store>, group: GroupId) -> u64 {
-    (shared.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
+fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
+    (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31])) % RELAYS as u64
 }
 
-fn is_listening(shared: &Shared<impl Store>, group: GroupId, session: u64) -> bool {
-    shared.audiences.listeners(&Topic::Board(group)).iter().any(|(caller, _)| caller.session == session)
+fn is_listening(shared: &Shared<impl Store>, board: BoardId, session: u64) -> bool {
+    shared.audiences.listeners(&Topic::Board(board)).iter().any(|(caller, _)| caller.session == session)
 }
 
 /// Returns the session that it has asked, if there was one to ask.
 fn ask_a_writer(
     shared: &mut Shared<impl Store>,
-    group: GroupId,
+    board: BoardId,
     unconfirmed: Option<&Snapshot>,
     is_fit: fn(Seat) -> bool,
 ) -> Option<u64> {
-    let board = Topic::Board(group);
+    let topic = Topic::Board(board);
     let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
-    let fit = shared.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
+    let fit = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| is_fit(*seat));
     let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
-    callers.retain(|caller| shared.access(group, caller.device) == Access::Write);
+    callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
     if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
-        let may_second = shared.seconders(group, *author);
+        let may_second = shared.seconders(board, *author);
         callers.retain(|caller| may_second(caller.device));
     }
     let caller = callers.choose(&mut shared.cx.rng)?;
     let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-    shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
-    shared.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
+    shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { board, confirm });
+    shared.topic(&topic).snapshots.is_quiet |= unconfirmed.is_none();
     Some(caller.session)
 }
 

@@ -6,7 +6,7 @@ use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Records, Run, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
-use tessellate_wire::{DeviceId, GroupId, Hash, RelayId, Topic, decode, encode};
+use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
@@ -22,8 +22,8 @@ impl<S: Store> Shared<S> {
         if let Topic::Intents(group) = topic {
             return self.cuts_of(*group).into_iter().map(|cut| encode(&Record::Cut(cut))).collect();
         }
-        let Topic::Board(group) = topic else { return Records::default() };
-        let snapshots = self.snapshots_of(*group);
+        let Topic::Board(board) = topic else { return Records::default() };
+        let snapshots = self.snapshots_of(*board);
         let mut offered: Vec<&Snapshot> = snapshots.standing().collect();
         // The newest may follow another story. Readers of this node's then start from the one that it trimmed by.
         if offered.len() < snapshots.0.len()
@@ -38,31 +38,31 @@ impl<S: Store> Shared<S> {
         offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
     }
 
-    pub(in crate::owner) fn confirmed_snapshots(&mut self, group: GroupId) -> Vec<Hash> {
-        let board = Topic::Board(group);
-        let known = self.topics.get_mut(&board).and_then(|state| state.confirmed_snapshots.take());
+    pub(in crate::owner) fn confirmed_snapshots(&mut self, board: BoardId) -> Vec<Hash> {
+        let topic = Topic::Board(board);
+        let known = self.topics.get_mut(&topic).and_then(|state| state.confirmed_snapshots.take());
         let digests = known.unwrap_or_else(|| {
-            let confirmed = self.snapshots_of(group).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
+            let confirmed = self.snapshots_of(board).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
             confirmed.map(|snapshot| snapshot.notice.digest()).collect()
         });
-        self.topics.entry(board).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
+        self.topics.entry(topic).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
         digests
     }
 
-    pub(super) fn snapshots_of(&self, group: GroupId) -> Snapshots {
-        self.heavy_row(Table::Snapshots, group)
+    pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
+        self.heavy_row(Table::Snapshots, board.group, &board.to_bytes())
     }
 
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
     /// else another device, and else the author itself, with a second record.
     pub(super) fn seconders(
         &mut self,
-        group: GroupId,
+        board: BoardId,
         author: DeviceId,
     ) -> impl Fn(DeviceId) -> bool + use<S> {
-        let is_alone =
-            self.topic(&Topic::Board(group)).standing.is_some_and(|standing| standing.writers == 1);
-        let roster = self.with_epochs(|epochs, host| (!is_alone).then(|| epochs.roster(host, group))?);
+        let is_alone = self.group(board.group).standing.is_some_and(|standing| standing.writers == 1);
+        let roster =
+            self.with_epochs(|epochs, host| (!is_alone).then(|| epochs.roster(host, board.group))?);
         let shared = roster.filter(|roster| {
             let mut writers =
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
@@ -74,56 +74,56 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
+    pub(super) fn save_snapshots(&mut self, board: BoardId, mut snapshots: Snapshots) {
         for blob in snapshots.make_room() {
-            self.release_blob(group, blob);
+            self.release_blob(board, blob);
         }
         self.topics
-            .entry(Topic::Board(group))
+            .entry(Topic::Board(board))
             .and_modify(|state| (state.confirmed_snapshots, state.covered) = (None, None));
-        Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
+        Table::Snapshots.put(&mut self.store, &board.to_bytes(), &snapshots);
     }
 }
 
 impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
-        let state = self.shared.topic(&Topic::Board(group));
+    pub(in crate::owner) fn inspect_board_record(&mut self, board: BoardId, header: &Header, bytes: &[u8]) {
+        let state = self.shared.topic(&Topic::Board(board));
         let is_due = state.snapshots.count(header.kind);
         let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
-            self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
+            self.run_epochs(|epochs, host| epochs.catch_up(host, board.group, None));
         }
         if header.kind == Kind::Snapshot {
-            self.note_snapshot(group, bytes, None);
+            self.note_snapshot(board, bytes, None);
         } else if is_due {
-            self.snapshot_questions.consider(&mut self.shared, group);
+            self.snapshot_questions.consider(&mut self.shared, board);
         }
     }
 
     /// Takes note of a signed notice, from the log or from a peer that has trimmed. One that is passed over for
     /// want of time or room only leaves the board longer, and its writers are asked again.
-    fn note_snapshot(&mut self, group: GroupId, bytes: &[u8], teller: Option<RelayId>) {
-        let board = Topic::Board(group);
+    fn note_snapshot(&mut self, board: BoardId, bytes: &[u8], teller: Option<RelayId>) {
+        let topic = Topic::Board(board);
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
         let (author, blob) = (record.header.author, notice.blob);
         if record.header.kind != Kind::Snapshot
-            || self.shared.heavy_reads.are_spent_on(group.0)
-            || self.shared.is_released(&Topic::Blob(group, blob))
-            || self.shared.access(group, author) < Access::Write
+            || self.shared.heavy_reads.are_spent_on(board.group.0)
+            || self.shared.is_released(&Topic::Blob(board, blob))
+            || self.shared.access(board.group, author) < Access::Write
         {
             return;
         }
-        let mut snapshots = self.shared.snapshots_of(group);
-        let (place, digest) = (snapshots.place_of(notice), Record::digest(&board, bytes));
+        let mut snapshots = self.shared.snapshots_of(board);
+        let (place, digest) = (snapshots.place_of(notice), Record::digest(&topic, bytes));
         let snapshot = &snapshots.0[place];
         if snapshot.is_confirmed
             || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
-            || !record.is_signed_for(&board)
+            || !record.is_signed_for(&topic)
             || snapshot
                 .signers
                 .first()
-                .is_some_and(|(first, _)| !self.shared.seconders(group, *first)(author))
+                .is_some_and(|(first, _)| !self.shared.seconders(board, *first)(author))
         {
             return;
         }
@@ -139,28 +139,28 @@ impl<S: Store> Owner<S> {
         snapshot.keep_record(bytes);
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
         if !snapshot.is_confirmed {
-            self.snapshot_questions.ask_open_boards(&mut self.shared, group, Some(snapshot));
-            return self.shared.save_snapshots(group, snapshots);
+            self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(snapshot));
+            return self.shared.save_snapshots(board, snapshots);
         }
-        self.shared.seek_endorsements(group, snapshot);
-        self.trims.schedule(&mut self.shared, group, blob);
-        self.shared.save_snapshots(group, snapshots);
-        self.snapshot_questions.handle_confirmed(&mut self.shared, group);
+        self.shared.seek_endorsements(board, snapshot);
+        self.trims.schedule(&mut self.shared, board, blob);
+        self.shared.save_snapshots(board, snapshots);
+        self.snapshot_questions.handle_confirmed(&mut self.shared, board);
     }
 
     /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots or cuts cover the difference.
     pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
         match topic {
-            Topic::Board(group) => {
+            Topic::Board(board) => {
                 let known =
-                    if page.snapshots.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(group).0 };
+                    if page.snapshots.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(board).0 };
                 let settled = || known.iter().filter(|one| one.is_confirmed).flat_map(|one| &one.records);
                 let is_news = |record: &&[u8]| {
                     record.len() <= MAX_RECORD_BYTES && settled().all(|known| known != record)
                 };
                 for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
-                    self.note_snapshot(group, record, Some(teller));
-                    self.note_voucher(group, teller, record, &page.snapshots);
+                    self.note_snapshot(board, record, Some(teller));
+                    self.note_voucher(board, teller, record, &page.snapshots);
                 }
             }
             Topic::Intents(group) => self.apply_cuts(group, &page.snapshots),
@@ -177,10 +177,10 @@ impl<S: Store> Owner<S> {
             {
                 continue;
             }
-            if let Topic::Board(group) = topic
+            if let Topic::Board(board) = topic
                 && self.shared.is_under_snapshot(topic, log, base)
             {
-                for records in self.pledges.rescue(&mut self.shared, group, log) {
+                for records in self.pledges.rescue(&mut self.shared, board, log) {
                     self.take_all(topic, records, None);
                 }
             }
@@ -205,7 +205,7 @@ impl<S: Store> Owner<S> {
     /// The word of this relay's keeper is this node's own.
     pub(in crate::owner) fn note_voucher(
         &mut self,
-        group: GroupId,
+        board: BoardId,
         teller: RelayId,
         bytes: &[u8],
         offered: &Records,
@@ -213,12 +213,13 @@ impl<S: Store> Owner<S> {
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
         let blob = notice.blob;
-        if self.shared.heavy_reads.are_spent_on(group.0) || self.shared.is_released(&Topic::Blob(group, blob))
+        if self.shared.heavy_reads.are_spent_on(board.group.0)
+            || self.shared.is_released(&Topic::Blob(board, blob))
         {
             return;
         }
-        let statement = Endorsement { group, snapshot: notice.digest() };
-        let mut snapshots = self.shared.snapshots_of(group);
+        let statement = Endorsement { board, snapshot: notice.digest() };
+        let mut snapshots = self.shared.snapshots_of(board);
         let place = snapshots.place_of(notice);
         let snapshot = &snapshots.0[place];
         let is_new_voucher = !snapshot.vouchers.contains(teller);
@@ -228,7 +229,7 @@ impl<S: Store> Owner<S> {
         let confirms = endorsements.is_some()
             || (!snapshot.is_confirmed && (is_own || is_new_voucher && !snapshot.vouchers.is_empty()));
         // The rest of a voucher's records may follow the one that has settled it.
-        if (snapshot.is_confirmed && is_new_voucher) || !record.is_signed_for(&Topic::Board(group)) {
+        if (snapshot.is_confirmed && is_new_voucher) || !record.is_signed_for(&Topic::Board(board)) {
             return;
         }
         let place = if confirms { snapshots.make_room_to_confirm(place, true) } else { Some(place) };
@@ -242,9 +243,9 @@ impl<S: Store> Owner<S> {
             && self.shared.rewrites.admit(Some(teller), bytes, &snapshots, self.shared.cx.now())
         {
             if confirms {
-                self.trims.schedule(&mut self.shared, group, blob);
+                self.trims.schedule(&mut self.shared, board, blob);
             }
-            self.shared.save_snapshots(group, snapshots);
+            self.shared.save_snapshots(board, snapshots);
         }
     }
 }

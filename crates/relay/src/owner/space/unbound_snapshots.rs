@@ -2,7 +2,7 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::record::Header;
-use tessellate_wire::{BlobId, GroupId};
+use tessellate_wire::{BlobId, BoardId};
 
 use crate::owner::shared::Shared;
 
@@ -11,11 +11,11 @@ impl<S: Store> Shared<S> {
     /// from those that the second writer checked.
     pub(in crate::owner) fn would_alter_snapshot(
         &self,
-        group: GroupId,
+        board: BoardId,
         blob: BlobId,
         chunk: &Header,
     ) -> bool {
         chunk.is_of_unbound(blob)
-            && self.snapshots_of(group).0.iter().any(|one| one.is_confirmed && one.notice.blob == blob)
+            && self.snapshots_of(board).0.iter().any(|one| one.is_confirmed && one.notice.blob == blob)
     }
 }

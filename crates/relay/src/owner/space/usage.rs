@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_RELEASES;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Topic, decode};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 
+use crate::owner::groups::GroupState;
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
-use crate::owner::topics::TopicState;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
@@ -30,10 +30,10 @@ pub struct Usage {
     pub charged: u64,
 }
 
-/// A board's blobs that have grown since they were last counted together, and by how much.
+/// A group's blobs that have grown since they were last counted together, and by how much.
 #[derive(Default)]
 pub struct UncountedBlobs {
-    blobs: Vec<BlobId>,
+    blobs: Vec<Topic>,
     bytes: u64,
 }
 
@@ -51,24 +51,21 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, more: Usage) {
         let state = self.topic(topic);
         state.uncounted = state.uncounted.plus(more);
-        let Topic::Blob(group, blob) = *topic else {
-            if state.uncounted.larger() >= counting_step(state) {
+        let Topic::Blob(board, _) = *topic else {
+            if state.uncounted.larger() >= counting_step(&state.group) {
                 self.count_now(*topic);
             }
             return;
         };
         // One step for them all, or a burst of small ones could take the group past all room for a snapshot.
-        let board = self.topic(&Topic::Board(group));
-        let (step, uncounted) = (counting_step(board), &mut board.uncounted_blobs);
+        let group = self.group(board.group);
+        let (step, uncounted) = (counting_step(group), &mut group.uncounted_blobs);
         uncounted.bytes += more.larger();
-        if uncounted.blobs.last() != Some(&blob) {
-            uncounted.blobs.push(blob);
+        if uncounted.blobs.last() != Some(topic) {
+            uncounted.blobs.push(*topic);
         }
         if uncounted.bytes >= step {
-            std::mem::take(uncounted)
-                .blobs
-                .into_iter()
-                .for_each(|blob| self.count_now(Topic::Blob(group, blob)));
+            std::mem::take(uncounted).blobs.into_iter().for_each(|blob| self.count_now(blob));
         }
     }
 
@@ -92,10 +89,9 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
-        let board = Topic::Board(group);
-        let known = self.topic(&board).is_over_quota;
+        let known = self.group(group).is_over_quota;
         let is_over = known.unwrap_or_else(|| self.group_usage(group) > self.cx.limits.group_stored_bytes);
-        *self.topic(&board).is_over_quota.insert(is_over)
+        *self.group(group).is_over_quota.insert(is_over)
     }
 
     pub(super) fn record_count(&mut self, topic: Topic) -> u64 {
@@ -108,42 +104,42 @@ impl<S: Store> Shared<S> {
         decode(&row).unwrap_or_else(|_| Usage { stored: parse(&row), charged: parse(&row) })
     }
 
-    pub(super) fn oversized_edits(&self, group: GroupId) -> OversizedEdits {
-        Table::Usage.get(&self.store, &oversized_edits_key(group)).unwrap_or_default()
+    pub(super) fn oversized_edits(&self, board: BoardId) -> OversizedEdits {
+        Table::Usage.get(&self.store, &oversized_edits_key(board)).unwrap_or_default()
     }
 
-    pub(super) fn count_oversized_edit(&mut self, group: GroupId, chunk: u64, bytes: u64) {
-        let mut edits = self.oversized_edits(group);
+    pub(super) fn count_oversized_edit(&mut self, board: BoardId, chunk: u64, bytes: u64) {
+        let mut edits = self.oversized_edits(board);
         edits.bytes += bytes;
         edits.largest = edits.largest.max(chunk.saturating_add(1).saturating_mul(bytes).min(edits.bytes));
-        Table::Usage.put(&mut self.store, &oversized_edits_key(group), &edits);
+        Table::Usage.put(&mut self.store, &oversized_edits_key(board), &edits);
     }
 
-    pub(super) fn forget_oversized_edits(&mut self, group: GroupId) {
-        if self.oversized_edits(group).bytes > 0 {
-            Table::Usage.delete(&mut self.store, &oversized_edits_key(group));
+    pub(super) fn forget_oversized_edits(&mut self, board: BoardId) {
+        if self.oversized_edits(board).bytes > 0 {
+            Table::Usage.delete(&mut self.store, &oversized_edits_key(board));
         }
     }
 
     /// Notes a blob that is no attachment: an oversized edit, or this device's snapshot.
-    pub(super) fn note_passing(&mut self, group: GroupId, blob: BlobId, snapshot_of: Option<DeviceId>) {
-        Table::Usage.put(&mut self.store, &passing_key(group, blob), &(blob, snapshot_of));
+    pub(super) fn note_passing(&mut self, board: BoardId, blob: BlobId, snapshot_of: Option<DeviceId>) {
+        Table::Usage.put(&mut self.store, &passing_key(board, blob), &(blob, snapshot_of));
     }
 
-    pub(super) fn passing_blobs(&self, group: GroupId) -> Vec<(BlobId, Option<DeviceId>)> {
+    pub(super) fn passing_blobs(&self, board: BoardId) -> Vec<(BlobId, Option<DeviceId>)> {
         let [first, last] =
-            [0, u8::MAX].map(|byte| Table::Usage.key(&passing_key(group, BlobId([byte; 16]))));
+            [0, u8::MAX].map(|byte| Table::Usage.key(&passing_key(board, BlobId([byte; 16]))));
         self.store.scan(&first[..]..&last[..], MAX_RELEASES).iter().map(|(_, row)| parse(row)).collect()
     }
 
     /// Whether the notice of the last trim had no room for all the blobs that the board may have released.
-    pub(super) fn has_more_to_free(&self, group: GroupId) -> bool {
-        Table::Usage.get(&self.store, &more_to_free_key(group)).unwrap_or(false)
+    pub(super) fn has_more_to_free(&self, board: BoardId) -> bool {
+        Table::Usage.get(&self.store, &more_to_free_key(board)).unwrap_or(false)
     }
 
-    pub(super) fn set_more_to_free(&mut self, group: GroupId, has_more: bool) {
-        if has_more != self.has_more_to_free(group) {
-            put_unless_zero(&mut self.store, &more_to_free_key(group), has_more);
+    pub(super) fn set_more_to_free(&mut self, board: BoardId, has_more: bool) {
+        if has_more != self.has_more_to_free(board) {
+            put_unless_zero(&mut self.store, &more_to_free_key(board), has_more);
         }
     }
 
@@ -178,11 +174,14 @@ impl<S: Store> Shared<S> {
         } else if total <= quota && (earlier > quota || (earlier > 0 && total == 0)) {
             Table::Usage.delete(&mut self.store, &when_full_key(group));
         }
-        if let Some(board) = self.topics.get_mut(&Topic::Board(group)) {
-            board.is_over_quota = None;
+        if let Some(state) = self.cached_group(group) {
+            state.is_over_quota = None;
             if after.charged < before.charged {
-                board.room_promised.clear();
+                state.room_promised.clear();
             }
+        }
+        if let Some(board) = self.topics.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board))
+        {
             board.snapshots.look_again();
         }
     }
@@ -191,8 +190,8 @@ impl<S: Store> Shared<S> {
         matches!(topic, Topic::Blob(..)) && Table::Released.get::<()>(&self.store, &topic.key()).is_some()
     }
 
-    pub(in crate::owner) fn release_blob(&mut self, group: GroupId, blob: BlobId) {
-        let topic = Topic::Blob(group, blob);
+    pub(in crate::owner) fn release_blob(&mut self, board: BoardId, blob: BlobId) {
+        let topic = Topic::Blob(board, blob);
         Table::Released.put(&mut self.store, &topic.key(), &());
         self.erase(topic);
     }
@@ -201,8 +200,8 @@ impl<S: Store> Shared<S> {
         self.store.remove(&topic);
         self.forget_samples(topic);
         Table::Uploads.delete(&mut self.store, &topic.key());
-        if let Topic::Blob(group, blob) = topic {
-            Table::Usage.delete(&mut self.store, &passing_key(group, blob));
+        if let Topic::Blob(board, blob) = topic {
+            Table::Usage.delete(&mut self.store, &passing_key(board, blob));
         }
         self.topics.swap_remove(&topic);
         self.shrink_usage(topic, |_| 0);
@@ -210,18 +209,18 @@ impl<S: Store> Shared<S> {
 }
 
 /// Past the quota, each promise of room would otherwise be overdrawn by a whole step.
-fn counting_step(board: &TopicState) -> u64 {
-    if board.is_over_quota == Some(true) { NEGLIGIBLE_BYTES } else { COUNTING_STEP_BYTES }
+fn counting_step(group: &GroupState) -> u64 {
+    if group.is_over_quota == Some(true) { NEGLIGIBLE_BYTES } else { COUNTING_STEP_BYTES }
 }
 
 /// No topic's key has this length.
-fn oversized_edits_key(group: GroupId) -> Vec<u8> {
-    [&group.0[..], b"edits"].concat()
+fn oversized_edits_key(board: BoardId) -> Vec<u8> {
+    board_key(board, b"edits")
 }
 
 /// Nor this one.
-fn more_to_free_key(group: GroupId) -> Vec<u8> {
-    [&group.0[..], b"more"].concat()
+fn more_to_free_key(board: BoardId) -> Vec<u8> {
+    board_key(board, b"more")
 }
 
 /// Nor this one.
@@ -230,8 +229,14 @@ fn when_full_key(group: GroupId) -> Vec<u8> {
 }
 
 /// Nor this one.
-fn passing_key(group: GroupId, blob: BlobId) -> Vec<u8> {
-    [&group.0[..], b"passing", &blob.0].concat()
+fn passing_key(board: BoardId, blob: BlobId) -> Vec<u8> {
+    [&board_key(board, b"passing")[..], &blob.0].concat()
+}
+
+/// A further board's key follows a lane, or its maker could choose one that lies among the first board's rows.
+fn board_key(board: BoardId, name: &[u8]) -> Vec<u8> {
+    let topic = Topic::Board(board).key();
+    [if board.is_first() { &board.group.0[..] } else { &topic[..] }, name].concat()
 }
 
 fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {

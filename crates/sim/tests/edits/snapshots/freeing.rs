@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::{BoardId, GroupId, RelayId, Topic};
 
 use super::{
     absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, notices_from, open_from_snapshot, trimmed,
@@ -19,7 +19,9 @@ pub fn blobs(world: &mut World, group: GroupId) -> usize {
     let count = |relay| {
         let store = world.store(world.federation().owner(relay, group.shard()));
         let topics = store.topics(&group.0, 10_000).into_iter();
-        topics.filter(|topic| matches!(topic, Topic::Blob(of, _) if *of == group)).count()
+        topics
+            .filter(|topic| matches!(topic, Topic::Blob(BoardId { group: of, .. }, _) if *of == group))
+            .count()
     };
     RelayId::ALL.map(count).into_iter().max().unwrap()
 }
@@ -68,11 +70,13 @@ fn upload_without_notice(world: &mut World, eve: Dev, seat: usize, group: GroupI
 fn more_removed_attachments_than_one_notice_names_are_freed_without_further_edits() {
     let mut world = world(1, 5000);
     let ([ann], group) = team(&mut world);
-    let add = |_| world.act(ann, |core| core.add_attachment(group, &[7; 10])).unwrap();
+    let add = |_| world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 10])).unwrap();
     let added: Vec<_> = (0..2_100).map(add).collect();
-    world.run_until("they are saved", |world| world.device(ann).board_status(group).unsaved_attachments == 0);
+    world.run_until("they are saved", |world| {
+        world.device(ann).board_status(group.first_board()).unsaved_attachments == 0
+    });
     for blob in added {
-        world.act(ann, |core| core.remove_attachment(group, blob)).unwrap();
+        world.act(ann, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
     }
     world.settle();
     let notices = meter(&mut world, notices_from(ann));
@@ -86,14 +90,14 @@ fn more_removed_attachments_than_one_notice_names_are_freed_without_further_edit
 fn a_snapshot_whose_author_never_posts_its_notice_is_freed() {
     let mut world = world(2, 5000);
     let ([ann, _, eve], group) = team(&mut world);
-    let attachment = world.act(ann, |core| core.add_attachment(group, &[7; 1000])).unwrap();
+    let attachment = world.act(ann, |core| core.add_attachment(group.first_board(), &[7; 1000])).unwrap();
     write(&mut world, ann, group, 5);
     upload_without_notice(&mut world, eve, 2, group);
     assert_eq!(blobs(&mut world, group), 2);
     (0..2).for_each(|_| make_snapshot(&mut world, ann, group));
     assert_eq!(blobs(&mut world, group), 2, "the unfinished snapshot stays");
     let owner = world.federation().owner(relay(3), group.shard());
-    assert!(!world.store(owner).logs(&Topic::Blob(group, attachment)).is_empty());
+    assert!(!world.store(owner).logs(&Topic::Blob(group.first_board(), attachment)).is_empty());
 
     world.start(eve);
     world.open(eve, group);

@@ -36,13 +36,13 @@ fn a_board_is_trimmed_while_an_edit_builds_on_one_that_has_not_come() {
     let base = set(&first, "base");
     tessellate_device::Document::apply(&mut second, &base).unwrap();
     world.close(bob, group);
-    world.act(bob, |core| core.apply_edit(group, set(&second, "built"))).unwrap();
+    world.act(bob, |core| core.apply_edit(group.first_board(), set(&second, "built"))).unwrap();
     world.open(bob, group);
     assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the gap stops trimming");
 
     open_from_snapshot(&mut world, newcomer, group);
     assert!(!world.board(newcomer, group).contains_key("lost"));
-    world.act(ann, |core| core.apply_edit(group, base)).unwrap();
+    world.act(ann, |core| core.apply_edit(group.first_board(), base)).unwrap();
     world.settle();
     assert_eq!(world.board(newcomer, group)["lost"], "built");
 }
@@ -90,7 +90,10 @@ fn leave_a_doubtful_edit(
     world.inject(held.take().unwrap());
     world.run_for(ms(1_000));
     let owner = world.federation().owner(relay(4), group.shard());
-    assert!(!world.store(owner).logs(&Topic::Board(group)).is_empty(), "the relay has not taken it");
+    assert!(
+        !world.store(owner).logs(&Topic::Board(group.first_board())).is_empty(),
+        "the relay has not taken it"
+    );
     world.kill(eve);
     world.heal();
     world.run_for(ms(20_000));
@@ -133,9 +136,10 @@ fn a_pending_large_edit_that_comes_to_count_after_a_trim_reaches_newcomers() {
 fn a_writer_that_saw_a_removed_writers_last_removal_still_gets_its_snapshots_confirmed() {
     let mut blob = None;
     let (mut world, [ann, _, cat, _], group) = with_a_doubtful_edit(4, true, |world, eve, group| {
-        let added = *blob.insert(world.act(eve, |core| core.add_attachment(group, &[7; 10])).unwrap());
+        let added =
+            *blob.insert(world.act(eve, |core| core.add_attachment(group.first_board(), &[7; 10])).unwrap());
         world.run_for(ms(2_000));
-        world.act(eve, |core| core.remove_attachment(group, added)).unwrap();
+        world.act(eve, |core| core.remove_attachment(group.first_board(), added)).unwrap();
     });
     move_to(&mut world, cat, relay(2));
     let notices = meter(&mut world, notices_from(cat));
@@ -143,7 +147,7 @@ fn a_writer_that_saw_a_removed_writers_last_removal_still_gets_its_snapshots_con
     assert!(world.run_within(MINUTE, |world| trimmed(world, group).0 > 0), "nobody confirms the snapshot");
     assert_eq!(notices.get(), 1);
     for member in [ann, cat] {
-        let fetched = world.act(member, |core| core.attachment(group, blob.unwrap()));
+        let fetched = world.act(member, |core| core.attachment(group.first_board(), blob.unwrap()));
         assert_ne!(fetched, Err(Error::NoSuchAttachment));
     }
 }
@@ -200,7 +204,7 @@ fn with_a_missing_blob(sequences: &[u64]) -> (World, [Dev; 2], GroupId) {
         Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId([sequence as u8; 16]))) }
     };
     let pointers: Vec<_> = sequences.iter().map(pointer).collect();
-    world.submit_forged(eve, Topic::Board(group), &pointers, &mut Rng::seed_from_u64(1));
+    world.submit_forged(eve, Topic::Board(group.first_board()), &pointers, &mut Rng::seed_from_u64(1));
     world.run_for(ms(2_000));
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     (world, [ann, bob], group)

@@ -36,7 +36,7 @@ pub fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
 
 pub fn trimmed_at(world: &mut World, relay: RelayId, group: GroupId) -> u64 {
     let owner = world.federation().owner(relay, group.shard());
-    world.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.base.position).sum()
+    world.store(owner).logs(&Topic::Board(group.first_board())).iter().map(|span| span.base.position).sum()
 }
 
 /// The fewest records that any relay has trimmed, and the most.
@@ -60,13 +60,13 @@ fn absent_viewer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
 fn open_from_snapshot(world: &mut World, device: Dev, group: GroupId) {
     world.start(device);
     world.open(device, group);
-    world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+    world.run_until("it is synced", |world| world.device(device).board_status(group.first_board()).is_synced);
     assert!(count_events(world, device, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
 }
 
 pub fn ask_for_snapshot(world: &mut World, device: Dev, seat: usize, group: GroupId) {
     let from = world.federation().owner(relay(seat), group.shard()).into();
-    let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: None });
+    let message = Message::ToDevice(ToDevice::SnapshotWanted { board: group.first_board(), confirm: None });
     world.inject(Packet { from, to: device.into(), message });
 }
 
@@ -91,7 +91,8 @@ fn withhold_from(world: &mut World, device: Dev) {
 
 /// Has the device check the notices in its relay's logs, as a relay would ask it to.
 pub fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
-    let (topic, owner) = (Topic::Board(group), world.federation().owner(relay(seat), group.shard()));
+    let (topic, owner) =
+        (Topic::Board(group.first_board()), world.federation().owner(relay(seat), group.shard()));
     let store = world.store(owner);
     let runs: Vec<_> = store
         .logs(&topic)
@@ -99,8 +100,10 @@ pub fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupI
         .filter_map(|span| store.read(&topic, span.log, span.base.position, 1 << 20))
         .collect();
     for notice in runs.iter().flat_map(|run| run.records.iter()).filter(|record| is_notice(record)) {
-        let message =
-            Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: Some(notice.to_vec().into()) });
+        let message = Message::ToDevice(ToDevice::SnapshotWanted {
+            board: group.first_board(),
+            confirm: Some(notice.to_vec().into()),
+        });
         world.inject(Packet { from: owner.into(), to: device.into(), message });
     }
 }

@@ -113,7 +113,9 @@ fn a_reader_is_not_synced_without_a_removed_writers_edit_that_only_a_snapshot_st
     write(&mut world, ann, group, 40);
     await_trim(&mut world, group);
     world.stop_tampering();
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
     assert!(world.board(newcomer, group).contains_key("large"));
 }
 

@@ -19,7 +19,7 @@ use crate::{await_key, count_events, message_to, meter, move_to, request_from, t
 fn second_device(world: &mut World, first: Dev, group: GroupId) -> Dev {
     let second = world.link_device(first);
     world.open(second, group);
-    world.run_until("it may write", |world| world.device(second).check_writable(group).is_ok());
+    world.run_until("it may write", |world| world.device(second).check_writable(group.first_board()).is_ok());
     move_to(world, second, relay(0));
     second
 }

@@ -62,9 +62,11 @@ fn snapshot_after(spoil: fn(&mut World, [Dev; 2], GroupId)) -> (usize, usize, u6
 fn a_snapshot_that_has_lost_what_it_covers_is_never_confirmed() {
     let outcome = snapshot_after(|world, [ann, _], group| {
         world.act(ann, |core| {
-            let ((), clearing) =
-                core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("map").clear(edit));
-            core.spoil_board(group, clearing.unwrap());
+            let ((), clearing) = core
+                .document(group.first_board())
+                .unwrap()
+                .edit(|edit| edit.get_or_insert_map("map").clear(edit));
+            core.spoil_board(group.first_board(), clearing.unwrap());
         })
     });
     assert_eq!(outcome, (1, 0, 0));
@@ -79,9 +81,11 @@ fn a_wrong_snapshot_of_a_boards_only_writer_destroys_no_saved_edit() {
     let edit = world.set(ann, group, "early", "1");
     world.run_until("it is saved", |world| world.is_saved(edit));
     world.act(ann, |core| {
-        let ((), clearing) =
-            core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("map").clear(edit));
-        core.spoil_board(group, clearing.unwrap());
+        let ((), clearing) = core
+            .document(group.first_board())
+            .unwrap()
+            .edit(|edit| edit.get_or_insert_map("map").clear(edit));
+        core.spoil_board(group.first_board(), clearing.unwrap());
     });
     write(&mut world, ann, group, 40);
     world.run_for(Duration::from_secs(60));
@@ -97,7 +101,7 @@ fn a_snapshot_with_another_value_under_the_same_id_is_never_confirmed() {
         for (device, value) in devices.into_iter().zip(["wrong", "right"]) {
             let (_, update) =
                 YrsDocument::new(7).edit(|edit| edit.get_or_insert_map("other").insert(edit, "key", value));
-            world.act(device, |core| core.spoil_board(group, update.unwrap()));
+            world.act(device, |core| core.spoil_board(group.first_board(), update.unwrap()));
         }
     });
     assert_eq!(outcome, (1, 0, 0));
@@ -107,7 +111,7 @@ fn a_snapshot_with_another_value_under_the_same_id_is_never_confirmed() {
 #[test]
 fn a_snapshot_with_a_made_up_proof_is_never_confirmed() {
     let outcome = snapshot_after(|world, [ann, _], group| {
-        world.act(ann, |core| core.make_up_proof(group, tessellate_wire::Hash([7; 32])))
+        world.act(ann, |core| core.make_up_proof(group.first_board(), tessellate_wire::Hash([7; 32])))
     });
     assert_eq!(outcome, (1, 0, 0));
 }
@@ -116,7 +120,10 @@ fn a_snapshot_with_a_made_up_proof_is_never_confirmed() {
 fn what_happens_to_a_document_behind_the_devices_back_is_in_no_snapshot() {
     let (proposals, confirmations, records) = snapshot_after(|world, [ann, _], group| {
         world.act(ann, |core| {
-            _ = core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("map").clear(edit))
+            _ = core
+                .document(group.first_board())
+                .unwrap()
+                .edit(|edit| edit.get_or_insert_map("map").clear(edit))
         })
     });
     assert!(proposals == 1 && confirmations > 0 && records == 5);
@@ -208,15 +215,19 @@ fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
 fn a_sole_writers_board_is_trimmed_and_its_unused_blobs_are_freed() {
     let mut world = world(5, 16);
     let ([ann], group) = team(&mut world);
-    let [unused, used] =
-        [1, 2].map(|fill| world.act(ann, |core| core.add_attachment(group, &[fill; 1000])).unwrap());
+    let [unused, used] = [1, 2]
+        .map(|fill| world.act(ann, |core| core.add_attachment(group.first_board(), &[fill; 1000])).unwrap());
     world.set(ann, group, "large", &"x".repeat(60_000));
-    world.act(ann, |core| core.remove_attachment(group, unused)).unwrap();
+    world.act(ann, |core| core.remove_attachment(group.first_board(), unused)).unwrap();
     write(&mut world, ann, group, 40);
     await_trim(&mut world, group);
     let owner = world.federation().owner(relay(2), group.shard());
     let holds = |world: &mut World, blob| {
-        world.store(owner).logs(&Topic::Blob(group, blob)).iter().any(|span| span.head != span.base)
+        world
+            .store(owner)
+            .logs(&Topic::Blob(group.first_board(), blob))
+            .iter()
+            .any(|span| span.head != span.base)
     };
     world.run_until("the unused attachment is freed", |world| !holds(world, unused));
     assert!(holds(&mut world, used));
@@ -315,16 +326,18 @@ fn a_writer_with_the_board_closed_keeps_up_with_a_burst() {
     for edit in 0..16_000 {
         world.act(ann, |core| {
             use yrs::{Map, WriteTxn};
-            let board = core.document(group).unwrap();
+            let board = core.document(group.first_board()).unwrap();
             let (_, update) =
                 board.edit(|change| change.get_or_insert_map("map").insert(change, "key", edit));
-            core.submit_edit(group, update.unwrap()).unwrap()
+            core.submit_edit(group.first_board(), update.unwrap()).unwrap()
         });
         world.run_for(ms(1));
     }
     world.start(newcomer);
     world.open(newcomer, group);
-    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    world.run_until("it is synced", |world| {
+        world.device(newcomer).board_status(group.first_board()).is_synced
+    });
     let read = count_events(&world, newcomer, |event| matches!(event, Event::Merged { .. }));
     assert!(read < 3_000, "the newcomer read {read} records");
 }

@@ -28,18 +28,19 @@ fn name_a_blob(world: &mut World, eve: Dev, group: GroupId) -> (Topic, Vec<u8>) 
     let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
     let header = Header { kind: Kind::Chunk, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
     let blob = BlobId(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
-    let (topic, rng) = (Topic::Blob(group, blob), &mut Rng::seed_from_u64(1));
+    let (topic, rng) = (Topic::Blob(group.first_board(), blob), &mut Rng::seed_from_u64(1));
     let update = YrsDocument::new(7).edit(|edit| edit.get_or_insert_map("map").insert(edit, "large", "1")).1;
     let chunk = world.forge(eve, topic, &[Unsealed { header, count: 1, plaintext: update.unwrap() }], rng);
     let header = Header { kind: Kind::Edit, ..header };
     let pointer = Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, blob)) };
-    world.submit_forged(eve, Topic::Board(group), &[pointer], rng);
+    world.submit_forged(eve, Topic::Board(group.first_board()), &[pointer], rng);
     (topic, chunk.concat())
 }
 
 fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId, notice: Bytes) {
     let from = world.federation().owner(relay(seat), group.shard()).into();
-    let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: Some(notice) });
+    let message =
+        Message::ToDevice(ToDevice::SnapshotWanted { board: group.first_board(), confirm: Some(notice) });
     world.inject(Packet { from, to: device.into(), message });
 }
 

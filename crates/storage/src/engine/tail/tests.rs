@@ -4,7 +4,7 @@ use tessellate_wire::{GroupId, Hash, RelayId};
 
 use super::*;
 
-const TOPIC: Topic = Topic::Board(GroupId([1; 32]));
+const TOPIC: Topic = Topic::of_group(GroupId([1; 32]));
 
 fn log(run: u64) -> LogId {
     LogId { relay: RelayId::ALL[0], run }

@@ -10,7 +10,7 @@ use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::receipt::{Pledge, Receipt};
 use tessellate_wire::repair::NotePlace;
-use tessellate_wire::{GroupId, Hash, Set, decode, encode};
+use tessellate_wire::{BoardId, Hash, Set, decode, encode};
 
 use super::publishing::pledges_of;
 use super::review::pledge_rows;
@@ -57,7 +57,7 @@ pub fn read_next(
 
     let bytes = batch.len() + rows.iter().map(|(_, row)| row.len()).sum::<usize>();
     let is_wanted = key[1..] == row_id(number, 0)
-        && parse::<BatchRow>(&batch).edits.iter().any(|it| shards.contains(&it.group.shard().0));
+        && parse::<BatchRow>(&batch).edits.iter().any(|it| shards.contains(&it.board.shard().0));
     let receipts = rows.iter().map(|(_, row)| parse(row)).collect();
     Some((bytes, is_wanted.then_some(Pledged { batch, receipts })))
 }
@@ -90,7 +90,7 @@ impl Pledges {
     }
 
     /// Stores the batch for a review. Returns the pledges to append to their boards now.
-    pub fn copy(&mut self, shared: &mut Shared<impl Store>, pledged: Pledged) -> Vec<(GroupId, Pledge)> {
+    pub fn copy(&mut self, shared: &mut Shared<impl Store>, pledged: Pledged) -> Vec<(BoardId, Pledge)> {
         let Pledged { batch: encoded, mut receipts } = pledged;
         let batch = decode(&encoded).ok().filter(is_well_formed);
         let (Some(batch), Some(known)) = (batch, &mut self.known) else { return Vec::new() };

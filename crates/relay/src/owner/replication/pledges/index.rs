@@ -38,7 +38,7 @@ impl PledgeIndex {
             if key[1..] == row_id(number, 0) {
                 let batch: BatchRow = decode(&row).expect("the store returns rows as they were written");
                 for edits in batch.edits {
-                    let numbers = self.numbers.entry(edits.group).or_default();
+                    let numbers = self.numbers.entry(edits.board.group).or_default();
                     numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
                 }
             }

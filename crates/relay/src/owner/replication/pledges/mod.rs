@@ -21,7 +21,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::{Pledge, Receipt, Taken};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
 
 use self::copying::Known;
@@ -86,7 +86,7 @@ struct BatchRow {
 #[derive(Serialize, Deserialize)]
 struct EditLeaves {
     leaves: Range<u16>,
-    group: GroupId,
+    board: BoardId,
     author: DeviceId,
     epoch: u64,
 }
@@ -110,7 +110,7 @@ impl Pledges {
             return;
         }
         let edits = edits_of(batch);
-        let Some(group) = edits.first().map(|edit| edit.group) else { return };
+        let Some(group) = edits.first().map(|edit| edit.board.group) else { return };
         let number = self.take_number(store);
         let row = BatchRow { taken: taken.clone(), digests: digests.to_vec(), edits };
         Table::Pledges.put(store, &row_id(number, 0), &row);
@@ -239,7 +239,7 @@ impl Pledges {
     }
 
     /// Returns the pledges to append to their boards.
-    pub fn tick(&mut self, shared: &mut Shared<impl Store>, follower: &Follower) -> Vec<(GroupId, Pledge)> {
+    pub fn tick(&mut self, shared: &mut Shared<impl Store>, follower: &Follower) -> Vec<(BoardId, Pledge)> {
         self.expire(&mut shared.store, shared.cx.now());
         let mut published = self.review(shared, follower);
         for number in std::mem::take(&mut self.to_publish) {
@@ -268,7 +268,7 @@ fn edits_of(batch: &Batch) -> Vec<EditLeaves> {
     let (mut edits, mut leaves) = (Vec::<EditLeaves>::with_capacity(batch.entries.len()), 0..);
     for entry in &batch.entries {
         for (record, leaf) in entry.run.records.iter().zip(&mut leaves) {
-            let (Topic::Board(group), Some(Header { kind: Kind::Edit, author, epoch, .. })) =
+            let (Topic::Board(board), Some(Header { kind: Kind::Edit, author, epoch, .. })) =
                 (entry.topic, Header::of(record))
             else {
                 continue;
@@ -276,12 +276,12 @@ fn edits_of(batch: &Batch) -> Vec<EditLeaves> {
             match edits.last_mut() {
                 _ if batch.taken.statement.except.contains(&leaf) => {}
                 Some(last)
-                    if (last.leaves.end, last.epoch, last.group, last.author)
-                        == (leaf, epoch, group, author) =>
+                    if (last.leaves.end, last.epoch, last.board, last.author)
+                        == (leaf, epoch, board, author) =>
                 {
                     last.leaves.end += 1
                 }
-                _ => edits.push(EditLeaves { leaves: leaf..leaf + 1, group, author, epoch }),
+                _ => edits.push(EditLeaves { leaves: leaf..leaf + 1, board, author, epoch }),
             }
         }
     }

@@ -10,7 +10,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::receipt::{Pledge, Receipt};
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Topic, decode, encode};
+use tessellate_wire::{BoardId, GroupId, Topic, decode, encode};
 
 use super::review::pledge_rows;
 use super::{BatchRow, EditLeaves};
@@ -23,7 +23,7 @@ impl<S: Store> Owner<S> {
         for number in self.pledges.numbers_of(&self.shared, group) {
             let Some((batch, receipts)) = read_batch(&self.shared, number) else { continue };
             let in_doubt =
-                leaves_in_doubt(&mut self.shared, batch.edits.iter().filter(|it| it.group == group));
+                leaves_in_doubt(&mut self.shared, batch.edits.iter().filter(|it| it.board.group == group));
             if let Some(open) = self.pledges.open.get_mut(&batch.taken.statement.root) {
                 open.is_in_doubt |= !in_doubt.is_empty();
             }
@@ -32,11 +32,11 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(in crate::owner) fn publish_pledges(&mut self, pledges: Vec<(GroupId, Pledge)>) {
-        for (group, pledge) in pledges {
-            let (board, record) = (Topic::Board(group), encode(&Record::Pledge(Box::new(pledge))));
-            if self.shared.topic(&board).handed_in.insert(Record::digest(&board, &record)) {
-                self.take(board, Records::one(&record), None);
+    pub(in crate::owner) fn publish_pledges(&mut self, pledges: Vec<(BoardId, Pledge)>) {
+        for (board, pledge) in pledges {
+            let (topic, record) = (Topic::Board(board), encode(&Record::Pledge(Box::new(pledge))));
+            if self.shared.topic(&topic).handed_in.insert(Record::digest(&topic, &record)) {
+                self.take(topic, Records::one(&record), None);
             }
         }
     }
@@ -55,7 +55,7 @@ pub(super) fn pledges_of(
     shared: &mut Shared<impl Store>,
     batch: BatchRow,
     receipts: &[Receipt],
-) -> Vec<(GroupId, Pledge)> {
+) -> Vec<(BoardId, Pledge)> {
     let in_doubt = leaves_in_doubt(shared, &batch.edits);
     pledges_for(shared, batch, receipts, in_doubt)
 }
@@ -63,11 +63,11 @@ pub(super) fn pledges_of(
 fn leaves_in_doubt<'a>(
     shared: &mut Shared<impl Store>,
     edits: impl IntoIterator<Item = &'a EditLeaves>,
-) -> BTreeMap<GroupId, Vec<u16>> {
-    let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
-    for &EditLeaves { ref leaves, group, author, epoch } in edits {
-        if shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
-            in_doubt.entry(group).or_default().extend(leaves.clone());
+) -> BTreeMap<BoardId, Vec<u16>> {
+    let mut in_doubt: BTreeMap<BoardId, Vec<u16>> = BTreeMap::new();
+    for &EditLeaves { ref leaves, board, author, epoch } in edits {
+        if shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, board.group, author, epoch)) {
+            in_doubt.entry(board).or_default().extend(leaves.clone());
         }
     }
     in_doubt
@@ -77,25 +77,25 @@ fn pledges_for(
     shared: &mut Shared<impl Store>,
     BatchRow { taken, digests, .. }: BatchRow,
     receipts: &[Receipt],
-    in_doubt: BTreeMap<GroupId, Vec<u16>>,
-) -> Vec<(GroupId, Pledge)> {
+    in_doubt: BTreeMap<BoardId, Vec<u16>>,
+) -> Vec<(BoardId, Pledge)> {
     let mut published = Vec::new();
     let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
     // The last receipts cover the most.
     let receipts: Vec<_> = receipts.iter().rev().map(|receipt| (receipt, OnceCell::new())).collect();
-    for (group, mut leaves) in in_doubt {
-        let board = Topic::Board(group);
-        let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(group.shard())) else { continue };
+    for (board, mut leaves) in in_doubt {
+        let topic = Topic::Board(board);
+        let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(board.shard())) else { continue };
         for &(receipt, ref is_genuine) in &receipts {
             let is_covered = |leaf: &mut u16| {
                 !receipt.statement.except.contains(leaf)
                     && *is_genuine.get_or_init(|| receipt.is_valid(&shared.cx.federation))
             };
             let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
-            if !covered.is_empty() && !shared.topic(&board).is_gone() {
+            if !covered.is_empty() && !shared.topic(&topic).is_gone() {
                 let pledge =
                     Pledge { records: tree.prove(&covered), taken: taken.clone(), receipt: receipt.clone() };
-                published.push((group, pledge));
+                published.push((board, pledge));
             }
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tessellate_storage::Store;
 use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::Pledge;
-use tessellate_wire::{GroupId, NodeId, RelayId, Time};
+use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, Time};
 
 use super::publishing::{pledges_of, read_batch};
 use super::{OTHER_HOLDERS, Pledges, number_of, row_id};
@@ -32,7 +32,7 @@ impl Pledges {
         &mut self,
         shared: &mut Shared<impl Store>,
         follower: &Follower,
-    ) -> Vec<(GroupId, Pledge)> {
+    ) -> Vec<(BoardId, Pledge)> {
         if self.review.is_none() && !self.overdue.is_empty() {
             let numbers = std::mem::take(&mut self.overdue);
             let (id, began) = (shared.cx.random(), shared.cx.now());
@@ -74,7 +74,7 @@ fn ask_whether_copied(shared: &mut Shared<impl Store>, review: &Review) {
 fn go_on_reviewing(
     shared: &mut Shared<impl Store>,
     numbers: &mut Range<u64>,
-    published: &mut Vec<(GroupId, Pledge)>,
+    published: &mut Vec<(BoardId, Pledge)>,
 ) {
     let mut leaves = 0;
     while leaves < REVIEWED_PER_TICK {
@@ -85,7 +85,7 @@ fn go_on_reviewing(
         };
         leaves += batch.digests.len() + 8 * (1 + receipts.len());
         let is_kept = |group: GroupId| !shared.cx.owns(group.shard()) && shared.epochs.holds(group);
-        let awaits_heir = batch.edits.iter().any(|edits| is_kept(edits.group));
+        let awaits_heir = batch.edits.iter().any(|edits| is_kept(edits.board.group));
         published.extend(pledges_of(shared, batch, &receipts));
         if !awaits_heir {
             let rows = pledge_rows(shared, number..number + 1, usize::MAX);

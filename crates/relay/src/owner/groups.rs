@@ -1,0 +1,57 @@
+//! What a busy group's boards share: its members and its quota.
+
+use std::collections::BTreeMap;
+
+use tessellate_storage::Store;
+use tessellate_wire::{DeviceId, GroupId, Topic};
+
+use super::shared::Shared;
+use super::space::quota::Promise;
+use super::space::usage::UncountedBlobs;
+use crate::epochs::{Access, Standing};
+
+#[derive(Default)]
+pub struct GroupState {
+    /// `None` if this node does not know the group.
+    pub standing: Option<Standing>,
+    /// Members' rights, as far as they have been asked for since the last epoch. In order of their ids.
+    pub access: Vec<(DeviceId, Access)>,
+    pub uncounted_blobs: UncountedBlobs,
+    pub is_over_quota: Option<bool>,
+    /// To each writer that is held up from a snapshot, until anything is freed.
+    pub room_promised: BTreeMap<DeviceId, Promise>,
+}
+
+impl GroupState {
+    pub fn epoch(&self) -> Option<u64> {
+        self.standing.map(|standing| standing.epoch)
+    }
+}
+
+impl<S: Store> Shared<S> {
+    /// Loads the group into the cache if need be. It shares an entry with a topic, so an edit costs one lookup.
+    #[inline]
+    pub(super) fn group(&mut self, group: GroupId) -> &mut GroupState {
+        &mut self.topic(&Topic::of_group(group)).group
+    }
+
+    pub(super) fn cached_group(&mut self, group: GroupId) -> Option<&mut GroupState> {
+        self.topics.get_mut(&Topic::of_group(group)).map(|state| &mut state.group)
+    }
+
+    pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {
+        let find = |known: &[(DeviceId, Access)]| known.binary_search_by(|(id, _)| id.cmp(&device));
+        let known = &self.group(group).access;
+        if let Ok(index) = find(known) {
+            return known[index].1;
+        }
+        let access = self.with_epochs(|epochs, host| epochs.access(host, group, device));
+        let known = &mut self.group(group).access;
+        if let Err(index) = find(known)
+            && access >= Access::Read
+        {
+            known.insert(index, (device, access));
+        }
+        access
+    }
+}
