@@ -5,7 +5,8 @@ use tessellate_device::membership;
 use crate::{ChangeId, ChangeInfo, Client, Committed, Error, Result};
 
 impl Client {
-    /// Every change that is waiting, and the latest 64 that have ended. Oldest first.
+    /// Every change that is waiting, and the latest 64 that succeeded, oldest first. One that was refused, or left a
+    /// user out, stays until it is dismissed.
     pub fn changes(&self) -> Result<Vec<ChangeInfo>> {
         self.shared.read(|state| Ok(state.device.membership().changes().cloned().collect()))
     }

@@ -96,12 +96,12 @@ impl Client {
         subscribed.unwrap_or_else(|_| broadcast::channel(1).1)
     }
 
-    /// Waits until the device's key packages, name and link codes are saved, and it has read its user's
-    /// invitations and devices. Fails with [`Error::TurnedDown`] if its link code or recovery key is of no use.
+    /// Waits until the device's key packages, name and link codes are saved, the codes have their seats in its groups,
+    /// and it has read its user's invitations and devices. Fails with [`Error::TurnedDown`] if its link code or recovery key is of no use.
     pub async fn sync(&self) -> Result<()> {
         let settled = |membership: &Membership| match membership.standing() {
             standing if standing.is_turned_down() => Err(Error::TurnedDown(standing)),
-            _ => Ok(membership.is_account_settled().then_some(())),
+            _ => Ok(membership.is_account_synced().then_some(())),
         };
         self.shared.wait_for(|state| settled(state.device.membership())).await
     }
@@ -112,7 +112,8 @@ impl Client {
             .read(|state| Ok(state.device.boards_with_refused_work().map(|board| board.group).collect()))
     }
 
-    /// Whether erasing the device would lose an edit, an attachment or a change.
+    /// Whether erasing the device would lose an edit, an attachment or a change, or leave a device that it
+    /// links without a seat.
     pub fn has_unsaved_work(&self) -> Result<bool> {
         self.shared.read(|state| Ok(state.device.has_unsaved_work()))
     }
@@ -195,7 +196,7 @@ impl Client {
     }
 
     /// A code for [`Enrolment::Link`] on one new device. It works once, for an hour from when it reaches the
-    /// relays, which [`Self::sync`] waits for. This device gives it a place in each of its groups.
+    /// relays. This device then gives it a seat in each of its groups. [`Self::sync`] waits for both.
     pub fn link_device(&self) -> Result<LinkCode> {
         self.with_membership(|membership, host| Ok(membership.link_device(host)?))
     }

@@ -53,7 +53,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** Why the device is gone, once it is. Every call then rejects with this. */
   stopped: TessellateError | undefined;
   boards: BoardInfo[];
-  /** This device's changes that are waiting, and the latest 64 that have ended. Oldest first. */
+  /**
+   * This device's changes that are waiting, and the latest 64 that succeeded, oldest first. One that was refused, or left
+   * a user out, stays until {@link dismissChange}.
+   */
   changes: ChangeInfo[];
   connectivity: Connectivity;
   private closing: Promise<void> | undefined;
@@ -124,7 +127,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     return this.tab.call('dismissChange', id);
   }
 
-  /** Resolves once others can add this user by id, and the device has read its invitations. */
+  /**
+   * Resolves once others can add this user by id, the device has read its invitations, and the devices that it links
+   * can get into its boards without it.
+   */
   published(): Promise<void> {
     return this.tab.call('published');
   }
@@ -133,7 +139,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     return this.tab.call('devices');
   }
 
-  /** A secret for {@link Options.linkCode} on one new device. It works once, for an hour. */
+  /**
+   * A secret for {@link Options.linkCode} on one new device. It works once, for an hour. Keep this device open until
+   * {@link published} resolves.
+   */
   linkDevice(): Promise<string> {
     return this.tab.call('linkDevice');
   }
@@ -180,8 +189,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   /**
    * Erases this device and stops it in every tab, so that `open` can start afresh. Rejects while an edit or attachment
-   * is unsaved or refused, or a change is waiting, unless told to discard those. The device stays on the user's list
-   * until it is revoked.
+   * is unsaved or refused, a change is waiting, or a device that this one links still needs it, unless told to
+   * discard those. The device stays on the user's list until it is revoked.
    */
   async signOut({ discardUnsaved = false } = {}): Promise<void> {
     if (!discardUnsaved) {

@@ -86,6 +86,7 @@ export interface ViewState {
   synced: boolean;
   caughtUp: boolean;
   writable: boolean;
+  outsider: boolean;
   saveState: SaveState;
   /** The last of the view's edits that `saveState` covers. */
   through: number;

@@ -209,7 +209,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.synced = this.status === 'connected' && state?.synced === true;
     this.caughtUp = this.status === 'connected' && state?.caughtUp === true;
     this.cutOff = link === 'cut-off';
-    this.access = this.board.info?.access ?? 'joining';
+    this.access = this.board.info?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
     this.toldSaveState = this.saveState;
     this.writable = state?.writable ?? writable;
     this.endWaits();

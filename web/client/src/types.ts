@@ -9,10 +9,11 @@ export type Role = 'viewer' | 'editor' | 'admin';
 
 /**
  * - `creating`: made here, and editable, but the relays have yet to confirm it.
- * - `joining`: invited, and waiting for the keys.
+ * - `joining`: waiting for the keys, or for the relays to say whether the user is a member.
+ * - `none`: the relays know of no such board with this user in it. Only a provider says so, and it joins if added.
  * - `forked`: relays certified two histories, so the device has stopped using the board.
  */
-export type Access = 'creating' | 'joining' | 'member' | 'removed' | 'deleted' | 'forked';
+export type Access = 'creating' | 'joining' | 'none' | 'member' | 'removed' | 'deleted' | 'forked';
 
 /**
  * - `saving`: some edit or attachment is only in memory.
@@ -59,7 +60,7 @@ export interface BoardInfo {
   id: BoardId;
   /** Written by other users: show it as text. */
   title: string;
-  access: Access;
+  access: Exclude<Access, 'none'>;
   /** The user has asked to leave, which takes effect once another member is online. */
   leaving: boolean;
   /** This user's role, while it is a member. */

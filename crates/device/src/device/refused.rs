@@ -88,12 +88,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.boards_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
     }
 
-    /// Whether erasing the device would lose an edit, an attachment or a change.
+    /// Whether erasing the device would lose an edit, an attachment, a change, or work that it owes to others.
     pub fn has_unsaved_work(&self) -> bool {
         let mut boards = self.outbox.boards().map(|id| self.board_status(id));
         self.boards_with_refused_work().next().is_some()
             || boards.any(|status| status.unsaved + status.unsaved_attachments + status.refused > 0)
-            || self.core.membership.changes().any(|change| change.outcome.is_none())
+            || self.core.membership.owes_work()
     }
 
     /// Whether the device has looked for an invitation to a group that it has yet to join, and found none. Or relays

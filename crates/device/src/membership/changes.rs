@@ -168,6 +168,14 @@ impl Changes {
         self.posts.values().any(|(posted, _)| *posted == topic)
     }
 
+    /// The digests of what is on its way to an inbox.
+    pub fn mail_in_flight(&self) -> impl Iterator<Item = Hash> {
+        self.posts
+            .iter()
+            .filter(|(_, (topic, _))| matches!(topic, Topic::Inbox(_)))
+            .map(|(digest, _)| *digest)
+    }
+
     pub fn count_in(&self, group: GroupId) -> usize {
         self.open.values().filter(|progress| progress.group == Some(group)).count()
     }
@@ -176,7 +184,7 @@ impl Changes {
 impl Membership {
     /// Whether mail is on its way to an inbox, such as the keys that a former member hands back.
     pub(crate) fn is_mailing(&self) -> bool {
-        self.shared.changes.posts.values().any(|(topic, _)| matches!(topic, Topic::Inbox(_)))
+        self.shared.changes.mail_in_flight().next().is_some()
     }
 
     /// Outcomes wait if their epoch is `first` or later.

@@ -16,7 +16,7 @@ const CODE_LIFE_S: u64 = 3600;
 
 impl Membership {
     /// The code works once it has reached the relays, which is part of [`Self::is_account_settled`]. It then gets
-    /// a seat in this device's groups. Once they are settled, the new device needs nobody online.
+    /// a seat in this device's groups. After [`Self::is_account_synced`], the new device needs nobody online.
     pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
         self.require_active()?;
         let code = LinkCode::issue(self.identity(), host.rng())?;

@@ -51,6 +51,10 @@ impl Labels {
         self.in_flight.is_some() || self.get(own).is_some_and(|label| label.is_unsent)
     }
 
+    pub fn in_flight(&self) -> Option<Hash> {
+        self.in_flight
+    }
+
     pub fn handle_posted(&mut self, digest: Hash) {
         self.in_flight.take_if(|sent| *sent == digest);
     }

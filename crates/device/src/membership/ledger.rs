@@ -1,6 +1,6 @@
 //! What the app has asked for and what came of it, kept so that it can be shown after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, GroupId};
@@ -8,8 +8,9 @@ use tessellate_wire::{DeviceId, GroupId};
 use super::{Change, ChangeId, Committed, Host, Membership, Refused, Role};
 use crate::rows::Table;
 
-/// Outcomes are kept for an app that was not listening, and most apps never dismiss one.
-const KEPT_OUTCOMES: usize = 64;
+/// Outcomes are kept for an app that was not listening, and most apps never dismiss one. A failure stays until it is
+/// dismissed, or bulk work would hide it.
+const KEPT_SUCCESSES: usize = 64;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeInfo {
@@ -43,8 +44,14 @@ pub enum Asked {
     ReplaceRecoveryKey,
 }
 
+impl ChangeInfo {
+    fn is_success(&self) -> bool {
+        matches!(&self.outcome, Some(Ok(committed)) if committed.left_out.is_empty())
+    }
+}
+
 impl Membership {
-    /// Every change that is waiting, and the latest that have ended. Oldest first.
+    /// Every change that is waiting or has failed in whole or in part, and the latest successes. Oldest first.
     pub fn changes(&self) -> impl Iterator<Item = &ChangeInfo> {
         self.shared.changes.ledger.iter()
     }
@@ -62,20 +69,20 @@ impl Membership {
 #[derive(Default)]
 pub(super) struct Ledger {
     entries: BTreeMap<ChangeId, ChangeInfo>,
-    ended: usize,
+    successes: BTreeSet<ChangeId>,
 }
 
 impl Ledger {
     pub fn open(host: &dyn Host, waiting: impl Iterator<Item = (ChangeId, Option<GroupId>)>) -> Ledger {
         let mut entries: BTreeMap<ChangeId, ChangeInfo> =
             host.rows().all(Table::Ledger).into_iter().collect();
-        let ended = entries.values().filter(|entry| entry.outcome.is_some()).count();
+        let successes = entries.values().filter(|entry| entry.is_success()).map(|entry| entry.id).collect();
         for (id, group) in waiting {
             let unrecorded =
                 ChangeInfo { id, group, asked: Asked::Unrecorded, asked_unix_s: 0, outcome: None };
             entries.entry(id).or_insert(unrecorded);
         }
-        Ledger { entries, ended }
+        Ledger { entries, successes }
     }
 
     /// Oldest first.
@@ -94,15 +101,16 @@ impl Ledger {
     }
 
     pub fn end(&mut self, host: &mut dyn Host, id: ChangeId, outcome: Result<Committed, Refused>) {
-        // Room is made first, since the change that ends now may be the oldest.
-        if self.ended >= KEPT_OUTCOMES {
-            let oldest = self.iter().find(|entry| entry.outcome.is_some()).map(|entry| entry.id);
-            oldest.into_iter().for_each(|oldest| self.dismiss(host, oldest));
-        }
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.outcome = Some(outcome);
         host.rows_mut().put(Table::Ledger.of(&id), entry);
-        self.ended += 1;
+        if entry.is_success() {
+            // Room is made first, since the change that ends now may be the oldest.
+            if let Some(&oldest) = self.successes.first().filter(|_| self.successes.len() >= KEPT_SUCCESSES) {
+                self.dismiss(host, oldest);
+            }
+            self.successes.insert(id);
+        }
     }
 
     /// A change that is still waiting stays.
@@ -110,7 +118,7 @@ impl Ledger {
         if self.get(id).is_some_and(|entry| entry.outcome.is_some()) {
             self.entries.remove(&id);
             host.rows_mut().delete(Table::Ledger.of(&id));
-            self.ended -= 1;
+            self.successes.remove(&id);
         }
     }
 }

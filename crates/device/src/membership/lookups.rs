@@ -86,6 +86,10 @@ impl Lookups {
         })
     }
 
+    pub fn is_wanted_by_a_group(&self, user: UserId) -> bool {
+        self.wanted_by.get(&user).is_some_and(|wanters| !wanters.groups.is_empty())
+    }
+
     /// Whether relays have answered that they do not know the user, and are being asked again.
     pub fn is_in_doubt(&self, user: UserId) -> bool {
         self.in_flight.get(&user).is_some_and(|lookup| lookup.empty.is_some())

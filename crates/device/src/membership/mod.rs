@@ -19,6 +19,7 @@ mod labels;
 mod ledger;
 mod lookups;
 mod operations;
+mod owed;
 mod own_links;
 mod pacing;
 mod questions;

@@ -1,6 +1,7 @@
 //! What the app can ask for. A change is kept until it has an outcome, across restarts and while offline.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessellate_group::{Action, MAX_NAME_BYTES, MAX_SEATS, MAX_TITLE_BYTES};
@@ -10,6 +11,8 @@ use tessellate_wire::{GroupId, UserId};
 
 use super::group::{Goal, Group};
 use super::{Asked, Change, ChangeId, Error, Host, InviteLink, Lookup, Membership, Role, Status};
+
+const LINK_LIFE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(36_525 * 24);
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
@@ -96,6 +99,9 @@ impl Membership {
                 if !(1..=MAX_SEATS).contains(&users.len()) {
                     return Err(Error::Invalid(format!("an add must name 1 to {MAX_SEATS} users")));
                 }
+                if users.iter().all(|user| *user == self.identity().user()) {
+                    return Err(Error::Invalid("a user cannot add itself".into()));
+                }
                 return self.pursue(
                     host,
                     group,
@@ -132,6 +138,11 @@ impl Membership {
         role: Role,
         valid_for: Duration,
     ) -> Result<(InviteLink, ChangeId), Error> {
+        if !LINK_LIFE.contains(&valid_for) {
+            return Err(Error::Invalid(
+                "an invite link must be valid for between a second and 100 years".into(),
+            ));
+        }
         let (link, action) = InviteLink::create(group, role, None, host.rng());
         let valid_for_s = valid_for.as_secs();
         let asked = Asked::CreateInvite { invite: link.id(), role, valid_for_s };

@@ -3,8 +3,8 @@
 use rand::SeedableRng;
 use tessellate_device::membership::{DeviceStanding, DeviceState, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
-use tessellate_wire::device::ToDevice;
-use tessellate_wire::{DeviceId, Rng};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::{DeviceId, Rng, Topic};
 
 use crate::devices::make_code;
 use crate::invites::invite;
@@ -210,4 +210,49 @@ fn work_on_a_board_of_a_device_whose_code_was_used_is_refused_and_can_be_exporte
     assert!(device.export(group.first_board()).unwrap().unwrap().windows(9).any(|text| text == b"only copy"));
     world.act(late, |core| core.discard_refused(group.first_board()));
     assert_eq!(world.device(late).boards_with_refused_work().count(), 0);
+}
+
+/// The old device is erased as soon as it says that nothing would be lost. The code is used at once, or afterwards.
+#[test]
+fn a_device_that_has_no_unsaved_work_is_not_needed_by_the_one_that_it_links() {
+    for is_used_at_once in [true, false] {
+        let mut world = World::new(1);
+        let [old] = world.add_users();
+        let groups: Vec<_> = (0..300).map(|_| world.create_group(old).0).collect();
+        groups.iter().for_each(|group| world.close(old, *group));
+        world.run_until("the groups are made", |world| !world.device(old).has_unsaved_work());
+        let code =
+            world.act(old, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+        let early = is_used_at_once.then(|| world.add_device(Enrolment::Link(code.clone())));
+        world.run_until("it owes nothing", |world| !world.device(old).has_unsaved_work());
+        assert!(world.device(old).membership().is_account_synced());
+        world.destroy(old);
+        let new = early.unwrap_or_else(|| world.add_device(Enrolment::Link(code)));
+        world
+            .run_until("it has every group", |world| groups.iter().all(|group| world.is_member(new, *group)));
+    }
+}
+
+#[test]
+fn a_code_that_is_used_before_it_has_a_seat_passes_the_debt_to_its_device() {
+    let mut world = World::new(1);
+    let [old] = world.add_users();
+    let group = world.group_of(old, &[]);
+    world.tamper(|packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(
+            Request::Submit { topic: Topic::Intents(_), .. } | Request::Epoch { .. },
+        )) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let code = world.act(old, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+    let new = world.add_device(Enrolment::Link(code));
+    world.run_until("the code is used", |world| standing(world, new) == DeviceStanding::Active);
+    world.run_for(seconds(5));
+    world.kill(new);
+    assert!(world.device(old).has_unsaved_work() && !world.device(old).membership().is_account_synced());
+    world.stop_tampering();
+    world.run_until("it owes nothing", |world| !world.device(old).has_unsaved_work());
+    world.destroy(old);
+    world.start(new);
+    world.run_until("it joins", |world| world.is_member(new, group));
 }

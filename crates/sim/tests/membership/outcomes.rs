@@ -248,3 +248,53 @@ fn a_link_that_was_signed_beside_an_earlier_removal_gives_way_only_to_another_ad
         assert_eq!(world.await_outcome(dan, joining).is_ok(), is_own);
     }
 }
+
+#[test]
+fn a_link_that_would_not_give_its_role_is_refused() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let [viewing, editing] = [Role::Viewer, Role::Editor].map(|role| invite(&mut world, ann, group, role));
+    for (link, is_met) in [(&viewing, true), (&editing, false), (&viewing, true)] {
+        let join = accept(&mut world, bob, link);
+        assert_eq!(world.await_outcome(bob, join).is_ok(), is_met);
+        assert_eq!(role_of(&mut world, bob, group, bob), Some(Role::Viewer));
+    }
+}
+
+#[test]
+fn a_failure_stays_listed_until_it_is_dismissed() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let refusal = world.change(ann, group, world.removing(bob));
+    world.await_outcome(ann, refusal).unwrap_err();
+    let partial = world.change(ann, group, world.adding(&[ann, cat]));
+    assert_eq!(world.await_outcome(ann, partial).unwrap().left_out.len(), 1);
+    for count in 0..70 {
+        world.commit(ann, group, Change::SetTitle { title: count.to_string() });
+    }
+    world.restart(ann);
+    let listed = |world: &World| Vec::from_iter(world.device(ann).membership().changes().map(|info| info.id));
+    assert_eq!((&listed(&world)[..2], listed(&world).len()), (&[refusal, partial][..], 66));
+    world.act(ann, |core| core.with_membership(|groups, host| groups.dismiss_change(host, refusal)));
+    assert_eq!(listed(&world)[0], partial);
+}
+
+#[test]
+fn a_senseless_call_is_turned_down_and_starts_nothing() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let is_invalid = |error| matches!(error, Some(membership::Error::Invalid(_)));
+    for users in [&[][..], &[ann], &[ann, ann]] {
+        assert!(is_invalid(world.try_change(ann, group, world.adding(users)).err()));
+    }
+    for valid_for in [seconds(0), tessellate_sim::ms(999), seconds(1 << 40), std::time::Duration::MAX] {
+        let create = |groups: &mut membership::Membership, host: &mut _| {
+            groups.create_invite(host, group, Role::Editor, valid_for)
+        };
+        assert!(is_invalid(world.act(ann, |core| core.with_membership(create)).err()));
+    }
+    assert_eq!(world.device(ann).membership().changes().count(), 1, "only the creation is listed");
+}

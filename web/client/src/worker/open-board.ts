@@ -379,6 +379,7 @@ export class OpenBoard {
       synced: synced || this.isSyncingAgain,
       caughtUp: caughtUp || this.isSyncingAgain,
       writable: standing === 'writer',
+      outsider: standing === 'outsider',
       saveState,
       through,
     });

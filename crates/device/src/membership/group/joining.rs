@@ -168,12 +168,17 @@ impl Group {
 
     /// Whether the device has been invited back, and has yet to join or to do what it can by itself for that.
     pub fn is_returning(&self) -> bool {
+        self.info().status == Status::Removed && self.is_getting_in()
+    }
+
+    /// The same for any group to which it has been invited.
+    pub(super) fn is_getting_in(&self) -> bool {
         let is_busy = |seeking: &Seeking| {
             seeking.denied_at_attempt == 0
                 || seeking.knock.as_ref().is_some_and(|knock| knock.is_admitted.is_none())
                 || self.guests.is_any_hopeful()
         };
-        self.info().status == Status::Removed
+        matches!(self.info().status, Status::Joining | Status::Removed)
             && self.summary.invited_unix_s.is_some()
             && self.seeking.as_deref().is_none_or(is_busy)
     }

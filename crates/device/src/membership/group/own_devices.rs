@@ -14,7 +14,11 @@ pub(super) fn user_chores(account: &Account, roster: &Roster, unix_s: u64) -> Ve
     // This device could not commit its own removal, and would only get in the way of the one that revoked it.
     let is_owed = |known: &Revocation| !roster.upholds(known) && !known.disowns(&identity.credential);
     for revocation in directory.revocations().into_iter().filter(is_owed) {
-        if revocation.is_handover() && roster.seat(revocation.device).is_some() && account.is_trusted() {
+        // A code can be used before its maker has seated it everywhere, and then gets no more seats.
+        let is_of_own_code =
+            revocation.is_of_code() && revocation.signer.certifier().certifier() == identity.credential;
+        let has_heir = revocation.is_handover() && roster.seat(revocation.device).is_some() || is_of_own_code;
+        if has_heir && account.is_trusted() {
             let is_heir =
                 |package: &KeyPackage| package.credential == revocation.signer && is_unseated(package);
             chores.extend(directory.last_resort_packages().into_iter().find(is_heir).map(Action::AddDevice));

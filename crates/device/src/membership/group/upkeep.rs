@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tessellate_group::{Action, Member};
+use tessellate_group::{Action, Member, PackageKind};
 use tessellate_wire::Time;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 
@@ -31,6 +31,26 @@ impl Group {
     /// The roster or the user's devices have changed.
     pub fn review(&mut self) {
         self.upkeep.needs_review = true;
+    }
+
+    /// Whether it has begun anything but the renewal of its own keys.
+    pub fn has_chores_for_others(&self) -> bool {
+        self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(action) if !action.is_rejoin()))
+    }
+
+    /// Whether it is seating a link code, or a device that has used one.
+    pub fn is_seating_linked(&self) -> bool {
+        self.wishes.values().any(|wish| {
+            matches!(&wish.goal, Goal::Act(Action::AddDevice(package)) if package.kind != PackageKind::Recovery)
+        })
+    }
+
+    /// Whether the device has yet to look for chores here, or is about to get in.
+    pub fn may_find_chores(&self) -> bool {
+        match self.info().status {
+            Status::Member => self.upkeep.needs_review,
+            _ => self.is_getting_in(),
+        }
     }
 
     /// A key dated in the future is of unknown age: a founder works offline, and its clock may be wrong.

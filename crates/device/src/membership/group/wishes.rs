@@ -21,6 +21,7 @@ use crate::rows::Table;
 
 /// A key update is spoilt whenever the device's leaf changes before it is committed.
 const MAX_REMAKES: u8 = 8;
+const ROLE_STAYS: &str = "already a member, in a lower role than the link's; only an admin can raise it";
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::membership) enum Goal {
@@ -147,8 +148,18 @@ impl Group {
                 _ => context.invite_own_user(group, change),
             }
             self.seat_secrets(context, change);
-            self.end_wish(context, id, Part::Committed { epoch });
+            let part = self.shortfall_of_join(context, id).map_or(Part::Committed { epoch }, Part::Refused);
+            self.end_wish(context, id, part);
         }
+    }
+
+    /// A link changes no member's role, or a user could undo its demotion with the link that it joined by.
+    fn shortfall_of_join(&mut self, context: &Context, id: u64) -> Option<Refused> {
+        let Goal::Join(link) = &self.wishes[&id].goal else { return None };
+        let (link, held) = (link.id(), self.info().role?);
+        let roster = self.member(context.host, context.account)?.roster();
+        let is_short = roster.invites().any(|(open, invite)| open == link && invite.role > held);
+        is_short.then(|| Refused(ROLE_STAYS.into()))
     }
 
     /// A join that follows a leave would be undone by it, and so waits.
@@ -236,6 +247,14 @@ impl Group {
                     wish.remakes += 1;
                     wish.unsign(context.host, group, id);
                     continue;
+                }
+                // The code has been used or cancelled. If it was used, its device is owed the seat.
+                (
+                    Some(Progress::Decided(Outcome::Refused(Reason::Revoked))),
+                    Goal::Act(Action::AddDevice(code)),
+                ) if code.kind == PackageKind::Code && context.account.directory.trusts(&code.credential) => {
+                    context.lookups.want(own_user, group);
+                    Part::Done
                 }
                 (Some(Progress::Decided(_)), Goal::SeatRecoveryKey(_) | Goal::Act(Action::AddDevice(_))) => {
                     Part::Done
