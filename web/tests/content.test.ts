@@ -17,7 +17,11 @@ import { World, becomes, eventually, openTab } from './support/world.js';
 
 const SNAPSHOT_AFTER = 16;
 
-const world = await World.start({ snapshot_after_records: SNAPSHOT_AFTER, trim_grace_s: 0 });
+const world = await World.start({
+  snapshot_after_records: SNAPSHOT_AFTER,
+  trim_grace_s: 0,
+  keep_trimmed_s: 0,
+});
 const [root, natives] = [await buildHarness(world), new Natives(world.cluster.federationPath)];
 afterEach(() => Promise.all(world.browser.contexts().map((context) => context.close())));
 after(() => {

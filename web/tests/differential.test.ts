@@ -18,7 +18,11 @@ const AT_ONCE = Number(process.env.AT_ONCE ?? 4);
 /** A cast keeps every board that it has been in, so it is replaced after this many. */
 const HISTORIES_FOR_A_CAST = 20;
 
-const world = await World.start({ snapshot_after_records: SNAPSHOT_AFTER, trim_grace_s: 0 });
+const world = await World.start({
+  snapshot_after_records: SNAPSHOT_AFTER,
+  trim_grace_s: 0,
+  keep_trimmed_s: 0,
+});
 const natives = new Natives(world.cluster.federationPath);
 const site = join(world.folder, 'page');
 await build({

@@ -39,6 +39,7 @@ fn describe_node(page: &mut Page, report: &Report) {
             "Boards whose writers have been asked for a snapshot in vain.",
             core.snapshots_overdue as u64,
         ),
+        ("retained_bytes", "What trims have dropped and is still kept, outside quotas.", core.retained_bytes),
         ("stored_bytes", "Size of the store's table.", report.stored_bytes),
         ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
         ("records_taken_total", "Records taken from devices.", core.records_taken),

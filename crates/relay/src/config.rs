@@ -67,6 +67,10 @@ pub struct Limits {
     pub snapshot_after_records: u64,
     /// How long a confirmed snapshot stands before the records under it are dropped.
     pub trim_grace_s: u64,
+    /// How long they are kept after that, so that a wrong snapshot can be undone.
+    pub keep_trimmed_s: u64,
+    /// How much of that the node keeps outside groups' quotas.
+    pub keep_trimmed_bytes: u64,
     /// How long a group's checkpoint stands before the epochs under it are dropped.
     pub keep_epochs_s: u64,
     /// With this many of a group's intents in its own logs, a relay has all drop those that are spent.
@@ -115,6 +119,8 @@ impl Default for Limits {
             write_spacing_us: 4_000,
             snapshot_after_records: 5_000,
             trim_grace_s: 120,
+            keep_trimmed_s: 24 * 3600,
+            keep_trimmed_bytes: 50 << 30,
             keep_epochs_s: 90 * 24 * 3600,
             cut_after_intents: 16,
         }

@@ -57,6 +57,10 @@ pub enum Table {
     Carrying = b'h',
     /// A user, to revocations that were carried before `Seatings` was complete, and so may have missed groups.
     EarlyRounds = b'i',
+    /// A board, to what trims have dropped from it and is still kept, or one such blob, to its trim.
+    Retained = b'k',
+    /// A date and a board that has retained something since then.
+    Erasures = b'o',
     /// The log that a clean shutdown left ready to continue.
     Log = b'l',
     /// A peer, to how far its feed has been copied.
@@ -113,12 +117,14 @@ impl Table {
                 InAMove::Rebuilt
             }
             // It pulls the records and their notices, which lead to these.
-            Cuts | Trims | Usage | Samples | Carrying => InAMove::Rebuilt,
+            Cuts | Trims | Retained | Usage | Samples | Carrying => InAMove::Rebuilt,
             Forks | Intents | Snapshots | Released | Uploads => InAMove::Noted,
             // These are not in order of shard. Pledges are noted, and seatings follow from the epochs.
             Pledges | Seatings => InAMove::Apart,
             // Quotas count at each node separately.
             Allowances => InAMove::Stays,
+            // Its entries end by themselves.
+            Erasures => InAMove::Stays,
             // An heir has its own gaps and migrations, and repeats the rounds that came while it was being filled.
             TurnedAway | SeatingsDue | DirectoriesDue | WelcomesDue | EarlyRounds => InAMove::Stays,
             Memory | Proposals | Boots | Changes | Feed | Log | Marks | PledgeNumbers | Repairing

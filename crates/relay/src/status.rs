@@ -30,6 +30,9 @@ pub struct Status {
     pub records_copied: u64,
     pub records_repaired: u64,
     pub records_trimmed: u64,
+    /// What trims have dropped and is still kept, outside quotas.
+    #[serde(default)]
+    pub retained_bytes: u64,
     pub epochs_dropped: u64,
     pub deliveries: u64,
     pub backfill_bytes: u64,

@@ -121,6 +121,10 @@ pub fn head_of(heads: &[(LogId, Head)], log: LogId) -> Head {
     heads.iter().find(|(id, _)| *id == log).map_or(Head::START, |(_, head)| *head)
 }
 
+pub fn records_under(heads: &[(LogId, Head)]) -> u64 {
+    heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add)
+}
+
 /// Whether a snapshot of `covers` stands for the records before `base`, in a log that begins there.
 pub fn covers_base(covers: &[(LogId, Head)], log: LogId, base: Head) -> bool {
     let is_parent = |name: LogId| name == log || (log.is_graft() && name.is_family_of(log));

@@ -370,6 +370,7 @@ impl<S: Store> Owner<S> {
         self.feed
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
+        self.shared.tend_erasures();
         self.tend_cuts();
         self.erasing.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);
@@ -431,6 +432,7 @@ impl<S: Store> Owner<S> {
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),
             epochs_dropped: self.shared.epochs.epochs_dropped(),
+            retained_bytes: self.shared.erasures.bytes,
             topics_to_repair: self.pulls.total_backlog(),
             peers: peers.collect(),
             ..self.shared.cx.counters.clone()

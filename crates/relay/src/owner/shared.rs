@@ -15,6 +15,7 @@ use super::durable::WhenSynced;
 use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
 use super::serving::audiences::Audiences;
+use super::space::erasures::Erasures;
 use super::space::snapshot_list::Rewrites;
 use super::topics::TopicState;
 use crate::Boot;
@@ -32,6 +33,7 @@ pub struct Shared<S> {
     pub(super) last_topic: usize,
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
+    pub(super) erasures: Erasures,
 }
 
 impl<S: Store> Shared<S> {
@@ -45,7 +47,19 @@ impl<S: Store> Shared<S> {
         };
         let epochs = Epochs::new(host, boot);
         let (topics, last_topic, heavy_reads, rewrites) = Default::default();
-        Shared { cx, store, audiences, when_synced, epochs, topics, last_topic, heavy_reads, rewrites }
+        let erasures = Erasures::open(&store);
+        Shared {
+            cx,
+            store,
+            audiences,
+            when_synced,
+            epochs,
+            topics,
+            last_topic,
+            heavy_reads,
+            rewrites,
+            erasures,
+        }
     }
 
     /// For questions. Anything that can make the acceptor learn an epoch goes through `Owner::run_epochs`.

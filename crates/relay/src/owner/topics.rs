@@ -11,6 +11,7 @@ use super::groups::GroupState;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
+use super::space::history::History;
 use super::space::snapshot_questions::SnapshotWatch;
 use super::space::usage::Usage;
 use crate::scheduler::LOOKUP_BYTES;
@@ -38,6 +39,7 @@ pub struct TopicState {
     pub confirmed_snapshots: Option<Vec<Hash>>,
     /// The heads that the standing snapshots or the cuts name, until those change.
     pub covered: Option<Heads>,
+    pub history: Option<Box<History>>,
     /// How far each log of intents has been searched for those that a cut would hide.
     pub searched: Vec<(LogId, u64)>,
     /// The feed's era when the topic was last listed in it.

@@ -83,6 +83,7 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::new(seed) };
     setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
+    setup.limits.keep_trimmed_s = plan.keep_trimmed_s;
     setup.limits.read_bytes_per_turn = pick(rng, &[500, 512 << 10]);
     setup.limits.cut_after_intents = pick(rng, &[1, 3, 16]);
     setup.limits.keep_epochs_s = plan.keep_epochs_s.unwrap_or(setup.limits.keep_epochs_s);

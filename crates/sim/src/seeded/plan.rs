@@ -25,6 +25,7 @@ pub struct Plan {
     pub absence_from: Option<usize>,
     /// `None` if relays keep epochs for as long as they do by default.
     pub keep_epochs_s: Option<u64>,
+    pub keep_trimmed_s: u64,
 }
 
 #[derive(Debug)]
@@ -62,6 +63,7 @@ impl Plan {
             owners: [(); RELAYS].map(|()| if is_large { pick(rng, &[1, 1, 2, 3]) } else { 1 }),
             gateways: [(); RELAYS].map(|()| usize::from(is_large && rng.random_ratio(1, 4))),
             snapshot_after_records: pick(rng, &[6, 15, 5_000, 5_000]),
+            keep_trimmed_s: pick(rng, &[0, 0, 3, 24 * 3600]),
         }
     }
 }

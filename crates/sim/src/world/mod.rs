@@ -129,7 +129,8 @@ impl Setup {
             seed,
             owners: [1; RELAYS],
             gateways: [0; RELAYS],
-            limits: Limits::default(),
+            // Few scripts last a day.
+            limits: Limits { keep_trimmed_s: 0, ..Limits::default() },
             is_tracing,
             founds_in_two_epochs: false,
         }

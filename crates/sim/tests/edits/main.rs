@@ -52,6 +52,7 @@ mod starved_nodes;
 mod stories;
 mod swapped_blobs;
 mod synced;
+mod trimmed;
 mod written_twice;
 
 use std::cell::Cell;

@@ -191,7 +191,7 @@ async fn an_edit_overtakes_an_upload_on_the_same_connection() {
 async fn a_newcomer_reads_a_long_history_with_every_author_gone() {
     let relays = Relays::start_with(1, |node| {
         node.limits.snapshot_after_records = 100;
-        node.limits.trim_grace_s = 1;
+        (node.limits.trim_grace_s, node.limits.keep_trimmed_s) = (1, 0);
     });
     let options = [0, 1].map(|relay| {
         let mut options = relays.options(relay);

@@ -15,7 +15,10 @@ use tessellate_wire::record::{Header, Kind};
 use crate::harness::{Downlink, Puppet, Relays, contents, eventually, new_user, set, soon, team};
 
 fn eager_relays() -> Relays {
-    Relays::start_with(1, |node| (node.limits.snapshot_after_records, node.limits.trim_grace_s) = (50, 0))
+    Relays::start_with(1, |node| {
+        (node.limits.snapshot_after_records, node.limits.trim_grace_s, node.limits.keep_trimmed_s) =
+            (50, 0, 0)
+    })
 }
 
 fn writer(relays: &Relays, relay: usize) -> Options {

@@ -120,7 +120,7 @@ fn pull_next(
         let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
         (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
     });
-    let snapshots = shared.snapshot_notices(&topic);
+    let snapshots = shared.notices_for_peer(&topic, &cursor);
     pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
     *spent += page.bytes + snapshots.0.len() + LOOKUP_BYTES;
     let revoked = shared.removal_mark(&topic);

@@ -98,8 +98,14 @@ impl Backfill {
         max_bytes: u32,
     ) -> Result<(), Refusal> {
         shared.shorten(&topic, &mut cursor);
-        if matches!(topic, Topic::Blob(..)) && shared.topic(&topic).is_gone() {
-            return Err(Refusal::Gone);
+        match topic {
+            Topic::Board(board) => shared.skip_hidden(caller.user, board, &mut cursor),
+            Topic::Blob(board, blob)
+                if shared.topic(&topic).is_gone() || shared.is_hidden(caller.user, board, blob) =>
+            {
+                return Err(Refusal::Gone);
+            }
+            _ => {}
         }
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
         let behind: u64 = shared.topic(&topic).logs.iter().map(unread).fold(0, u64::saturating_add);

@@ -194,14 +194,10 @@ impl<S: Store> Owner<S> {
                 if is_live { Seat::Live } else { Seat::Hint { is_told: false } },
             );
             let snapshots = self.shared.snapshot_notices(&topic);
+            let trimmed = self.shared.trimmed_for(caller.user, topic);
             let state = self.shared.topic(&topic);
-            let heads = ToDevice::Heads {
-                topic,
-                epoch: state.epoch(),
-                heads: state.heads(),
-                trimmed: state.trimmed(),
-                snapshots,
-            };
+            let heads =
+                ToDevice::Heads { topic, epoch: state.epoch(), heads: state.heads(), trimmed, snapshots };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
         if let Topic::Board(board) = topic {

@@ -104,14 +104,10 @@ impl<S: Store> Owner<S> {
             && !self.shared.is_released(&topic);
         // Devices ask about intents only to hear of the epoch.
         if (is_whole || matches!(topic, Topic::Intents(_))) && self.shared.cx.owns(topic.shard()) {
-            let (epoch, heads, is_trimmed) = self.shared.peek(&topic, |state, store| {
-                let is_trimmed = state.logs.iter().any(|span| span.base.position > 0);
-                (state.epoch(), tips(state, store, &topic), is_trimmed)
-            });
+            let (epoch, heads) =
+                self.shared.peek(&topic, |state, store| (state.epoch(), tips(state, store, &topic)));
             let snapshots = match topic {
-                Topic::Board(group) if is_trimmed && asker.pace != Pace::Lazy => {
-                    self.shared.confirmed_snapshots(group)
-                }
+                Topic::Board(group) if asker.pace != Pace::Lazy => self.shared.confirmed_snapshots(group),
                 _ => Vec::new(),
             };
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };

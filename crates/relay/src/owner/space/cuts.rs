@@ -142,7 +142,7 @@ impl<S: Store> Owner<S> {
                     .iter()
                     .map(|span| span.head.position - span.base.position)
                     .sum();
-                self.shared.shrink_usage(topic, |bytes| bytes - bytes / all.max(held) * dropped);
+                self.shared.write_off(topic, |bytes| bytes / all.max(held) * dropped);
                 self.shared.trim(topic, span.log, base);
             }
             is_held |= is_story;

@@ -38,6 +38,10 @@ impl<S: Store> Owner<S> {
             return Ok(());
         };
         let group = board.group;
+        self.shared.end_waiting(board);
+        if !self.shared.is_over_quota(board.group) {
+            return Ok(());
+        }
         let quota = self.shared.cx.limits.group_stored_bytes;
         let promised = self.shared.group(group).room_promised.get(&device).copied().unwrap_or_default();
         let (extra, to_come) = match topic {

@@ -9,7 +9,7 @@ use tessellate_wire::budget::Budget;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::{Head, Heads, LogId};
-use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::record::{Header, SnapshotNotice};
 use tessellate_wire::{BlobId, DeviceId, Hash, RelayId, RelaySet, Time};
 
 use crate::owner::timers::REWRITE_BURST;
@@ -150,7 +150,17 @@ impl Snapshot {
             && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
-    fn head_of(&self, log: LogId) -> Head {
+    /// In which it was proposed. Nothing that it covers is later.
+    pub fn epoch(&self) -> u64 {
+        self.records
+            .iter()
+            .filter_map(|record| Header::of(record))
+            .map(|header| header.epoch)
+            .min()
+            .unwrap_or(0)
+    }
+
+    pub fn head_of(&self, log: LogId) -> Head {
         let covers = self.sorted_covers.get_or_init(|| {
             let mut covers = self.notice.covers.clone();
             covers.sort_by_key(|(log, _)| *log);

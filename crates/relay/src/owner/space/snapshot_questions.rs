@@ -262,6 +262,8 @@ fn record_weight(shared: &mut Shared<impl Store>, board: BoardId) -> u64 {
     let topic = Topic::Board(board);
     let logs = shared.topic(&topic).logs.iter();
     let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
+    let retained = if stored < FEWEST_RECORDS { 0 } else { shared.history(board).retained_records };
+    let stored = stored.saturating_sub(retained);
     if stored < FEWEST_RECORDS {
         return 1;
     }

@@ -3,7 +3,7 @@
 use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
-use tessellate_wire::log::{Records, Run, head_of};
+use tessellate_wire::log::{Head, Heads, LogId, Records, Run, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
@@ -15,7 +15,8 @@ use crate::owner::replication::absorb::branches_of;
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
-const MAX_NOTICES_FROM_PEER: usize = 32;
+/// Room for the standing snapshots, and for the one that each retained trim starts from.
+const MAX_NOTICES_FROM_PEER: usize = 160;
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
@@ -36,6 +37,20 @@ impl<S: Store> Shared<S> {
             }));
         }
         offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
+    }
+
+    /// For a peer that has yet to pull retained records, also the snapshots from which those read on.
+    pub(in crate::owner) fn notices_for_peer(&self, topic: &Topic, cursor: &Heads) -> Records {
+        let standing = self.snapshot_notices(topic);
+        let Topic::Board(board) = topic else { return standing };
+        let trims = if standing.0.is_empty() { Vec::new() } else { self.retention_of(*board).trims };
+        let is_unread = |(log, base): &(LogId, Head)| head_of(cursor, *log).position < base.position;
+        let earlier =
+            trims.iter().filter(|trim| trim.bases.iter().any(is_unread)).flat_map(|trim| &trim.earlier);
+        standing
+            .iter()
+            .chain(earlier.flat_map(|snapshot| &snapshot.records).map(|record| &record[..]))
+            .collect()
     }
 
     pub(in crate::owner) fn confirmed_snapshots(&mut self, board: BoardId) -> Vec<Hash> {
@@ -78,9 +93,9 @@ impl<S: Store> Shared<S> {
         for blob in snapshots.make_room() {
             self.release_blob(board, blob);
         }
-        self.topics
-            .entry(Topic::Board(board))
-            .and_modify(|state| (state.confirmed_snapshots, state.covered) = (None, None));
+        self.topics.entry(Topic::Board(board)).and_modify(|state| {
+            (state.confirmed_snapshots, state.covered, state.history) = (None, None, None)
+        });
         Table::Snapshots.put(&mut self.store, &board.to_bytes(), &snapshots);
     }
 }
@@ -109,7 +124,7 @@ impl<S: Store> Owner<S> {
         let (author, blob) = (record.header.author, notice.blob);
         if record.header.kind != Kind::Snapshot
             || self.shared.heavy_reads.are_spent_on(board.group.0)
-            || self.shared.is_released(&Topic::Blob(board, blob))
+            || self.shared.is_dropped(board, blob)
             || self.shared.access(board.group, author) < Access::Write
         {
             return;
@@ -213,9 +228,7 @@ impl<S: Store> Owner<S> {
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
         let blob = notice.blob;
-        if self.shared.heavy_reads.are_spent_on(board.group.0)
-            || self.shared.is_released(&Topic::Blob(board, blob))
-        {
+        if self.shared.heavy_reads.are_spent_on(board.group.0) || self.shared.is_dropped(board, blob) {
             return;
         }
         let statement = Endorsement { board, snapshot: notice.digest() };

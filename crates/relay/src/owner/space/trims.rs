@@ -1,14 +1,15 @@
 //! Dropping the records under a confirmed snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RELEASES;
-use tessellate_wire::log::{Head, LogId, covers_base, head_of};
+use tessellate_wire::log::{Head, LogId, covers_base, records_under};
 use tessellate_wire::{BlobId, BoardId, Time, Topic};
 
-use super::snapshot_list::Snapshot;
+use super::retention::Dropped;
+use super::snapshot_list::{Snapshot, Snapshots};
 use super::snapshot_questions::SnapshotQuestions;
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
@@ -45,21 +46,37 @@ impl Trims {
             let is_due = |(learned, ..): &mut (Time, BoardId, BlobId)| {
                 shared.cx.now() - *learned >= grace && follower.has_caught_up_since(*learned)
             };
-            let Some((_, board, blob)) = self.0.pop_front_if(is_due) else { break };
+            let Some((learned, board, blob)) = self.0.pop_front_if(is_due) else { break };
             // A keeper catches up with nobody for what it keeps. The row stays in case the shard comes back.
             if !shared.cx.owns(board.shard()) {
                 continue;
             }
-            Table::Trims.delete(&mut shared.store, &Topic::Blob(board, blob).key());
-            apply_snapshot(shared, board, blob);
+            let snapshots = shared.snapshots_of(board);
+            let first = first_due(shared, board, &snapshots, blob);
+            if first != blob {
+                self.0.push_front((learned, board, blob));
+            }
+            Table::Trims.delete(&mut shared.store, &Topic::Blob(board, first).key());
+            apply_snapshot(shared, board, snapshots, first);
             questions.consider(shared, board);
+            if shared.heavy_reads.are_spent() {
+                break;
+            }
         }
     }
 }
 
-fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, blob: BlobId) {
+/// The oldest that this snapshot replaces and that waits too, or else this one. A node that is being filled hears of
+/// the newest first, and must still come by the same trims as its peers.
+fn first_due(shared: &Shared<impl Store>, board: BoardId, snapshots: &Snapshots, blob: BlobId) -> BlobId {
+    let due = snapshots.0.iter().find(|one| one.notice.blob == blob && one.is_confirmed);
+    let earlier = (snapshots.0.iter())
+        .filter(|one| due.is_some_and(|due| due.replaces(one)) && shared.awaits_trim(board, one.notice.blob));
+    earlier.min_by_key(|one| records_under(&one.notice.covers)).map_or(blob, |one| one.notice.blob)
+}
+
+fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots: Snapshots, blob: BlobId) {
     let topic = Topic::Board(board);
-    let mut snapshots = shared.snapshots_of(board);
     let Some(index) =
         snapshots.0.iter().position(|snapshot| snapshot.notice.blob == blob && snapshot.is_confirmed)
     else {
@@ -67,39 +84,34 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, blob: BlobId)
     };
     let mut applied = snapshots.0.remove(index);
     shared.set_more_to_free(board, false);
-    let logs = shared.topic(&topic).logs.clone();
-    // A device may have seen records that no relay kept. That log is left as it is.
-    let stored = |span: &LogSpan| {
-        let head = head_of(&applied.notice.covers, span.log);
-        (span.base.position < head.position && head.position <= span.head.position).then_some((*span, head))
-    };
-    let cuts: Vec<(LogSpan, Head)> = logs.iter().filter_map(stored).collect();
-    if cuts.iter().any(|(span, head)| hash_at(&shared.store, &topic, span, head.position) != Some(head.hash))
-    {
+    let (mut logs, retention) = (shared.topic(&topic).logs.clone(), shared.retention_of(board));
+    if !shared.follows_own_story(board, &logs, &applied) {
         return tracing::warn!(?board, "not trimming: the snapshot follows another story of the board");
     }
+    logs.iter_mut().for_each(|span| span.base = retention.base_of(span));
+    let cuts: Vec<(&LogSpan, Head)> = cuts_in(&logs, &applied).collect();
     let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();
-    let dropped: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
-    cuts.into_iter().for_each(|(span, head)| shared.trim(topic, span.log, head));
-    shared.cx.counters.records_trimmed += dropped;
-    shared.shrink_usage(topic, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
+    let count: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
+    shared.cx.counters.records_trimmed += count;
+    let records = shared.write_off(topic, |bytes| bytes / before.max(1) * count);
 
     // A notice begins with the blobs that no earlier one has named.
-    let last = applied.notice.releases.get(MAX_RELEASES - 1).map(|last| Topic::Blob(board, *last));
-    shared.set_more_to_free(board, last.is_some_and(|last| !shared.is_released(&last)));
+    let last = applied.notice.releases.get(MAX_RELEASES - 1);
+    shared.set_more_to_free(board, last.is_some_and(|last| !shared.is_dropped(board, *last)));
 
     let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
+    let (earlier, unconfirmed): (Vec<_>, Vec<_>) = replaced.into_iter().partition(|old| old.is_confirmed);
+    let is_spent =
+        |freed: &BlobId| *freed != blob && snapshots.0.iter().all(|kept| kept.notice.blob != *freed);
+    let named = earlier.iter().flat_map(|old| old.notice.releases.iter().chain([&old.notice.blob]));
+    let blobs: BTreeSet<BlobId> = named.chain(&applied.notice.releases).copied().filter(is_spent).collect();
     // A peer's word alone frees nothing.
-    let named = replaced.iter().flat_map(|old| {
-        let releases = old.notice.releases.iter().filter(|_| old.is_confirmed);
-        releases.chain(Some(&old.notice.blob).filter(|_| !old.signers.is_empty() || old.is_confirmed))
-    });
-    for freed in named.chain(&applied.notice.releases) {
-        let is_needed = *freed == blob || snapshots.0.iter().any(|kept| kept.notice.blob == *freed);
-        if !is_needed {
-            shared.release_blob(board, *freed);
-        }
+    let proposals = unconfirmed.iter().filter(|old| !old.signers.is_empty()).map(|old| old.notice.blob);
+    for proposal in proposals.filter(|proposal| is_spent(proposal) && !blobs.contains(proposal)) {
+        shared.release_blob(board, proposal);
     }
+    let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
+    shared.retain(board, retention, Dropped { epoch: applied.epoch(), cuts, records, earlier, blobs });
     shared.seek_endorsements(board, &mut applied);
     let covers = applied.notice.covers.clone();
     snapshots.0.push(applied);
@@ -107,9 +119,21 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, blob: BlobId)
     shared.save_snapshots(board, snapshots);
 }
 
+/// A device may have seen records that no relay kept. That log is left as it is.
+fn cuts_in<'a>(logs: &'a [LogSpan], snapshot: &Snapshot) -> impl Iterator<Item = (&'a LogSpan, Head)> {
+    let covered = logs.iter().map(|span| (span, snapshot.head_of(span.log)));
+    covered.filter(|(span, head)| span.base.position < head.position && head.position <= span.head.position)
+}
+
 impl<S: Store> Shared<S> {
     pub(super) fn awaits_trim(&self, board: BoardId, blob: BlobId) -> bool {
         Table::Trims.get::<(BoardId, BlobId)>(&self.store, &Topic::Blob(board, blob).key()).is_some()
+    }
+
+    pub(super) fn follows_own_story(&self, board: BoardId, logs: &[LogSpan], snapshot: &Snapshot) -> bool {
+        let topic = Topic::Board(board);
+        cuts_in(logs, snapshot)
+            .all(|(span, head)| hash_at(&self.store, &topic, span, head.position) == Some(head.hash))
     }
 
     /// Whether a log may begin at `base`.
@@ -130,6 +154,7 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
         self.store.trim(&topic, log, base);
         let logs = self.store.logs(&topic);
-        self.topic(&topic).logs = logs.into();
+        let state = self.topic(&topic);
+        (state.logs, state.history) = (logs.into(), None);
     }
 }

@@ -38,7 +38,7 @@ pub struct UncountedBlobs {
 }
 
 impl Usage {
-    fn plus(self, more: Usage) -> Usage {
+    pub(super) fn plus(self, more: Usage) -> Usage {
         Usage { stored: self.stored + more.stored, charged: self.charged + more.charged }
     }
 
@@ -81,11 +81,24 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    pub(super) fn shrink_usage(&mut self, topic: Topic, shrink: impl Fn(u64) -> u64) {
-        self.change_usage(topic, |usage| Usage {
-            stored: shrink(usage.stored),
-            charged: shrink(usage.charged),
+    /// Takes a part of the topic's bytes off its books and its group's, and returns that.
+    pub(super) fn write_off(&mut self, topic: Topic, part: impl Fn(u64) -> u64) -> Usage {
+        let uncounted = self.topics.get_mut(&topic).map(|state| std::mem::take(&mut state.uncounted));
+        let all = self.topic_usage(topic).plus(uncounted.unwrap_or_default());
+        let taken = Usage { stored: part(all.stored), charged: part(all.charged) };
+        self.change_usage(topic, |_| Usage {
+            stored: all.stored - taken.stored,
+            charged: all.charged - taken.charged,
         });
+        taken
+    }
+
+    /// Nothing counts or looks after the blob from here on.
+    pub(super) fn write_off_blob(&mut self, board: BoardId, blob: BlobId) -> Usage {
+        let topic = Topic::Blob(board, blob);
+        Table::Uploads.delete(&mut self.store, &topic.key());
+        Table::Usage.delete(&mut self.store, &passing_key(board, blob));
+        self.write_off(topic, |all| all)
     }
 
     pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
@@ -165,24 +178,31 @@ impl<S: Store> Shared<S> {
         let Some(group) = topic.group() else { return };
         let before = self.topic_usage(topic);
         let after = change(before);
-        let (earlier, quota) = (self.group_usage(group), self.cx.limits.group_stored_bytes);
-        let total = (earlier + after.charged).saturating_sub(before.charged);
         put_unless_zero(&mut self.store, &topic.key(), after);
+        self.change_group_usage(group, |total| (total + after.charged).saturating_sub(before.charged));
+        if let Some(board) = self.topics.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board))
+        {
+            board.snapshots.look_again();
+        }
+    }
+
+    pub(super) fn change_group_usage(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
+        let (earlier, quota) = (self.group_usage(group), self.cx.limits.group_stored_bytes);
+        let total = change(earlier);
+        if total == earlier {
+            return;
+        }
         put_unless_zero(&mut self.store, &group.0, total);
         if earlier <= quota && total > quota {
             Table::Usage.put(&mut self.store, &when_full_key(group), &(quota, total));
-        } else if total <= quota && (earlier > quota || (earlier > 0 && total == 0)) {
+        } else if total <= quota && (earlier > quota || total == 0) {
             Table::Usage.delete(&mut self.store, &when_full_key(group));
         }
         if let Some(state) = self.cached_group(group) {
             state.is_over_quota = None;
-            if after.charged < before.charged {
+            if total < earlier {
                 state.room_promised.clear();
             }
-        }
-        if let Some(board) = self.topics.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board))
-        {
-            board.snapshots.look_again();
         }
     }
 
@@ -199,12 +219,14 @@ impl<S: Store> Shared<S> {
     pub(super) fn erase(&mut self, topic: Topic) {
         self.store.remove(&topic);
         self.forget_samples(topic);
-        Table::Uploads.delete(&mut self.store, &topic.key());
-        if let Topic::Blob(board, blob) = topic {
-            Table::Usage.delete(&mut self.store, &passing_key(board, blob));
-        }
         self.topics.swap_remove(&topic);
-        self.shrink_usage(topic, |_| 0);
+        if let Topic::Blob(board, blob) = topic {
+            Table::Retained.delete(&mut self.store, &topic.key());
+            self.write_off_blob(board, blob);
+        } else {
+            topic.board().into_iter().for_each(|board| self.forget_retention(board));
+            self.write_off(topic, |all| all);
+        }
     }
 }
 

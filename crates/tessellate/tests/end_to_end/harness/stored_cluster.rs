@@ -10,5 +10,6 @@ const SEED: [u8; 32] = *b"keys of the stored test clusters";
 pub fn lay_out_stored_cluster(dir: &Path) -> Cluster {
     let mut layout = Layout { seed: SEED, ..Layout::local(1).unwrap() };
     (layout.limits.snapshot_after_records, layout.limits.trim_grace_s) = (20, 0);
+    layout.limits.keep_trimmed_s = 0;
     layout.create(dir).unwrap()
 }

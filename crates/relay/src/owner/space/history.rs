@@ -1,0 +1,125 @@
+//! How far back each member may read a board. A user gets nothing that a snapshot from before its joining covers.
+//!
+//! A board that keeps its history on purpose has that in its snapshots, so it needs no exception.
+
+use tessellate_group::{Roster, SeatKind};
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, Heads, head_of};
+use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, UserId};
+
+use super::snapshot_list::Snapshot;
+use crate::owner::shared::Shared;
+
+/// What the rows say of a cached board, until they or its members change.
+#[derive(Default)]
+pub struct History {
+    epoch: Option<u64>,
+    /// Of the trims that are kept, and of the confirmed snapshots that have yet to be trimmed by.
+    curtains: Vec<Curtain>,
+    /// Of each user that is behind any of them.
+    joined: Map<UserId, u64>,
+    /// How many records are trimmed and still kept.
+    pub retained_records: u64,
+}
+
+/// What is hidden from those who have joined since an epoch.
+struct Curtain {
+    epoch: u64,
+    covers: Heads,
+    /// A trim's are in rows of their own.
+    blobs: Set<BlobId>,
+}
+
+impl History {
+    fn curtains_of(&self, user: UserId) -> impl Iterator<Item = &Curtain> {
+        let joined = self.joined.get(&user).copied().unwrap_or(0);
+        self.curtains.iter().filter(move |curtain| curtain.epoch < joined)
+    }
+}
+
+impl<S: Store> Shared<S> {
+    /// Where the board's logs begin for this user.
+    pub(in crate::owner) fn trimmed_for(&mut self, user: UserId, topic: Topic) -> Heads {
+        let (state, Topic::Board(board)) = (self.topic(&topic), topic) else {
+            return self.topic(&topic).trimmed();
+        };
+        // A snapshot may then follow another story than the one of that name here. The liar could tell all anyway.
+        if state.has_branches() {
+            return state.trimmed();
+        }
+        let logs = state.logs.clone();
+        let history = self.history(board);
+        let start = |span: &LogSpan| {
+            let hidden = history.curtains_of(user).map(|curtain| head_of(&curtain.covers, span.log));
+            let hidden = hidden.map(|head| if head.position < span.head.position { head } else { span.head });
+            hidden.chain([span.base]).max_by_key(|head| head.position).unwrap_or(Head::START)
+        };
+        logs.iter().map(|span| (span.log, start(span))).filter(|(_, head)| head.position > 0).collect()
+    }
+
+    /// Moves a reader's cursor past what the reader may not have.
+    pub(in crate::owner) fn skip_hidden(&mut self, user: UserId, board: BoardId, cursor: &mut Heads) {
+        if self.history(board).curtains_of(user).next().is_none() {
+            return;
+        }
+        for (log, start) in self.trimmed_for(user, Topic::Board(board)) {
+            if head_of(cursor, log).position < start.position {
+                cursor.retain(|(named, _)| *named != log);
+                cursor.push((log, start));
+            }
+        }
+    }
+
+    pub(in crate::owner) fn is_hidden(&mut self, user: UserId, board: BoardId, blob: BlobId) -> bool {
+        if self.topic(&Topic::Board(board)).has_branches() {
+            return false;
+        }
+        let history = self.history(board);
+        let Some(joined) = history.joined.get(&user).copied() else { return false };
+        let is_named = history.curtains_of(user).any(|curtain| curtain.blobs.contains(&blob));
+        is_named || self.dropped_in(board, blob).is_some_and(|epoch| epoch < joined)
+    }
+
+    pub(super) fn history(&mut self, board: BoardId) -> &History {
+        let (topic, epoch) = (Topic::Board(board), self.group(board.group).epoch());
+        let known = self.topic(&topic).history.take().filter(|history| history.epoch == epoch);
+        let history = known.unwrap_or_else(|| Box::new(self.read_history(board, epoch)));
+        self.topic(&topic).history.insert(history)
+    }
+
+    fn read_history(&mut self, board: BoardId, epoch: Option<u64>) -> History {
+        let (retention, snapshots) = (self.retention_of(board), self.snapshots_of(board));
+        let logs = self.topic(&Topic::Board(board)).logs.clone();
+        let retained_records =
+            logs.iter().map(|span| retention.base_of(span).position - span.base.position).sum();
+        let mut curtains: Vec<Curtain> = (retention.trims.into_iter())
+            .map(|trim| Curtain { epoch: trim.epoch, covers: trim.bases, blobs: Set::default() })
+            .collect();
+        let is_fresh = |one: &&Snapshot| {
+            one.is_confirmed
+                && self.awaits_trim(board, one.notice.blob)
+                && self.follows_own_story(board, &logs, one)
+        };
+        for fresh in snapshots.0.iter().filter(is_fresh) {
+            let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
+            let is_spent = |blob: &BlobId| snapshots.standing().all(|one| one.notice.blob != *blob);
+            let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
+            curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.notice.covers.clone(), blobs });
+        }
+        let oldest =
+            curtains.iter().map(|curtain| curtain.epoch).min().filter(|oldest| Some(*oldest) < epoch);
+        let roster = oldest.and_then(|_| self.with_epochs(|epochs, host| epochs.roster(host, board.group)));
+        let mut joined = roster.as_ref().map(first_seatings).unwrap_or_default();
+        joined.retain(|_, joined| Some(*joined) > oldest);
+        History { epoch, curtains, joined, retained_records }
+    }
+}
+
+/// The epoch of each user's oldest seat.
+fn first_seatings(roster: &Roster) -> Map<UserId, u64> {
+    let mut joined: Map<UserId, u64> = Map::default();
+    for (_, seat) in roster.seats().filter(|(_, seat)| seat.kind != SeatKind::Invite) {
+        joined.entry(seat.user).and_modify(|first| *first = seat.joined.min(*first)).or_insert(seat.joined);
+    }
+    joined
+}

@@ -1,0 +1,252 @@
+//! What trims have dropped from a board and this node still keeps, so that a wrong snapshot can be undone.
+//!
+//! It all stays where it was: records in their logs, and blobs in their topics. So repair and moves copy it like
+//! anything else, and a node that has pulled it finds these rows again by trimming for itself.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, Heads, LogId, head_of};
+use tessellate_wire::{BlobId, BoardId, Topic};
+
+use super::snapshot_list::Snapshot;
+use super::usage::Usage;
+use crate::owner::rows::{Table, parse};
+use crate::owner::shared::Shared;
+
+/// Trims this close together, as a part of the time for which they are kept, are erased together. Only the snapshot
+/// before the first is kept, since the records lead from there to the others.
+const PERIODS: u64 = 12;
+/// Trims of different epochs are kept apart, so that each member can go back to where it joined. Past this many
+/// they are not, and the newer members lose that.
+const MAX_APART: usize = 24;
+const BLOBS_PER_STEP: usize = 256;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Retention {
+    /// Oldest first.
+    pub trims: Vec<Trim>,
+    next_number: u64,
+    /// Where the search for the blobs of erased trims goes on.
+    sweep_from: Option<BlobId>,
+    /// Its place among the [erasures](super::erasures).
+    queued_s: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Trim {
+    number: u64,
+    /// Whoever has joined since this epoch may read none of it.
+    pub epoch: u64,
+    began_s: u64,
+    ended_s: u64,
+    /// Where the logs will begin once it is erased.
+    pub bases: Heads,
+    /// The snapshots that it has replaced, from which its records read on.
+    pub earlier: Vec<Snapshot>,
+    /// Its bytes that count against the node's budget.
+    spared: u64,
+    /// Those that still count against the quota, since the budget was spent.
+    waiting: u64,
+}
+
+/// What one snapshot has made redundant.
+pub struct Dropped {
+    pub epoch: u64,
+    pub cuts: Heads,
+    pub records: Usage,
+    pub earlier: Vec<Snapshot>,
+    pub blobs: BTreeSet<BlobId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RetainedBlob {
+    blob: BlobId,
+    trim: u64,
+    epoch: u64,
+}
+
+impl Retention {
+    /// Where a log begins for all but those who undo a snapshot.
+    pub fn base_of(&self, span: &LogSpan) -> Head {
+        let trimmed = self.trims.last().map_or(Head::START, |trim| head_of(&trim.bases, span.log));
+        if trimmed.position > span.base.position { trimmed } else { span.base }
+    }
+
+    /// The time from which its next erasure is counted.
+    fn since_s(&self) -> Option<u64> {
+        self.sweep_from.map(|_| 0).or(self.trims.first().map(|trim| trim.ended_s))
+    }
+
+    /// Returns whether it is a new one.
+    fn open_trim(&mut self, epoch: u64, now_s: u64, keep_s: u64) -> bool {
+        let is_crowded = self.trims.len() >= MAX_APART;
+        let is_open =
+            |last: &Trim| now_s < last.began_s + keep_s / PERIODS && (last.epoch == epoch || is_crowded);
+        let is_new = !self.trims.last().is_some_and(is_open);
+        if is_new {
+            let bases = self.trims.last().map(|last| last.bases.clone()).unwrap_or_default();
+            let (number, earlier, spared, waiting) = (self.next_number, Vec::new(), 0, 0);
+            self.trims.push(Trim {
+                number,
+                epoch,
+                began_s: now_s,
+                ended_s: now_s,
+                bases,
+                earlier,
+                spared,
+                waiting,
+            });
+            self.next_number += 1;
+        }
+        is_new
+    }
+}
+
+impl Trim {
+    fn advance(&mut self, (log, head): (LogId, Head)) {
+        self.bases.retain(|(known, _)| *known != log);
+        self.bases.push((log, head));
+    }
+}
+
+impl<S: Store> Shared<S> {
+    pub(super) fn retention_of(&self, board: BoardId) -> Retention {
+        self.heavy_row(Table::Retained, board.group, &Topic::Board(board).key())
+    }
+
+    /// The epoch of the trim that has dropped the blob, while that is kept.
+    pub(super) fn dropped_in(&self, board: BoardId, blob: BlobId) -> Option<u64> {
+        Table::Retained.get::<RetainedBlob>(&self.store, &Topic::Blob(board, blob).key()).map(|row| row.epoch)
+    }
+
+    pub(super) fn is_dropped(&self, board: BoardId, blob: BlobId) -> bool {
+        self.is_released(&Topic::Blob(board, blob)) || self.dropped_in(board, blob).is_some()
+    }
+
+    pub(super) fn retain(&mut self, board: BoardId, mut retention: Retention, dropped: Dropped) {
+        let Dropped { epoch, cuts, records: mut usage, mut earlier, mut blobs } = dropped;
+        blobs.retain(|blob| !self.is_dropped(board, *blob));
+        let is_absent = |blob: &BlobId| self.store.logs(&Topic::Blob(board, *blob)).is_empty();
+        let absent: Vec<BlobId> = blobs.extract_if(.., is_absent).collect();
+        earlier.retain(|snapshot| blobs.contains(&snapshot.notice.blob));
+        absent.into_iter().for_each(|blob| self.release_blob(board, blob));
+        if cuts.is_empty() && blobs.is_empty() {
+            return;
+        }
+        let now_s = self.cx.calendar.clock().unix_s;
+        let is_new = retention.open_trim(epoch, now_s, self.cx.limits.keep_trimmed_s);
+        let trim = retention.trims.last_mut().expect("one has been opened");
+        (trim.epoch, trim.ended_s) = (trim.epoch.min(epoch), trim.ended_s.max(now_s));
+        cuts.into_iter().for_each(|cut| trim.advance(cut));
+        if is_new {
+            trim.earlier = earlier;
+        } else {
+            earlier.iter().for_each(|snapshot| self.release_blob(board, snapshot.notice.blob));
+        }
+        for blob in blobs {
+            let topic = Topic::Blob(board, blob);
+            if !self.is_dropped(board, blob) {
+                let row = RetainedBlob { blob, trim: trim.number, epoch: trim.epoch };
+                Table::Retained.put(&mut self.store, &topic.key(), &row);
+                usage = usage.plus(self.write_off_blob(board, blob));
+            }
+        }
+        if self.has_budget_for(usage.stored) {
+            trim.spared += usage.stored;
+        } else {
+            trim.waiting += usage.charged;
+            self.change_group_usage(board.group, |total| total + usage.charged);
+        }
+        self.save_retention(board, retention);
+        self.end_waiting(board);
+        self.erase_due(board);
+    }
+
+    /// A full group's trims wait for nothing. If the budget is spent, what the board already had outside its quota
+    /// goes first, so that filling a group again and again takes no more of the disk.
+    pub(super) fn end_waiting(&mut self, board: BoardId) {
+        if !self.is_over_quota(board.group) || self.heavy_reads.are_spent_on(board.group.0) {
+            return;
+        }
+        let mut retention = self.retention_of(board);
+        let Some(first) = retention.trims.iter().position(|trim| trim.waiting > 0) else { return };
+        let waiting: u64 = retention.trims.iter().map(|trim| trim.waiting).sum();
+        if !self.has_budget_for(waiting) {
+            self.erase_trims(board, &mut retention, first);
+        }
+        for trim in retention.trims.iter_mut().filter(|trim| trim.waiting > 0) {
+            trim.spared += std::mem::take(&mut trim.waiting);
+            // Nothing more joins it, so that it can be erased alone when the group is next full.
+            trim.began_s = 0;
+        }
+        self.change_group_usage(board.group, |total| total.saturating_sub(waiting));
+        self.save_retention(board, retention);
+    }
+
+    /// Erases what has been kept for long enough, by the date that relays agree on.
+    pub(super) fn erase_due(&mut self, board: BoardId) {
+        let mut retention = self.retention_of(board);
+        let until_s = self.erasable_until_s();
+        let count = retention.trims.iter().take_while(|trim| Some(trim.ended_s) <= until_s).count();
+        self.erase_trims(board, &mut retention, count);
+        if let Some(from) = retention.sweep_from {
+            let first_kept = retention.trims.first().map_or(u64::MAX, |trim| trim.number);
+            retention.sweep_from = self.sweep_blobs(board, from, first_kept);
+        }
+        self.save_retention(board, retention);
+    }
+
+    /// For a board that is erased whole.
+    pub(super) fn forget_retention(&mut self, board: BoardId) {
+        let Retention { trims, queued_s, .. } = self.retention_of(board);
+        let waiting: u64 = trims.iter().map(|trim| trim.waiting).sum();
+        self.change_group_usage(board.group, |total| total.saturating_sub(waiting));
+        self.save_retention(board, Retention { queued_s, ..Retention::default() });
+    }
+
+    fn erase_trims(&mut self, board: BoardId, retention: &mut Retention, count: usize) {
+        let topic = Topic::Board(board);
+        for Trim { bases, waiting, .. } in retention.trims.drain(..count) {
+            for (log, base) in bases {
+                // A peer's trim may have taken this node further.
+                let holds =
+                    |span: &LogSpan| (span.base.position + 1..=span.head.position).contains(&base.position);
+                if self.topic(&topic).span(log).is_some_and(holds) {
+                    self.trim(topic, log, base);
+                }
+            }
+            self.change_group_usage(board.group, |total| total.saturating_sub(waiting));
+            retention.sweep_from = Some(BlobId([0; 16]));
+        }
+    }
+
+    /// Returns where to go on, if there may be more.
+    fn sweep_blobs(&mut self, board: BoardId, from: BlobId, first_kept: u64) -> Option<BlobId> {
+        let key = |blob| Table::Retained.key(&Topic::Blob(board, blob).key());
+        let end = [key(BlobId([u8::MAX; 16])), vec![0]].concat();
+        let rows = self.store.scan(&key(from)[..]..&end[..], BLOBS_PER_STEP + 1);
+        let mut rows = rows.iter().map(|(_, row)| parse::<RetainedBlob>(row));
+        for row in rows.by_ref().take(BLOBS_PER_STEP).filter(|row| row.trim < first_kept) {
+            self.release_blob(board, row.blob);
+        }
+        rows.next().map(|row| row.blob)
+    }
+
+    pub(super) fn save_retention(&mut self, board: BoardId, mut retention: Retention) {
+        let (topic, since_s) = (Topic::Board(board), retention.since_s());
+        let spared = retention.trims.iter().map(|trim| trim.spared).sum();
+        if let Some(queued_s) = std::mem::replace(&mut retention.queued_s, since_s) {
+            self.withdraw_erasure(board, queued_s);
+        }
+        match since_s {
+            Some(since_s) => {
+                self.queue_erasure(board, since_s, spared);
+                Table::Retained.put(&mut self.store, &topic.key(), &retention);
+            }
+            None => Table::Retained.delete(&mut self.store, &topic.key()),
+        }
+        self.topics.entry(topic).and_modify(|state| state.history = None);
+    }
+}
