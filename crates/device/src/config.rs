@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessellate_wire::identity::AdmissionToken;
-use tessellate_wire::{Charter, Federation, RelayId};
+use tessellate_wire::{Charter, Federation, RelayId, Release};
 
 use crate::membership::Settings;
 
@@ -13,6 +13,8 @@ pub struct Config {
     pub federation: Arc<Federation>,
     /// The signed form of `federation`. With it, the device follows new keys and nodes, and remembers them.
     pub charter: Option<Arc<Charter>>,
+    /// [`Release::own`], except in a simulation.
+    pub release: Release,
     pub token: Option<AdmissionToken>,
     /// Tried first. Without one, the device uses whichever relay answers first.
     pub preferred_relay: Option<RelayId>,
@@ -44,6 +46,7 @@ impl Config {
         Config {
             federation,
             charter: None,
+            release: Release::own(),
             token: None,
             preferred_relay: None,
             watch_closed_boards: true,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::de::value::Error;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
-use tessellate_wire::Hash;
+use tessellate_wire::{Hash, framing};
 
 const TRIES: u32 = 20_000;
 
@@ -47,10 +47,7 @@ impl Maker<'_> {
     }
 
     fn parts<'de, V: Visitor<'de>>(self, count: usize, visitor: V) -> Result<V::Value, Error> {
-        de::Deserializer::deserialize_any(
-            de::value::SeqDeserializer::new((0..count).map(|index| self.child(&index))),
-            visitor,
-        )
+        visitor.visit_seq(de::value::SeqDeserializer::new((0..count).map(|index| self.child(&index))))
     }
 }
 
@@ -99,6 +96,9 @@ impl<'de> de::Deserializer<'de> for Maker<'_> {
     /// A fixed-size string says its size only in what it expects, and any other takes three bytes.
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         let expected = format!("{}", &visitor as &dyn de::Expected);
+        if expected == framing::EXPECTED {
+            return visitor.visit_newtype_struct(self);
+        }
         let size = expected.split(' ').find_map(|word| word.parse().ok()).unwrap_or(3);
         visitor.visit_bytes(&vec![self.path.0[0]; size])
     }
@@ -147,7 +147,9 @@ impl<'de> de::Deserializer<'de> for Maker<'_> {
         variants: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let variant = variants.iter().min_by_key(|variant| self.child(variant).path);
+        // No release sends it, and its number changes as variants are added.
+        let sendable = variants.iter().filter(|variant| **variant != "Unknown");
+        let variant = sendable.min_by_key(|variant| self.child(variant).path);
         let variant = variant.ok_or_else(|| de::Error::custom("an enum without variants"))?;
         self.chosen.borrow_mut().push(format!("{name}::{variant}"));
         visitor.visit_enum(Variant(variant, self.child(variant)))

@@ -11,6 +11,7 @@ mod mutation;
 mod text;
 
 pub use example::{Example, examples};
+pub use messages::with_true_length;
 pub use mutation::mutate;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;

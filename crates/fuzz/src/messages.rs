@@ -2,8 +2,10 @@
 
 use std::fmt::Debug;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessellate_wire::framing::Framed;
 use tessellate_wire::receipt::{Pledge, SavedProof};
 use tessellate_wire::record::{Fence, Header, Record};
 use tessellate_wire::{GroupId, RelaySigned, Topic, codec, decode, encode};
@@ -17,16 +19,33 @@ pub fn samples<T: Serialize + DeserializeOwned>() -> Vec<Vec<u8>> {
     examples::<T>().iter().map(|example| encode(&example.value)).collect()
 }
 
-/// Whatever decodes from a frame encodes again to the same message, and to no more bytes.
-pub fn round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(frame: &[u8]) -> bool {
-    let mut bytes = 0;
+/// Most changes to a frame break a length, so it is also read with the first one put right.
+pub fn round_trip<T: Framed + Serialize + DeserializeOwned + PartialEq + Debug>(frame: &[u8]) -> bool {
+    round_trip_frame::<T>(frame) | round_trip_frame::<T>(&with_true_length(frame))
+}
+
+/// The bytes as one message, whatever length they begin with.
+pub fn with_true_length(frame: &[u8]) -> Vec<u8> {
+    let body = codec::decode_first::<u64>(frame).map_or(frame, |(_, body)| body);
+    encode(&Bytes::copy_from_slice(body))
+}
+
+/// Whatever decodes encodes again to the same message, and to no more bytes. Fields of a later release change nothing
+/// in a known one. Returns whether there was a known one.
+fn round_trip_frame<T: Framed + Serialize + DeserializeOwned + PartialEq + Debug>(frame: &[u8]) -> bool {
+    let (mut bytes, mut has_known) = (0, false);
     for message in codec::messages::<T>(frame).flatten() {
         let again = encode(&message);
         bytes += again.len();
+        has_known |= message.as_unknown().is_none();
+        if message.as_unknown().is_none() && again[0] != 0 {
+            let grown = with_true_length(&[&again, &frame[..frame.len().min(8)]].concat());
+            assert_eq!(decode(&grown).as_ref(), Ok(&message));
+        }
         assert_eq!(decode(&again), Ok(message));
     }
     assert!(bytes <= frame.len());
-    bytes > 0
+    has_known
 }
 
 pub fn records() -> Vec<Vec<u8>> {

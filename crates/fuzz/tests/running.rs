@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, Role};
-use tessellate_fuzz::mutate;
+use tessellate_fuzz::{mutate, with_true_length};
 use tessellate_sim::{Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::{Rng, decode, encode};
 
@@ -74,11 +74,12 @@ fn work_beside(seed: u64, culprit: fn(tessellate_sim::Dev) -> Place) {
     assert!(sent.get() > 0);
 }
 
-/// A mutation that still decodes. One that does not ends at the decoder, which has its own tests.
+/// A mutation whose length is right. One with a wrong length ends at the decoder, which has its own tests.
 fn mutated(message: &Message, rng: &mut Rng) -> Option<Message> {
+    let mut damaged = |frame: Vec<u8>| with_true_length(&mutate(&frame, rng));
     match message {
-        Message::ToRelay(message) => decode(&mutate(&encode(message), rng)).ok().map(Message::ToRelay),
-        Message::ToDevice(message) => decode(&mutate(&encode(message), rng)).ok().map(Message::ToDevice),
-        Message::Peer(message) => decode(&mutate(&encode(message), rng)).ok().map(Message::Peer),
+        Message::ToRelay(message) => decode(&damaged(encode(message))).ok().map(Message::ToRelay),
+        Message::ToDevice(message) => decode(&damaged(encode(message))).ok().map(Message::ToDevice),
+        Message::Peer(message) => decode(&damaged(encode(message))).ok().map(Message::Peer),
     }
 }

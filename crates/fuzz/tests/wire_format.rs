@@ -1,5 +1,5 @@
-//! Pins the exact bytes of every message. A change to `wire_format.txt` needs a new protocol version once
-//! one has been released. `UPDATE_WIRE_FORMAT=1` rewrites the file.
+//! Pins the exact bytes of every message. Once released, a line of `wire_format.txt` may only gain fields at its
+//! end. `UPDATE_WIRE_FORMAT=1` rewrites the file.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

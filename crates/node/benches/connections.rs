@@ -82,6 +82,7 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     };
     let device = new_secret();
     let hello = Hello {
+        release: tessellate_wire::Release::own(),
         version,
         credential: Credential::issue(&new_secret(), DeviceId(device.public().0)),
         signature: device.sign(&SessionProof { relay: node.id.relay, challenge }),

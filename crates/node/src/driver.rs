@@ -11,7 +11,7 @@ use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::common_shards;
-use tessellate_wire::{Charter, Clock, NodeId, Time};
+use tessellate_wire::{Charter, Clock, NodeId, Release, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
@@ -77,6 +77,7 @@ impl Driver {
     pub fn new(parts: Parts, store: DiskStore, boot: Boot, vouched: Option<Range<u16>>) -> Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
+            release: Release::own(),
             id: home.id,
             charter: home.charter.clone(),
             signer: home.signer.clone(),

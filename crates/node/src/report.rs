@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_relay::Status;
-use tessellate_wire::NodeId;
 use tessellate_wire::charter::Edition;
+use tessellate_wire::{NodeId, Release};
 
 use crate::timers::ADMIN_TIMEOUT;
 
@@ -74,6 +74,8 @@ impl AddAssign for SocketCalls {
 pub struct TrunkReport {
     pub node: NodeId,
     pub name: String,
+    #[serde(default)]
+    pub release: Option<Release>,
     pub round_trip: Duration,
     pub window_bytes: u64,
     pub packet_bytes: u16,

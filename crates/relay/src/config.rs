@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::charter::Charter;
-use tessellate_wire::{NodeId, RelaySigner};
+use tessellate_wire::{NodeId, RelaySigner, Release};
 
 pub struct NodeConfig {
     pub id: NodeId,
+    /// [`Release::own`], except in a simulation.
+    pub release: Release,
     pub charter: Arc<Charter>,
     pub signer: RelaySigner,
     pub boot: Boot,

@@ -67,6 +67,7 @@ impl<S: Store> Node<S> {
         peers.update(&federation, config.id);
         let cx = Context {
             id: config.id,
+            release: config.release,
             charter: config.charter,
             shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
             federation,
@@ -178,6 +179,7 @@ impl<S: Store> Node<S> {
                 Ok(PeerMessage::Date { session, dated }) if dated.relay == from.relay => {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
+                Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
                 Ok(question @ PeerMessage::AskWitness { .. }) => {
                     if self.questions.len() < MAX_QUESTIONS {

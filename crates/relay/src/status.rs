@@ -37,6 +37,9 @@ pub struct Status {
     pub deliveries: u64,
     pub backfill_bytes: u64,
     pub refusals: u64,
+    /// Of a later release, and skipped or handed back.
+    #[serde(default)]
+    pub unknown_messages: u64,
     /// From peers, and too late for their batches to be taken.
     pub late_frames: u64,
     /// From sending a device's records to the peers until two relays had signed for them.

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 use strum::VariantNames;
+use tessellate_wire::framing::variant_of;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flow {
@@ -30,7 +31,7 @@ impl<M: VariantNames> Meter<M> {
     /// Messages that were encoded together count as one, of the first's kind.
     #[inline]
     pub fn count(&mut self, encoded: &[u8]) {
-        if let Some(flow) = encoded.first().and_then(|kind| self.0.get_mut(usize::from(*kind))) {
+        if let Some(flow) = variant_of(encoded).and_then(|kind| self.0.get_mut(kind)) {
             flow.messages += 1;
             flow.bytes += encoded.len() as u64;
         }

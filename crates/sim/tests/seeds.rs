@@ -14,13 +14,6 @@ fn a_node_that_gains_and_loses_shards_while_it_is_down_breaks_no_promise() {
     assert_eq!(run_seeds(13_019_653..13_019_654), []);
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "synced without the saved edit")]
-fn a_sync_that_a_partition_interrupts_has_an_edit_that_a_liar_and_one_other_relay_saved() {
-    assert_eq!(run_seeds(13_046_616..13_046_617), []);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..10 {

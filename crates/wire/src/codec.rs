@@ -1,4 +1,4 @@
-//! The one encoding. A frame is any number of encoded messages, back to back.
+//! The one encoding. A frame is any number of [framed](crate::framing) messages, back to back.
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
 #[inline]
 pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     #[cfg(not(target_pointer_width = "64"))]
-    use crate::wide_lengths::take_from_bytes;
+    use crate::reader::take_from_bytes;
     #[cfg(target_pointer_width = "64")]
     use postcard::take_from_bytes;
     take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))

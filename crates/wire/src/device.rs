@@ -3,7 +3,8 @@
 //! A connection is ordered and reliable. Each WebSocket message is a frame of these.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
@@ -16,10 +17,12 @@ use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
 use crate::{
-    BlobId, BoardId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId,
+    BlobId, BoardId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Signature,
+    Topic, UserId, framed, framing,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum ToRelay {
     /// Answers [`ToDevice::Challenge`]. Requests may follow at once.
     Hello(Box<Hello>),
@@ -43,7 +46,12 @@ pub enum ToRelay {
     StandBy {
         in_use: RelayId,
     },
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
 }
+
+framed!(ToRelay);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -54,6 +62,7 @@ pub struct Hello {
     pub token: Option<AdmissionToken>,
     /// A relay that knows a newer federation sends a [`ToDevice::Charter`].
     pub edition: Edition,
+    pub release: Release,
 }
 
 /// Goes through the gateway to the owner of the topic's shard.
@@ -173,8 +182,10 @@ pub struct Pong {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
+#[serde(remote = "Self")]
 pub enum ToDevice {
-    /// The first message of a connection.
+    /// The first message of a connection. It alone has no length, and a zero in its place: so it begins in every
+    /// version of the protocol, and an end of any other version learns why the two cannot talk.
     Challenge {
         version: u16,
         challenge: u128,
@@ -265,6 +276,56 @@ pub enum ToDevice {
     /// Follows a `Pong`, and holds until the next. The node's network is full, so what is late is not lost, and asking
     /// again only keeps it full.
     Congested,
+    /// Follows the `Challenge`.
+    Release(Release),
+    /// Hands back a message that the gateway, or the owner that it was for, does not know.
+    Unsupported(Box<ToRelay>),
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
+}
+
+framed!(body ToDevice);
+
+impl Serialize for ToDevice {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            ToDevice::Challenge { version, challenge } => (0u8, version, challenge).serialize(serializer),
+            _ => framing::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ToDevice {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ToDevice, D::Error> {
+        deserializer.deserialize_tuple(2, FramedOrChallenge)
+    }
+}
+
+struct FramedOrChallenge;
+
+#[derive(Deserialize)]
+struct FramedToDevice(#[serde(deserialize_with = "framing::deserialize")] ToDevice);
+
+impl<'de> Visitor<'de> for FramedOrChallenge {
+    type Value = ToDevice;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a message to a device")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ToDevice, A::Error> {
+        let message = match parts.next_element()? {
+            Some(FramedToDevice(ToDevice::Unknown(body))) if body.is_empty() => {
+                parts.next_element()?.map(|(version, challenge)| ToDevice::Challenge { version, challenge })
+            }
+            first => first.map(|FramedToDevice(message)| message),
+        };
+        message.ok_or_else(|| de::Error::invalid_length(0, &self))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

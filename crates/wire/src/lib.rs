@@ -11,6 +11,7 @@ pub mod crypto;
 pub mod device;
 pub mod epoch;
 pub mod federation;
+pub mod framing;
 pub mod hashing;
 pub mod identity;
 pub mod ids;
@@ -23,16 +24,16 @@ mod packed;
 pub mod parts;
 pub mod peer;
 pub mod prefetch;
+mod reader;
 pub mod receipt;
 pub mod record;
 pub mod refusal;
+pub mod release;
 pub mod repair;
 pub mod shorthand;
 pub mod tenure;
 pub mod time;
 mod topic;
-#[cfg(any(test, not(target_pointer_width = "64")))]
-mod wide_lengths;
 
 pub use board_id::{BoardId, BoardKey};
 pub use charter::Charter;
@@ -42,6 +43,7 @@ pub use federation::{Federation, RelaySigned, RelaySigner};
 pub use hashing::{Map, Set};
 pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, UserId};
 pub use refusal::Refusal;
+pub use release::{Features, Release};
 pub use time::{Clock, Time};
 pub use topic::{Topic, TopicKey};
 

@@ -2,7 +2,8 @@
 
 use crate::{StreamId, Topic};
 
-pub const PROTOCOL_VERSION: u16 = 5;
+/// Ends of different versions cannot talk. The protocol grows by [features](crate::release) instead.
+pub const PROTOCOL_VERSION: u16 = 6;
 
 /// One encoded record. Larger edits and attachments travel as chunks of a blob.
 pub const MAX_RECORD_BYTES: usize = 64 * 1024;

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::device::Request;
-use crate::{DeviceId, Topic, UserId};
+use crate::codec::decode_first;
+use crate::device::{Request, ToRelay};
+use crate::{DeviceId, Topic, UserId, framed};
 
 /// Frames are numbered so that either side notices a loss. The link then ends, and its sessions restart.
 /// A frame without messages keeps the link alive.
@@ -16,6 +17,7 @@ pub struct LinkFrame<T> {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Up {
     Request {
         session: u64,
@@ -32,10 +34,27 @@ pub enum Up {
     },
     /// A session that reads this owner's live records in bulk is falling behind.
     LateViewer,
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
+}
+
+framed!(Up);
+
+impl Up {
+    /// If the body of an [`Up::Unknown`] is that of a request, its session and the message that the device sent.
+    pub fn unknown_request(body: &[u8]) -> Option<(u64, ToRelay)> {
+        const UP_REQUEST: u32 = 0;
+        const TO_RELAY_REQUEST: u8 = 3;
+        let ((variant, session, ..), request) = decode_first::<(u32, u64, DeviceId, UserId)>(body).ok()?;
+        (variant == UP_REQUEST)
+            .then(|| (session, ToRelay::Unknown([&[TO_RELAY_REQUEST], request].concat().into())))
+    }
 }
 
 /// Each `message` is one or more encoded [`crate::device::ToDevice`], which the gateway passes on unread.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Down {
     Reply {
         session: u64,
@@ -68,7 +87,12 @@ pub enum Down {
     Lagging(bool),
     /// Whether devices that send to this owner in bulk should be slowed. It is sent like `Lagging`.
     Brake(bool),
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
 }
+
+framed!(Down);
 
 /// How soon a message is worth a socket write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
 use crate::time::Dated;
-use crate::{BoardId, GroupId, Hash, RelaySet, RelaySigned, Topic, UserId};
+use crate::{BoardId, GroupId, Hash, RelaySet, RelaySigned, Release, Topic, UserId, framed};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,7 @@ pub enum Lane {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
+#[serde(remote = "Self")]
 pub enum PeerMessage {
     Ping {
         sent_us: u64,
@@ -89,7 +90,12 @@ pub enum PeerMessage {
     /// From a node that trims by that snapshot.
     AskEndorsement(Endorsement),
     Endorsement(RelaySigned<Endorsement>),
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
 }
+
+framed!(PeerMessage);
 
 /// Shards that a node keeps for their new owner.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +149,7 @@ pub struct Pong {
     pub takes_batches: bool,
     /// To another relay, the date by its own clock. To a gateway of its own, the agreed date if it knows that.
     pub unix_s: Option<u64>,
+    pub release: Release,
 }
 
 /// How a node is coping. It may lie, so its word is only a reason to avoid it.

@@ -31,4 +31,10 @@ pub enum Refusal {
     Draining,
     #[error("it has been removed")]
     Gone,
+    #[error("the relay is of an earlier release, and does not know this request")]
+    Unsupported,
+    /// New variants go above it.
+    #[serde(other)]
+    #[error("the relay gave a reason that this release does not know")]
+    Unknown,
 }

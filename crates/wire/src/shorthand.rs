@@ -223,7 +223,7 @@ mod tests {
         read(&mut reader, next().0.0, None);
         assert_eq!(read(&mut reader, next().0.1.unwrap(), None), Some(ToDevice::Changed { topic: TOPIC }));
         let ((message, own), run) = next();
-        assert_eq!((encode(&message).len(), encode(&own.unwrap()).len()), (133, 44));
+        assert_eq!((encode(&message).len(), encode(&own.unwrap()).len()), (135, 45));
         assert_eq!(read(&mut reader, message, None), Some(ToDevice::Run { topic: TOPIC, run }));
     }
 }

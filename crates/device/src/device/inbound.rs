@@ -78,6 +78,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Congested => {
                     context.link.handle_congested(connection, context.clock.now, &mut context.rng)
                 }
+                ToDevice::Release(release) => context.link.handle_release(connection, release),
                 ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
@@ -128,6 +129,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 signature: identity.key.sign(&SessionProof { relay: node.relay, challenge }),
                 token: context.config.token.clone(),
                 edition: context.config.federation.edition(),
+                release: context.config.release,
             }))
         };
         context.link.handle_challenge(connection, hello, context.clock.now);
@@ -237,7 +239,14 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.rebuild_if_tainted(group.first_board());
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
+            ToDevice::Unsupported(message) => {
+                if let ToRelay::Request(request) = *message {
+                    self.handle_refused(request.topic(), request.operation(), Refusal::Unsupported);
+                }
+            }
             ToDevice::Challenge { .. }
+            | ToDevice::Release(_)
+            | ToDevice::Unknown(_)
             | ToDevice::Charter(_)
             | ToDevice::Congested
             | ToDevice::Goodbye(_)

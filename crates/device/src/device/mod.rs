@@ -162,6 +162,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.link.connectivity()
     }
 
+    /// That of the gateway in use, which says what may be asked of it.
+    pub fn relay_release(&self) -> Option<tessellate_wire::Release> {
+        self.core.context.link.release()
+    }
+
     /// Moves to this relay as soon as it answers, and tries it first from now on.
     pub fn prefer_relay(&mut self, relay: Option<RelayId>) {
         self.core.context.link.prefer(relay, self.core.context.clock.now);

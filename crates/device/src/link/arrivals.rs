@@ -2,7 +2,7 @@
 
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, ToDevice, ToRelay};
-use tessellate_wire::{Refusal, RelayId, RelaySet, Rng, Time};
+use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Time};
 
 use super::Link;
 use super::backoff::Backoff;
@@ -34,6 +34,10 @@ impl Link {
         connection.ping(now);
         connection.stage = Stage::Greeted;
         self.spend_token(now);
+    }
+
+    pub fn handle_release(&mut self, id: ConnectionId, release: Release) {
+        self.connection(id).into_iter().for_each(|connection| connection.release = Some(release));
     }
 
     /// Returns whether the latencies are worth storing again.

@@ -8,7 +8,7 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{NodeId, Time};
+use tessellate_wire::{NodeId, Release, Time};
 
 use super::timers::GIVE_UP_AFTER;
 use crate::{ConnectionId, Output};
@@ -28,6 +28,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
+    /// The node's.
+    pub release: Option<Release>,
     /// What the node said last. Only a pong shows that it has admitted the device.
     pub word: Option<Pong>,
     /// With that it said that its network is full.
@@ -49,6 +51,7 @@ impl Connection {
             id,
             node,
             stage: Stage::Dialled,
+            release: None,
             word: None,
             is_congested: false,
             heard_at: now,

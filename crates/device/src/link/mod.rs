@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tessellate_wire::budget::Budget;
 use tessellate_wire::device::{Pong, Request, ToRelay};
-use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Release, Time};
 
 pub(crate) use self::arrivals::dismissal;
 use self::backoff::Backoff;
@@ -83,6 +83,11 @@ pub(crate) struct Link {
 impl Link {
     pub fn relay(&self) -> Option<RelayId> {
         self.in_use().map(|connection| connection.node.relay)
+    }
+
+    /// That of the gateway in use.
+    pub fn release(&self) -> Option<Release> {
+        self.in_use()?.release
     }
 
     /// The node of a connection that the link still has a use for.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::charter::Edition;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
+use tessellate_wire::{Charter, NodeId, PublicKey, Release, decode, encode, framed};
 
 use super::congestion::{NARROW_WINDOW_BYTES, Path};
 use super::live::Live;
@@ -25,10 +25,12 @@ use crate::timers::ANNOUNCEMENT;
 
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum LinkMessage {
     Hello {
         from: NodeId,
         edition: Edition,
+        release: Release,
     },
     Offer {
         attempt: u64,
@@ -41,7 +43,12 @@ pub enum LinkMessage {
     TurnLength {
         ms: u8,
     },
+    /// Of a later release. New variants go above it.
+    #[serde(skip)]
+    Unknown(Bytes),
 }
+
+framed!(LinkMessage);
 
 pub enum Heard<'a> {
     Connected,
@@ -55,6 +62,8 @@ pub struct Link {
     dialled: Option<NodeId>,
     /// Set once the peer's name has been checked against its key.
     peer: Option<NodeId>,
+    /// The peer's.
+    pub release: Option<Release>,
     writer: Writer,
     reader: Reader,
     live: Live,
@@ -84,6 +93,7 @@ impl Link {
             connection,
             dialled,
             peer: None,
+            release: None,
             writer: Writer::default(),
             reader: Reader::default(),
             live: Live::default(),
@@ -230,6 +240,7 @@ impl Link {
         TrunkReport {
             node,
             name,
+            release: self.release,
             round_trip: stats.path.rtt,
             window_bytes: Path::of(Instant::now(), &self.connection).window,
             packet_bytes: stats.path.current_mtu,
@@ -286,6 +297,7 @@ impl Link {
         let mut outcome = Ok(());
         self.reader.read(&mut self.connection, id, |channel, frame| match (channel, self.peer) {
             (Channel::Link, _) => match decode(frame) {
+                Ok(LinkMessage::Unknown(_)) => {}
                 Ok(message) => deliver(Heard::Message(message)),
                 Err(_) => outcome = Err("malformed message"),
             },

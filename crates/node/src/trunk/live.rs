@@ -12,7 +12,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use quinn_proto::Connection;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::{decode, encode};
+use tessellate_wire::{codec::decode_first, encode};
 
 use super::congestion::Path;
 use super::parity::{Datagram, LossMeter, MAX_PARCEL_BYTES, Receiver, Sender};
@@ -64,7 +64,8 @@ impl Live {
         mut deliver: impl FnMut(Lane, &[u8]),
     ) -> Result<(), &'static str> {
         let mut outcome = Ok(0);
-        let datagram = decode(datagram).map_err(|_| "malformed datagram")?;
+        // A datagram is its own frame, so it grows as a message does. One of an unknown kind is as good as lost.
+        let Ok((datagram, _)) = decode_first(datagram) else { return Ok(()) };
         let mut deliver = |parcel: &[u8]| outcome = outcome.and(split_parcel(parcel, &mut deliver));
         if let Some(have) = self.receiver.receive(now, datagram, &mut deliver)? {
             self.sender.handle_have(have);

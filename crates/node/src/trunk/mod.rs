@@ -28,7 +28,7 @@ use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
 use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::{Charter, NodeId, SecretKey};
+use tessellate_wire::{Charter, NodeId, Release, SecretKey};
 
 use self::timers::LONGEST_READING;
 use crate::cluster::node_name;
@@ -298,7 +298,7 @@ impl Trunks {
 
     fn greet(&mut self, handle: usize) {
         let (from, edition) = (self.config.id, self.config.charter.federation.edition());
-        self.link(handle).say(&LinkMessage::Hello { from, edition });
+        self.link(handle).say(&LinkMessage::Hello { from, edition, release: Release::own() });
     }
 
     /// Two nodes may dial each other at once, or one may dial twice. The node with the higher id offers
@@ -308,7 +308,8 @@ impl Trunks {
         let link = self.link(handle);
         match (message, link.peer()) {
             _ if link.is_over() => {}
-            (LinkMessage::Hello { from, edition }, None) => {
+            (LinkMessage::Hello { from, edition, release }, None) => {
+                link.release = Some(release);
                 let (key, retired) =
                     charter.federation.operator(from.relay).keys.split_last().expect("a seat has a key");
                 if link.key().is_some_and(|key| retired.contains(&key)) {

@@ -70,6 +70,7 @@ impl Gateway {
                 }
             }
             Down::Lagging(is_lagging) => self.uplinks.handle_lagging(cx, from, is_lagging),
+            Down::Unknown(_) => cx.counters.unknown_messages += 1,
             Down::Brake(is_on) => self.brake.set(from, is_on),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
             Down::FanOut { topic, pace, author, message, for_author } => {

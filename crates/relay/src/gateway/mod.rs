@@ -35,7 +35,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
-use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Time, Topic, codec};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, codec};
 use uplinks::Uplinks;
 
 use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
@@ -82,6 +82,7 @@ impl Gateway {
             self.dismiss(cx, id, Refusal::Later { retry_ms: 5000 });
         } else {
             self.sessions.send(cx, id, &ToDevice::Challenge { version: PROTOCOL_VERSION, challenge });
+            self.sessions.send(cx, id, &ToDevice::Release(cx.release));
         }
         id
     }
@@ -239,7 +240,7 @@ impl Gateway {
         session.heard_at = cx.now();
         match (&mut session.stage, message) {
             (Stage::Challenged(challenge), ToRelay::Hello(hello)) => {
-                session.edition = hello.edition;
+                (session.edition, session.release) = (hello.edition, hello.release);
                 let admission = Admission {
                     session: id,
                     hello,
@@ -277,6 +278,13 @@ impl Gateway {
                 let is_tiny = part.bytes.len() < LEAST_PART_BYTES && part.then != Then::End;
                 session.pings.try_spend(cx.now(), is_tiny.into(), MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.handle_part(cx, id, part)?;
+            }
+            (Stage::Ready { .. }, unknown @ ToRelay::Unknown(_)) => {
+                // One that is too short to name a topic is as good as a ping.
+                let is_tiny = bytes < size_of::<GroupId>();
+                session.pings.try_spend(cx.now(), is_tiny.into(), MAX_PINGS_PER_S, Duration::from_secs(1))?;
+                cx.counters.unknown_messages += 1;
+                self.answer(cx, id, &ToDevice::Unsupported(Box::new(unknown)));
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),

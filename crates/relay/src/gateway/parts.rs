@@ -69,7 +69,9 @@ impl Gateway {
         self.answer(cx, id, &ToDevice::Took(took));
         let Some(whole) = whole.map_err(|error| Refusal::Malformed(error.0))? else { return Ok(()) };
         match codec::decode(&whole).map_err(|error| Refusal::Malformed(error.0))? {
-            request @ ToRelay::Request(_) => self.handle_message(cx, id, request, whole.len()),
+            request @ (ToRelay::Request(_) | ToRelay::Unknown(_)) => {
+                self.handle_message(cx, id, request, whole.len())
+            }
             _ => Err(Refusal::Malformed("only a request travels in parts".into())),
         }
     }

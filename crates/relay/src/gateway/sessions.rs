@@ -15,7 +15,7 @@ use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
-use tessellate_wire::{DeviceId, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
+use tessellate_wire::{DeviceId, NodeId, RelaySet, Release, Set, Time, Topic, UserId, encode};
 
 use super::line::Line;
 use super::parts::{Parts, output};
@@ -70,6 +70,7 @@ pub struct Session {
     pub answered_bytes: usize,
     /// Of the newest federation that the device has.
     pub edition: Edition,
+    pub release: Release,
     /// Part of the name that owners know the session by, so that answers from before a restart go nowhere.
     pub restarts: u8,
     pub owners: SmallVec<[NodeId; 4]>,

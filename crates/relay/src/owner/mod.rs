@@ -174,6 +174,7 @@ impl<S: Store> Owner<S> {
                         true => self.shared.cx.calendar.agreed_unix_s(),
                         false => Some(self.shared.cx.calendar.own_unix_s()),
                     },
+                    release: self.shared.cx.release,
                 };
                 self.shared.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
             }
@@ -230,7 +231,8 @@ impl<S: Store> Owner<S> {
             | PeerMessage::Inherited(_)
             | PeerMessage::Unlinked { .. }
             | PeerMessage::AskDate { .. }
-            | PeerMessage::Date { .. } => {}
+            | PeerMessage::Date { .. }
+            | PeerMessage::Unknown(_) => {}
         }
     }
 

@@ -1,3 +1,4 @@
+mod later_releases;
 mod lobby;
 mod overload;
 mod overreach;

@@ -53,7 +53,15 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     let id = node(0, 0);
     let signer = RelaySigner { relay: id.relay, key: 0, secret: user_key(0) };
     let (charter, limits) = (rig.charter.clone(), Limits::default());
-    let config = NodeConfig { id, charter, signer, boot: Boot::First, limits, seed: [0; 32] };
+    let config = NodeConfig {
+        id,
+        release: tessellate_wire::Release::own(),
+        charter,
+        signer,
+        boot: Boot::First,
+        limits,
+        seed: [0; 32],
+    };
     let mut owner = Node::new(config, store, Clock::default());
 
     let since = Some(Mark { boot: 0, sequence: 0, listing_from: Some(vec![1; 70_000]) });

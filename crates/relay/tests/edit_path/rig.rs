@@ -161,6 +161,7 @@ impl<S: Disk> Rig<S> {
 
     pub fn start(&mut self, id: NodeId, store: S, boot: Boot) {
         let config = NodeConfig {
+            release: tessellate_wire::Release::own(),
             id,
             charter: self.charter.clone(),
             signer: self.signer(id.relay),
@@ -201,10 +202,13 @@ impl<S: Disk> Rig<S> {
 
     pub fn greet(&mut self, client: usize, user: u8) {
         let (id, key) = (self.clients[client].node, self.clients[client].key.clone());
-        let Some(ToDevice::Challenge { version, challenge }) = self.clients[client].got.pop() else {
+        let [ToDevice::Challenge { version, challenge }, ToDevice::Release(_)] =
+            std::mem::take(&mut self.clients[client].got)[..]
+        else {
             panic!()
         };
         let hello = Hello {
+            release: tessellate_wire::Release::own(),
             version,
             credential: Credential::issue(&user_key(user), DeviceId(key.public().0)),
             signature: key.sign(&SessionProof { relay: id.relay, challenge }),

@@ -262,6 +262,7 @@ impl Arena {
     fn answer_as_liar(&mut self, from: NodeId, message: PeerMessage) {
         let answer = match message {
             PeerMessage::Ping { sent_us, .. } => PeerMessage::Pong(Pong {
+                release: tessellate_wire::Release::own(),
                 sent_us,
                 can_vote: false,
                 is_repaired: true,

@@ -103,6 +103,7 @@ impl World {
         self.checks.see_start(node, doubt, store.contents());
         let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
         let config = NodeConfig {
+            release: tessellate_wire::Release::own(),
             id: node,
             charter,
             signer,

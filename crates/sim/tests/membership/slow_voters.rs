@@ -95,7 +95,11 @@ fn assert_syncs_take_two_writes(seed: u64) {
 #[test]
 #[should_panic(expected = "it took")]
 fn a_committer_keeps_its_turn_while_all_five_disks_are_slow() {
-    let mut world = World::new(40);
+    (40..46).for_each(assert_changes_take_three_writes);
+}
+
+fn assert_changes_take_three_writes(seed: u64) {
+    let mut world = World::new(seed);
     let [ann, bob] = world.add_users();
     let group = world.group_of(ann, &[bob]);
     (0..5).for_each(|seat| world.slow_disk(relay(seat), ms(3000)));

@@ -177,6 +177,10 @@ pub enum Denial {
     CatchingUp,
     #[error("the proposal for epoch {slot} is invalid: {reason}")]
     Invalid { slot: u64, reason: String },
+    /// New variants go above it.
+    #[serde(other)]
+    #[error("the relay gave a reason that this release does not know")]
+    Unknown,
 }
 
 impl Value {

@@ -338,7 +338,9 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
-            EpochReply::Withheld(_) | EpochReply::Released(_) | EpochReply::Denied(Denial::CatchingUp) => {}
+            EpochReply::Withheld(_)
+            | EpochReply::Released(_)
+            | EpochReply::Denied(Denial::CatchingUp | Denial::Unknown) => {}
         }
     }
 

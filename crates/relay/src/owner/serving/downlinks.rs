@@ -97,7 +97,9 @@ impl Downlinks {
             Down::FanOut { message, for_author, .. } => {
                 message.len() + for_author.as_ref().map_or(0, Bytes::len)
             }
-            Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) => 0,
+            Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) | Down::Unknown(_) => {
+                0
+            }
         };
         if bytes > MAX_MESSAGE_BYTES {
             tracing::debug!("dropping a message that a peer has made too large to pass on");

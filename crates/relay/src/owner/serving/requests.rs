@@ -57,6 +57,13 @@ impl<S: Store> Owner<S> {
                 self.shared.audiences.forget(link.session(session));
                 self.backfill.forget(link.session(session));
             }
+            Up::Unknown(body) => {
+                self.shared.cx.counters.unknown_messages += 1;
+                if let Some((session, request)) = Up::unknown_request(&body) {
+                    let answer = ToDevice::Unsupported(Box::new(request));
+                    self.shared.audiences.links.reply(link.session(session), Pace::Now, &answer);
+                }
+            }
             Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {

@@ -32,6 +32,7 @@ impl RawDevice {
 
         let key = SecretKey::from(Seed([7; 32]));
         let hello = Hello {
+            release: tessellate_wire::Release::own(),
             version: PROTOCOL_VERSION,
             credential: Credential::issue(&Seed([8; 32]).into(), DeviceId(key.public().0)),
             signature: key.sign(&SessionProof { relay: node.id.relay, challenge }),

@@ -1,32 +1,47 @@
-//! Reading postcard's format in a browser as a relay does.
+//! Reading postcard's format where postcard's own reader will not do.
 //!
-//! postcard reads a length as a `usize`, which may be padded to ten bytes on a relay and to five in a browser. One
+//! A [framed](crate::framing) message may end before its last fields, and postcard cannot tell a struct so.
+//!
+//! And postcard reads a length as a `usize`, which may be padded to ten bytes on a relay and to five in a browser. One
 //! padded length in an epoch would stop every browser member. This reads lengths as `u64`, and leaves numbers to postcard.
 
 use postcard::{Error, Result};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, IntoDeserializer, Visitor};
 
+#[cfg(any(test, not(target_pointer_width = "64")))]
 pub fn take_from_bytes<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
-    let mut reader = Reader(bytes);
-    Ok((T::deserialize(&mut reader)?, reader.0))
+    let mut reader = Reader { unread: bytes, may_end_early: false };
+    Ok((T::deserialize(&mut reader)?, reader.unread))
 }
 
-struct Reader<'a>(&'a [u8]);
+pub struct Reader<'a> {
+    unread: &'a [u8],
+    may_end_early: bool,
+}
 
-/// The items, fields or entries that are left.
+/// The items or entries that are left.
 struct Counted<'r, 'a>(&'r mut Reader<'a>, u64);
 
+/// A struct's, which knows how many it has.
+struct Fields<'r, 'a>(&'r mut Reader<'a>);
+
 impl<'a> Reader<'a> {
+    pub fn of_message(body: &'a [u8]) -> Reader<'a> {
+        Reader { unread: body, may_end_early: true }
+    }
+
+    #[inline(always)]
     fn take<T: Deserialize<'a>>(&mut self) -> Result<T> {
         let value;
-        (value, self.0) = postcard::take_from_bytes(self.0)?;
+        (value, self.unread) = postcard::take_from_bytes(self.unread)?;
         Ok(value)
     }
 
+    #[inline(always)]
     fn bytes(&mut self) -> Result<&'a [u8]> {
         let length = usize::try_from(self.take::<u64>()?).ok();
-        length.and_then(|length| self.0.split_off(..length)).ok_or(Error::DeserializeUnexpectedEnd)
+        length.and_then(|length| self.unread.split_off(..length)).ok_or(Error::DeserializeUnexpectedEnd)
     }
 
     fn text(&mut self) -> Result<&'a str> {
@@ -42,6 +57,7 @@ impl<'a> Reader<'a> {
 /// Methods that hand the visitor what one of the reader's gives.
 macro_rules! visit {
     ($($method:ident $visit:ident $read:ident,)*) => {$(
+        #[inline]
         fn $method<V: Visitor<'a>>(self, visitor: V) -> Result<V::Value> {
             visitor.$visit(self.$read()?)
         }
@@ -97,8 +113,8 @@ impl<'a> de::Deserializer<'a> for &mut Reader<'a> {
         self.deserialize_tuple(count, visitor)
     }
 
-    fn deserialize_struct<V: Visitor<'a>>(self, _: &str, fields: &[&str], visitor: V) -> Result<V::Value> {
-        self.deserialize_tuple(fields.len(), visitor)
+    fn deserialize_struct<V: Visitor<'a>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        visitor.visit_seq(Fields(self))
     }
 
     fn deserialize_enum<V: Visitor<'a>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
@@ -130,8 +146,8 @@ impl<'a> de::VariantAccess<'a> for &mut Reader<'a> {
         de::Deserializer::deserialize_tuple(self, count, visitor)
     }
 
-    fn struct_variant<V: Visitor<'a>>(self, fields: &[&str], visitor: V) -> Result<V::Value> {
-        self.tuple_variant(fields.len(), visitor)
+    fn struct_variant<V: Visitor<'a>>(self, _: &[&str], visitor: V) -> Result<V::Value> {
+        visitor.visit_seq(Fields(self))
     }
 }
 
@@ -146,7 +162,19 @@ impl<'a> de::SeqAccess<'a> for Counted<'_, 'a> {
 
     /// A count that the input cannot hold must reserve no memory.
     fn size_hint(&self) -> Option<usize> {
-        usize::try_from(self.1).ok().filter(|count| *count <= self.0.0.len())
+        usize::try_from(self.1).ok().filter(|count| *count <= self.0.unread.len())
+    }
+}
+
+impl<'a> de::SeqAccess<'a> for Fields<'_, 'a> {
+    type Error = Error;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'a>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        if self.0.unread.is_empty() && self.0.may_end_early {
+            return Ok(None);
+        }
+        seed.deserialize(&mut *self.0).map(Some)
     }
 }
 

@@ -1,0 +1,123 @@
+//! What the two ends of a link tell each other about their software.
+
+use std::fmt;
+use std::ops::BitOr;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of features, each of which has a number below 64 for good.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Features(u64);
+
+/// Something that a release can do, and that protocol 6 began without.
+pub struct Feature {
+    pub number: u8,
+    pub name: &'static str,
+    pub scope: Scope,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// Used wherever both ends of a link have it.
+    Link,
+    /// Changes what relays store or vote on, so it is used only once the federation has turned it on.
+    Relays,
+    /// The same, and from then on relays turn away devices that lack it.
+    Everyone,
+}
+
+/// Those of this release. A number is never used again.
+pub const FEATURES: &[Feature] = &[];
+
+impl Features {
+    pub const NONE: Features = Features(0);
+
+    /// A number that no feature can have gives the empty set.
+    pub const fn one(number: u8) -> Features {
+        Features(if number < 64 { 1 << number } else { 0 })
+    }
+
+    /// This release's features of these scopes.
+    pub fn of(scopes: &[Scope]) -> Features {
+        let features = FEATURES.iter().filter(|feature| scopes.contains(&feature.scope));
+        features.map(|feature| feature.number).collect()
+    }
+
+    pub fn contains(self, other: Features) -> bool {
+        other.without(self).is_empty()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Features::NONE
+    }
+
+    #[must_use]
+    pub fn without(self, other: Features) -> Features {
+        Features(self.0 & !other.0)
+    }
+
+    #[must_use]
+    pub fn shared_with(self, other: Features) -> Features {
+        Features(self.0 & other.0)
+    }
+
+    pub fn numbers(self) -> impl Iterator<Item = u8> {
+        (0..64).filter(move |number| self.contains(Features::one(*number)))
+    }
+}
+
+impl BitOr for Features {
+    type Output = Features;
+
+    fn bitor(self, other: Features) -> Features {
+        Features(self.0 | other.0)
+    }
+}
+
+impl FromIterator<u8> for Features {
+    fn from_iter<I: IntoIterator<Item = u8>>(numbers: I) -> Features {
+        numbers.into_iter().map(Features::one).fold(Features::NONE, BitOr::bitor)
+    }
+}
+
+/// By name, or by number if they are of a later release.
+impl fmt::Display for Features {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = |number| match FEATURES.iter().find(|feature| feature.number == number) {
+            Some(feature) => feature.name.to_owned(),
+            None => format!("#{number}"),
+        };
+        let names: Vec<String> = self.numbers().map(name).collect();
+        formatter.pad(&if names.is_empty() { "none".into() } else { names.join(", ") })
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Release {
+    /// Only for people to read. Programs go by the features.
+    pub version: [u16; 3],
+    pub features: Features,
+}
+
+impl Release {
+    /// The one that this program is of.
+    pub fn own() -> Release {
+        let version = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        Release {
+            version: version.map(|part| part.parse().expect("Cargo's version has small numbers")),
+            features: FEATURES.iter().map(|feature| feature.number).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ([major, minor, patch], features) = (self.version, self.features);
+        let with = if features.is_empty() { String::new() } else { format!(" with {features}") };
+        formatter.pad(&format!("{major}.{minor}.{patch}{with}"))
+    }
+}
