@@ -4,7 +4,7 @@ import type { BoardId, Tessellate } from 'tessellate-sync';
 import { Home } from './Home';
 import { useHash, useLive } from './hooks';
 import { Join } from './Join';
-import { Notice } from './parts';
+import { Notice, useToast } from './parts';
 import { RecoveryKey } from './RecoveryKey';
 import type { Session } from './session';
 import { Welcome } from './Welcome';
@@ -77,26 +77,15 @@ function useStopped(client: Tessellate | undefined) {
 }
 
 function Trouble({ client }: { client: Tessellate }) {
-  const [message, setMessage] = useState('');
+  const { toast, show } = useToast();
   useEffect(() => {
-    let timer: number;
-    const show = (trouble: string | Error) => {
-      setMessage(explain(trouble));
-      clearTimeout(timer);
-      timer = window.setTimeout(() => setMessage(''), 5000);
-    };
-    client.on('error', show);
-    client.on('delayed', show);
+    const tell = (trouble: string | Error) => show(explain(trouble));
+    client.on('error', tell);
+    client.on('delayed', tell);
     return () => {
-      client.off('error', show);
-      client.off('delayed', show);
+      client.off('error', tell);
+      client.off('delayed', tell);
     };
-  }, [client]);
-  return (
-    message && (
-      <div className="toast" role="alert">
-        {message}
-      </div>
-    )
-  );
+  }, [client, show]);
+  return toast;
 }

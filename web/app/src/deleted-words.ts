@@ -6,7 +6,7 @@ import * as Y from 'yjs';
 
 import { afterOtherVisits, newVisit } from './board/visits';
 import { type Run, runsIn } from './letter-runs';
-import { type Deletions, dropSurplusWords, onRestoredWords } from './restored-words';
+import { type Deletions, dropSurplusWords, onRestoredWords } from './restored';
 
 const PREFIX = 'tessellate/deleted-words/';
 /** An Undo that is made offline, and arrives later than this, brings the words back. */

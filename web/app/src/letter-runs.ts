@@ -28,16 +28,23 @@ export function without(runs: Run[], cut: Run): Run[] {
 export const runsIn = ({ clients }: Y.Transaction['deleteSet']): Run[] =>
   [...clients].flatMap(([client, ranges]) => ranges.map(({ clock, len }): Run => [client, clock, len]));
 
+export function setOf(runs: Run[]): Y.Transaction['deleteSet'] {
+  const set = Y.createDeleteSet();
+  for (const [client, clock, len] of runs) {
+    // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs does not export that class.
+    if (!set.clients.get(client)?.push({ clock, len })) set.clients.set(client, [{ clock, len }]);
+  }
+  return Y.mergeDeleteSets([set]);
+}
+
 /** The items of text in the run, deleted or not. */
 export const wordsIn = (transaction: Y.Transaction, run: Run): Y.Item[] =>
   itemsIn(transaction, run).filter(({ content }) => content instanceof Y.ContentString);
 
 /** Splits the items at the run's ends, until the transaction is over. The document must have all of the run. */
-export function itemsIn(transaction: Y.Transaction, [client, clock, len]: Run): Y.Item[] {
-  const [set, items] = [Y.createDeleteSet(), [] as Y.Item[]];
-  // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs does not export that class.
-  set.clients.set(client, [{ clock, len }]);
-  Y.iterateDeletedStructs(transaction, set, (item) => {
+export function itemsIn(transaction: Y.Transaction, run: Run): Y.Item[] {
+  const items: Y.Item[] = [];
+  Y.iterateDeletedStructs(transaction, setOf([run]), (item) => {
     if (item instanceof Y.Item) items.push(item);
   });
   return items;

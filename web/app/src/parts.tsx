@@ -4,6 +4,7 @@ import {
   type InputHTMLAttributes,
   type MouseEvent,
   type ReactNode,
+  useCallback,
   useEffect,
   useLayoutEffect,
   useRef,
@@ -48,6 +49,22 @@ export function Problem({ children }: { children: string }) {
       {children}
     </p>
   ) : null;
+}
+
+/** A message that shows for a few seconds. */
+export function useToast() {
+  const [shown, setShown] = useState<{ message: string }>();
+  useEffect(() => {
+    const timer = shown && setTimeout(() => setShown(undefined), 5000);
+    return () => clearTimeout(timer);
+  }, [shown]);
+  const show = useCallback((message: string) => setShown({ message }), []);
+  const toast = shown && (
+    <div className="toast" role="alert">
+      {shown.message}
+    </div>
+  );
+  return { toast, show };
 }
 
 export function Dialog({

@@ -11,7 +11,7 @@ import { type Visitor, type World, eventually, openTab } from './world.js';
 
 export type Point = [x: number, y: number];
 
-export interface Shape extends Record<'x' | 'y' | 'width' | 'height', number> {
+export interface Shape extends Record<'x' | 'y' | 'width' | 'height' | 'angle', number> {
   id: string;
   type: string;
   backgroundColor: string;

@@ -8,14 +8,17 @@ import { yCollab, yUndoManagerKeymap } from 'y-codemirror.next';
 import * as Y from 'yjs';
 
 import { carets } from '../notes/carets';
+import { refuseFiles } from '../notes/files';
 import { markdown } from '../notes/markdown';
 import { oldNotesIn } from '../notes/old-notes';
 import { openNotes } from '../notes/text';
-import { mendHistory } from '../undo-history';
+import { useToast } from '../parts';
+import { UndoHistory } from '../undo-history';
 
 export function Notes({ provider, writable }: { provider: TessellateProvider; writable: boolean }) {
   const panel = useRef<HTMLDivElement>(null);
   const needsCopy = useHasOldNotes(provider.doc) && !writable;
+  const { toast, show } = useToast();
   useEffect(() => {
     const { text, close } = openNotes(provider.doc, writable);
     const undoManager = historyOf(text);
@@ -27,6 +30,7 @@ export function Notes({ provider, writable }: { provider: TessellateProvider; wr
         keymap.of(writable ? yUndoManagerKeymap : []),
         carets(text, provider.awareness),
         markdown,
+        refuseFiles(() => show('The notes hold only text. Put images on the whiteboard.')),
         EditorState.readOnly.of(!writable),
         EditorView.editable.of(writable),
         EditorView.contentAttributes.of({ 'aria-label': 'Notes', spellcheck: 'true', autocapitalize: 'on' }),
@@ -37,8 +41,13 @@ export function Notes({ provider, writable }: { provider: TessellateProvider; wr
       view.destroy();
       close();
     };
-  }, [provider, writable, needsCopy]);
-  return <div className="notes" ref={panel} />;
+  }, [provider, writable, needsCopy, show]);
+  return (
+    <>
+      <div className="notes" ref={panel} />
+      {toast}
+    </>
+  );
 }
 
 /** Each lasts as long as its document, so that hiding the notes does not end it. */
@@ -48,8 +57,7 @@ function historyOf(text: Y.Text): Y.UndoManager {
   let history = histories.get(text);
   if (!history) {
     // The binding adds its own edits to the origins, so Undo takes back nobody else's.
-    histories.set(text, (history = new Y.UndoManager(text, { trackedOrigins: new Set() })));
-    mendHistory(history);
+    histories.set(text, (history = new UndoHistory(text, { trackedOrigins: new Set() })));
   }
   return history;
 }

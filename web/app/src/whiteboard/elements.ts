@@ -1,8 +1,10 @@
 // Turns stored shapes into Excalidraw's elements, and back.
 
-import { restoreElements } from '@excalidraw/excalidraw';
+import { getCommonBounds, restoreElements } from '@excalidraw/excalidraw';
 import type { ExcalidrawElement } from '@excalidraw/excalidraw/element/types';
 
+import { type MiddleOf, fromParts } from './geometry';
+import { isIndex } from './indexes';
 import { noteArrowEnds } from './picture';
 import type { Properties } from './store';
 
@@ -33,11 +35,19 @@ const checked = new WeakMap<Properties, ExcalidrawElement | undefined>();
 export function toElements(shapes: Map<string, Properties>): Map<string, ExcalidrawElement> {
   const elements = new Map<string, ExcalidrawElement>();
   for (const [id, shape] of shapes) {
-    if (!checked.has(shape)) checked.set(shape, toElement(id, shape));
+    if (!checked.has(shape)) checked.set(shape, tryElement(id, shape));
     const element = checked.get(shape);
     if (element) elements.set(id, element);
   }
   return elements;
+}
+
+function tryElement(id: string, stored: Properties): ExcalidrawElement | undefined {
+  try {
+    return toElement(id, fromParts(stored, middleOf));
+  } catch {
+    return;
+  }
 }
 
 function toElement(id: string, shape: Properties): ExcalidrawElement | undefined {
@@ -46,15 +56,19 @@ function toElement(id: string, shape: Properties): ExcalidrawElement | undefined
   const isPlaced = [shape.x, shape.y, shape.width, shape.height].every(isNumber);
   if (shape.id !== id || shape.isDeleted || !isPlaced || !Object.entries(FIELDS).every(fits)) return;
   if (isBlank(shape)) return;
-  try {
-    const text = shape.type === 'text' && { text: shape.originalText };
-    const index = isIndex(shape.index) ? shape.index : null;
-    const copy = { ...structuredClone(omit(shape, NOT_STORED)), ...text, index };
-    return restoreElements([copy as ExcalidrawElement], null).find(({ isDeleted }) => !isDeleted);
-  } catch {
-    return;
-  }
+  const text = shape.type === 'text' && { text: shape.originalText };
+  const index = isIndex(shape.index) ? shape.index : null;
+  const copy = { ...structuredClone(omit(shape, NOT_STORED)), ...text, index };
+  return restoreElements([copy as ExcalidrawElement], null).find(({ isDeleted }) => !isDeleted);
 }
+
+export const middleOf: MiddleOf = (line) => {
+  // A stored shape may lack what Excalidraw needs to work out a curve.
+  const [left, top, right, bottom] = getCommonBounds(
+    restoreElements([{ ...line, angle: 0, index: null } as unknown as ExcalidrawElement], null),
+  );
+  return [(left + right) / 2, (top + bottom) / 2];
+};
 
 /** A text without words does not show. It is not deleted, since someone else may be typing in it. */
 export const isBlank = ({ type, originalText }: Properties): boolean =>
@@ -63,14 +77,6 @@ export const isBlank = ({ type, originalText }: Properties): boolean =>
 export function toShape(element: ExcalidrawElement, scene: Map<string, ExcalidrawElement>): Properties {
   // Excalidraw changes elements in place.
   return structuredClone({ ...omit(element, NOT_STORED), ...noteArrowEnds(element, scene) });
-}
-
-/** Excalidraw throws unless the first letter gives the length of a whole part, and no fraction ends in 0. */
-function isIndex(index: unknown): boolean {
-  if (typeof index !== 'string' || !/^[B-Za-z][0-9A-Za-z]+$/.test(index)) return false;
-  const code = index.charCodeAt(0);
-  const whole = 2 + Math.max(code - 'a'.charCodeAt(0), 'Z'.charCodeAt(0) - code);
-  return index.length === whole || (index.length > whole && !index.endsWith('0'));
 }
 
 function omit(properties: Properties, names: string[]): Properties {

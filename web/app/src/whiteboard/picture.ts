@@ -9,17 +9,17 @@ import type {
   ExcalidrawTextElement,
 } from '@excalidraw/excalidraw/element/types';
 
+import { type Point, moveEnds, pointsOf } from './geometry';
 import type { Properties } from './store';
 
-type Point = [x: number, y: number];
 type Elements = Map<string, ExcalidrawElement>;
 
 /** An element as it is stored, and what its neighbours change about it. */
 export type Placed = [element: ExcalidrawElement, patch: Properties];
 
 const ENDS = [
-  ['startBinding', 0, 1],
-  ['endBinding', -1, -2],
+  ['startBinding', 0],
+  ['endBinding', -1],
 ] as const;
 const LABEL_PADDING = 5;
 /** The share of a container's width and height that its label may use. */
@@ -116,25 +116,15 @@ export function noteArrowEnds(arrow: ExcalidrawElement, scene: Elements): Proper
 
 /** Moves an end whose target someone else has moved meanwhile. */
 function followTargets(arrow: ExcalidrawArrowElement, elements: Elements): Properties {
-  const points = (arrow.points as Point[]).map(([x, y]): Point => [arrow.x + x, arrow.y + y]);
-  let hasMoved = false;
-  for (const [end, at, beside] of ENDS) {
+  if (arrow.angle !== 0 || arrow.points.length < 2) return {};
+  const points = pointsOf(arrow);
+  const [start, end] = ENDS.map(([end, at]) => {
     const { elementId = '', at: shares } = (arrow[end] ?? {}) as { elementId?: string; at?: Point };
-    const [target, point, next] = [elements.get(elementId), points.at(at), points.at(beside)];
-    if (!target || !point || !next || !Array.isArray(shares) || arrow.angle !== 0) continue;
+    const [target, point] = [elements.get(elementId), points.at(at) as Point];
+    if (!target || !Array.isArray(shares)) return point;
     const wanted: Point = [target.x + shares[0] * target.width, target.y + shares[1] * target.height];
-    if (!wanted.every(Number.isFinite) || Math.hypot(wanted[0] - point[0], wanted[1] - point[1]) < 1)
-      continue;
-    for (const axis of [0, 1] as const) {
-      const staysSquare = arrow.elbowed && points.length > 2 && Math.abs(next[axis] - point[axis]) < 1;
-      if (staysSquare) next[axis] = wanted[axis];
-      point[axis] = wanted[axis];
-    }
-    hasMoved = true;
-  }
-  if (!hasMoved) return {};
-  const [x, y] = points[0] as Point;
-  const span = (values: number[]) => Math.max(...values) - Math.min(...values);
-  const [width, height] = [span(points.map(([x]) => x)), span(points.map(([, y]) => y))];
-  return { x, y, width, height, points: points.map((point) => [point[0] - x, point[1] - y]) };
+    const isAway = Math.hypot(wanted[0] - point[0], wanted[1] - point[1]) >= 1;
+    return isAway && wanted.every(Number.isFinite) ? wanted : point;
+  }) as [Point, Point];
+  return start === points[0] && end === points.at(-1) ? {} : moveEnds(arrow, start, end);
 }

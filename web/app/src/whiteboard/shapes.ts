@@ -11,22 +11,27 @@ import type { AppState, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/t
 import type { TessellateProvider } from 'tessellate-sync';
 
 import { DraggedCopies } from './copying';
-import { isBlank, toElements, toShape } from './elements';
+import { isBlank, middleOf, toElements, toShape } from './elements';
+import { partsOf, placedIn, toParts } from './geometry';
 import { isBeingStored } from './images';
 import { type Placed, byDepth, finish, place } from './picture';
-import { type Edit, type Properties, ShapeStore, isSame } from './store';
+import { type Edit, type Properties, type Ranks, ShapeStore, isSame } from './store';
 import { EDITOR, OpenText } from './typing';
 
 /** While the pointer is down. A stroke is written whole each time, so a long one waits 1 ms for each point. */
 const WRITE_EVERY_MS = 50;
 /** A drag of more shapes than this is written once, when it ends. */
 const MAX_LIVE_SHAPES = 20;
+const FRAME = ['x', 'y', 'width', 'height', 'angle'] as const;
 
 /** An element of the scene as it was when it was last written or drawn. */
 interface Agreed {
   element: ExcalidrawElement;
   nonce: number;
+  height: number;
+  /** In the stored form. */
   shape: Properties;
+  ranks: Ranks;
   /** What it was drawn from. Missing if it has been written since. */
   source?: Placed;
 }
@@ -40,6 +45,8 @@ export class ShapeBinding {
   private writtenAt = 0;
   private writeTimer: number | undefined;
   private isDrawDue = false;
+  /** Whether the user has dragged a corner or a side since the last write. */
+  private isResize = false;
   /** Elements that were not drawn because the user had them in hand. */
   private skipped: string[] = [];
   private openText: OpenText | undefined;
@@ -90,7 +97,7 @@ export class ShapeBinding {
     this.openText = editor && text ? new OpenText(text.id, editor, this.store, this.drawSoon) : undefined;
     if (!this.openText) return;
     const box = this.scene().get(text?.containerId ?? '');
-    const height = Number(this.agreed.get(box?.id ?? '')?.shape.height);
+    const height = Number(this.agreed.get(box?.id ?? '')?.height);
     if (!box || !(box.height < height)) return;
     this.openText.keepNextHeight();
     mutateElement(box, { height });
@@ -99,24 +106,34 @@ export class ShapeBinding {
   private writeShapes(): void {
     const scene = this.scene();
     const changed = new Map(this.changedIn(scene).map((element) => [element.id, element]));
+    const { isResize } = this;
+    this.isResize = isResizing(this.api.getAppState());
     if (changed.size === 0) return;
-    for (const { boundElements } of [...changed.values()]) {
+    const towed = new Set<string>();
+    for (const target of [...changed.values()]) {
+      const before = this.agreed.get(target.id)?.shape;
+      const hasMoved = FRAME.some((name) => before?.[name] !== target[name]);
       // An arrow's binding says where on its target it ends, which a resize changes.
-      for (const arrow of (boundElements ?? []).map(({ id }) => scene.get(id)))
-        if (arrow?.type === 'arrow' && this.agreed.has(arrow.id)) changed.set(arrow.id, arrow);
+      for (const arrow of (target.boundElements ?? []).map(({ id }) => scene.get(id))) {
+        if (arrow?.type !== 'arrow' || !this.agreed.has(arrow.id)) continue;
+        changed.set(arrow.id, arrow);
+        if (hasMoved) towed.add(arrow.id);
+      }
     }
     const isRestacked = this.isRestacked(scene);
     if (isRestacked) for (const [id, element] of scene) if (this.agreed.has(id)) changed.set(id, element);
 
     const [edits, deleted]: [Edit[], string[]] = [[], []];
     for (const [id, element] of changed) {
-      const agreed = this.agreed.get(id)?.shape;
-      const after = isGone(element) ? undefined : toShape(element, scene);
-      if (after) this.agreed.set(id, { element, nonce: element.versionNonce, shape: after });
+      const { shape: before, ranks = new Map<string, number>() } = this.agreed.get(id) ?? {};
+      const after = isGone(element) ? undefined : toParts(toShape(element, scene), middleOf, before);
+      const placed = before && after && placedIn(before, after, { isResize, isTowed: towed.has(id) });
+      if (after) this.agree(element, { shape: after, ranks });
       else this.agreed.delete(id);
       // Excalidraw renumbers equal indexes by itself. That is only an edit once the order depends on it.
       const index = isRestacked ? this.stored.get(id)?.index : element.index;
-      if (!element.isDeleted) edits.push({ id, before: agreed && { ...agreed, index }, after });
+      if (!element.isDeleted)
+        edits.push({ id, before: before && { ...before, index }, after, placed, ranks });
       else if (!isBlank(element)) deleted.push(id);
     }
     if (this.provider.writable) {
@@ -130,6 +147,7 @@ export class ShapeBinding {
   private readonly handleChange = () => {
     if (this.copies.areUntraded) return this.copies.trade();
     const state = this.api.getAppState();
+    this.isResize ||= isResizing(state);
     if (this.skipped.some((id) => !isInHand(id, state))) this.drawSoon();
     const changed =
       state.cursorButton === 'down' && !state.editingTextElement ? this.changedIn(this.scene()) : [];
@@ -185,7 +203,8 @@ export class ShapeBinding {
 
     for (const [id, source] of drawn) {
       const element = scene.get(id) as ExcalidrawElement;
-      this.agreed.set(id, { element, nonce: element.versionNonce, shape: toShape(element, scene), source });
+      const shape = toParts(toShape(element, scene), middleOf, partsOf(shapes.get(id) ?? {}, middleOf));
+      this.agree(element, { shape, ranks: this.store.ranksOf(id), source });
     }
     const elements = this.inStoredOrder(scene);
     if (!isSameList(elements, this.api.getSceneElementsIncludingDeleted()))
@@ -193,10 +212,14 @@ export class ShapeBinding {
     // Excalidraw answers by renumbering, and by fitting a box to its open label. Only the second is an edit.
     for (const [id, { versionNonce, height }] of scene) {
       const agreed = this.agreed.get(id);
-      if (agreed && !unwritten.has(id) && agreed.shape.height === height) agreed.nonce = versionNonce;
+      if (agreed && !unwritten.has(id) && agreed.height === height) agreed.nonce = versionNonce;
     }
     // Nobody would see what the user went on to type.
     if (isTyping && this.agreed.has(openText.id) && !shapes.has(openText.id)) openText.close();
+  }
+
+  private agree(element: ExcalidrawElement, rest: Pick<Agreed, 'shape' | 'ranks' | 'source'>): void {
+    this.agreed.set(element.id, { element, nonce: element.versionNonce, height: element.height, ...rest });
   }
 
   private readonly measureAgain = () => {
@@ -234,6 +257,8 @@ export class ShapeBinding {
     return [...scene.values()].sort((a, b) => byDepth(depthOf(a), depthOf(b)));
   }
 }
+
+const isResizing = (state: AppState) => state.isResizing || state.isCropping;
 
 const isGone = (element: ExcalidrawElement) => element.isDeleted || isInvisiblySmallElement(element);
 

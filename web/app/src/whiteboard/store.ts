@@ -1,15 +1,19 @@
 // How shapes are kept in the document. The map `shapes` has each as it was made, and the array `changes` has
-// `[id, properties]` for what has changed since. Of two changes to one property, the later in the array wins.
+// `[id, properties, rank]` for what has changed since. Of two changes to one property the higher rank wins, and then the
+// later in the array. Placing something by hand raises its rank and a move keeps it, so no move beats a placing that it
+// did not know of.
 // The array `deletions` hides shapes. Undo takes the user's own entry out of it, and so copies nothing back.
 
 import * as Y from 'yjs';
 
-import { mendHistory } from '../undo-history';
+import { UndoHistory } from '../undo-history';
 import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
-type Change = [id: string, properties: Properties];
+type Change = [id: string, properties: Properties, rank?: unknown];
 type Deletion = [deleter: string, ids: unknown[]];
+/** By property. One that was never placed by hand has none. */
+export type Ranks = Map<string, number>;
 
 export interface Edit {
   id: string;
@@ -17,22 +21,18 @@ export interface Edit {
   before?: Properties;
   /** Missing for a shape that has shrunk to nothing. */
   after?: Properties;
+  /** The properties that were placed by hand. They are written even if they have not changed. */
+  placed?: string[];
+  /** Those of the shape as the user saw it. The write brings them up to date. */
+  ranks?: Ranks;
 }
 
 /** Properties that only make sense together, and so are always written together. */
 const TOGETHER = [
   ['x', 'y', 'containerId'],
-  [
-    'width',
-    'height',
-    'points',
-    'pressures',
-    'fixedSegments',
-    'startIsSpecial',
-    'endIsSpecial',
-    'scale',
-    'crop',
-  ],
+  ['width', 'height', 'points', 'pressures', 'scale', 'crop'],
+  ['start', 'startBinding'],
+  ['end', 'endBinding'],
 ];
 
 export class ShapeStore {
@@ -42,7 +42,7 @@ export class ShapeStore {
   private readonly changes: Y.Array<unknown>;
   private readonly deletions: Y.Array<unknown>;
   private readonly texts = new Set<Y.Text>();
-  private cache = new Map<string, { parts: unknown[]; shape: Properties }>();
+  private cache = new Map<string, { parts: unknown[]; shape: Properties; changes: Change[] }>();
 
   constructor(
     private readonly doc: Y.Doc,
@@ -53,22 +53,21 @@ export class ShapeStore {
     this.shapes = doc.getMap('shapes');
     this.changes = doc.getArray('changes');
     this.deletions = doc.getArray('deletions');
-    this.history = new Y.UndoManager([this.shapes, this.changes, this.deletions], {
+    this.history = new UndoHistory([this.shapes, this.changes, this.deletions], {
       trackedOrigins: new Set([this]),
       captureTimeout: Infinity,
       // Others may have typed in a text that this user made. Without words it does not show anyway.
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
-    mendHistory(this.history);
     for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
   }
 
   /** Every shape, unchecked. One that has not changed since the last call is the same object. */
   read(): Map<string, Properties> {
-    const changesOf = new Map<string, Properties[]>();
-    for (const [id, properties] of this.changes.toArray().filter(isChange)) {
-      if (!changesOf.get(id)?.push(properties)) changesOf.set(id, [properties]);
+    const changesOf = new Map<string, Change[]>();
+    for (const change of this.changes.toArray().filter(isChange)) {
+      if (!changesOf.get(change[0])?.push(change)) changesOf.set(change[0], [change]);
     }
     const deleted = new Set(this.deletionList().flatMap(([, ids]) => ids));
     const before = this.cache;
@@ -81,19 +80,27 @@ export class ShapeStore {
       if (cached?.parts.length === parts.length && parts.every((part, at) => part === cached.parts[at])) {
         this.cache.set(id, cached);
       } else {
-        const shape = changes.reduce((shape, change) => ({ ...shape, ...change }), made);
-        this.cache.set(id, { parts, shape: words === null ? shape : { ...shape, originalText: words } });
+        changes.sort((a, b) => rankOf(a) - rankOf(b));
+        const layers = [made, ...changes.map(([, properties]) => properties)];
+        if (words !== null) layers.push({ originalText: words });
+        this.cache.set(id, { parts, changes, shape: Object.fromEntries(layers.flatMap(Object.entries)) });
       }
     }
     return new Map([...this.cache].map(([id, { shape }]) => [id, shape]));
   }
 
+  /** Those of a shape as it was last read. */
+  ranksOf(id: string): Ranks {
+    const ranked = (this.cache.get(id)?.changes ?? []).filter(rankOf);
+    return new Map(ranked.flatMap((change) => Object.keys(change[1]).map((name) => [name, rankOf(change)])));
+  }
+
   /** Stores what differs between `before` and `after`. Words are taken only from a new shape. */
   write(edits: Edit[]): void {
     const pushed: Change[] = [];
-    const outdated = new Map<string, (properties: Properties) => boolean>();
+    const outdated = new Map<string, (change: Change) => boolean>();
     this.doc.transact(() => {
-      for (const { id, before, after } of edits) {
+      for (const { id, before, after, placed = [], ranks = new Map<string, number>() } of edits) {
         const { originalText: words, ...properties } = after ?? {};
         if (!before || !after) {
           if (typeof words === 'string') writeText(this.doc, this.watchText(id), words);
@@ -101,13 +108,22 @@ export class ShapeStore {
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
         } else if (this.shapes.has(id)) {
-          const changed = differences(before, properties);
-          pushed.push(...changed.map((properties): Change => [id, properties]));
-          const written = new Set(changed.flatMap((properties) => Object.keys(properties)));
-          outdated.set(id, (properties) => Object.keys(properties).every((name) => written.has(name)));
+          // By the clock, so that the later of two placings wins however long either drag was.
+          const raised = Math.max(Date.now(), ...[...ranks.values()].map((rank) => rank + 1));
+          const written: Ranks = new Map();
+          for (const changed of differences(before, properties, placed)) {
+            const names = Object.keys(changed);
+            const seen = Math.max(...names.map((name) => ranks.get(name) ?? 0));
+            const rank = names.some((name) => placed.includes(name)) ? raised : seen;
+            pushed.push(rank ? [id, changed, rank] : [id, changed]);
+            for (const name of names) for (const map of [written, ranks]) map.set(name, rank);
+          }
+          outdated.set(id, (old) =>
+            Object.keys(old[1]).every((name) => rankOf(old) <= (written.get(name) ?? -1)),
+          );
         }
       }
-      this.deleteChanges(([id, properties]) => outdated.get(id)?.(properties) ?? false);
+      this.deleteChanges((change) => outdated.get(change[0])?.(change) ?? false);
       if (pushed.length > 0) this.changes.push(pushed);
     }, this);
   }
@@ -196,13 +212,17 @@ export function deleteWhere(list: Y.Array<unknown> | Y.Text, doomed: boolean[]):
 }
 
 /** The properties of `after` that differ, one object for each that can be written alone. */
-function differences(before: Properties, after: Properties): Properties[] {
-  const changed = Object.keys(after).filter((name) => !isSame(before[name], after[name]));
+function differences(before: Properties, after: Properties, placed: string[]): Properties[] {
+  const changed = Object.keys(after).filter(
+    (name) => placed.includes(name) || !isSame(before[name], after[name]),
+  );
   const groups = new Set(changed.map((name) => TOGETHER.find((group) => group.includes(name)) ?? [name]));
   return [...groups].map((group) =>
     Object.fromEntries(group.filter((name) => name in after).map((name) => [name, after[name]])),
   );
 }
+
+const rankOf = ([, , rank]: Change): number => (Number.isFinite(rank) ? Math.max(0, rank as number) : 0);
 
 export const isSame = (a: unknown, b: unknown): boolean =>
   a === b || (typeof a === 'object' && JSON.stringify(a) === JSON.stringify(b));

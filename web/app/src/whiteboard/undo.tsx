@@ -3,6 +3,7 @@
 
 import { CaptureUpdateAction } from '@excalidraw/excalidraw';
 import type { ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
+import { equalityDeep } from 'lib0/function';
 import { useSyncExternalStore } from 'react';
 import type * as Y from 'yjs';
 
@@ -31,7 +32,7 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
     event.preventDefault();
     shapes.write();
     if (name === 'redo' && typing.undone === 0) return;
-    // Yjs goes on past a step that has nothing left to take back.
+    // Steps from before the text was opened stay out of reach.
     const older = history.undoStack.splice(0, typing.firstStep);
     if (history[name]()) typing.undone += name === 'undo' ? 1 : -1;
     history.undoStack = [...older, ...history.undoStack];
@@ -60,6 +61,15 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
     return elements.length < all.length;
   };
 
+  const step = (name: 'undo' | 'redo') => {
+    if (history[`${name}Stack`].length === 0) return;
+    const before = shapes.store.read();
+    history[name]();
+    const after = shapes.store.read();
+    if (before.size === after.size && [...before].every(([id, shape]) => equalityDeep(shape, after.get(id))))
+      api.setToast({ message: `That step has been overridden, so there was nothing to ${name}.` });
+  };
+
   const subscribe = (listener: () => void) => {
     for (const event of STACK_EVENTS) history.on(event, listener);
     return () => STACK_EVENTS.forEach((event) => history.off(event, listener));
@@ -73,7 +83,7 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
       trackEvent: false,
       keyTest: (event) => actionFor(event) === name,
       perform: () => {
-        if (!isBusy() && !(name === 'undo' && takeBackImage())) history[name]();
+        if (!isBusy() && !(name === 'undo' && takeBackImage())) step(name);
         return false;
       },
       PanelComponent: function StepButton({ updateData }) {

@@ -1,10 +1,21 @@
 // Yjs undoes a deletion by typing the words again, so they come back even if someone else deleted them too, and twice
 // if both undo. Each Undo therefore notes what it copied. Every editor deletes all copies of a letter but one, and one
-// whose own deletion of the letter still stands deletes that too.
+// whose own deletion of the letter still stands deletes that too. The notes also let whoever typed a letter, or
+// changed a shape, undo that after someone else's Undo has copied it.
 
 import * as Y from 'yjs';
 
-import { type Run, indexOfLetter, moved, overlap, runsIn, without, wordsIn } from './letter-runs';
+import {
+  type Run,
+  indexOfLetter,
+  itemsIn,
+  moved,
+  overlap,
+  runsIn,
+  setOf,
+  without,
+  wordsIn,
+} from './letter-runs';
 
 type Entry = [client: number, clock: number, length: number, copyClient: number, copyClock: number];
 
@@ -20,27 +31,50 @@ export interface Deletions {
   runs: Run[];
 }
 
-const entriesIn = (doc: Y.Doc) => doc.getArray<unknown>('restored');
+/** A change that is there twice does no harm, so changes stay out of the list that is searched for doubles. */
+const ARRAYS = { words: 'restored', changes: 'restored-changes' };
+const KINDS = ['words', 'changes'] as const;
+type Kind = (typeof KINDS)[number];
 
-export function noteRestoredWords(history: Y.UndoManager): void {
+const entriesIn = (doc: Y.Doc, kind: Kind) => doc.getArray<unknown>(ARRAYS[kind]);
+
+export function noteRestored(history: Y.UndoManager): void {
   const { doc } = history;
   history.on('stack-item-popped', ({ stackItem }) =>
     doc.transact((transaction) => {
-      const items = runsIn(stackItem.deletions).flatMap((run) => wordsIn(transaction, run));
-      const entries = items.flatMap(({ id, length, redone }): Entry[] =>
-        redone ? [[id.client, id.clock, length, redone.client, redone.clock]] : [],
-      );
-      if (entries.length > 0) entriesIn(doc).push(entries);
+      const items = runsIn(stackItem.deletions).flatMap((run) => itemsIn(transaction, run));
+      for (const kind of KINDS) {
+        const entries: Entry[] = [];
+        for (const { id, length, redone, content } of items) {
+          if (redone && content instanceof Y.ContentString === (kind === 'words'))
+            entries.push([id.client, id.clock, length, redone.client, redone.clock]);
+        }
+        if (entries.length > 0) entriesIn(doc, kind).push(entries);
+      }
     }),
   );
+}
+
+/** The runs, with all that is the same letter or change by anyone's Undo. */
+export function copiesOf(doc: Y.Doc, runs: Run[]): Run[] {
+  const copies = KINDS.flatMap((kind) => notedIn(doc, kind));
+  const found = [...runs, ...runs.flatMap((run) => traceBack(run, copies)).map(({ of }) => of)];
+  const copied: Run[] = [];
+  for (const { of, made } of copies) {
+    const parts = runsIn(
+      setOf([...found, ...copied].map((run) => overlap(of, run)).filter((part) => !!part)),
+    );
+    copied.push(...parts.map((part) => moved(part, of, made)));
+  }
+  return [...runs, ...copied];
 }
 
 /** Returns a way to stop. */
 export function onRestoredWords(doc: Y.Doc, listener: () => void): () => void {
   // An edit made inside an observer would count as part of the transaction that is observed.
   const callSoon = () => queueMicrotask(listener);
-  entriesIn(doc).observe(callSoon);
-  return () => entriesIn(doc).unobserve(callSoon);
+  entriesIn(doc, 'words').observe(callSoon);
+  return () => entriesIn(doc, 'words').unobserve(callSoon);
 }
 
 /**
@@ -74,17 +108,22 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
 }
 
 function copiesIn(doc: Y.Doc): Copy[] {
+  const copies: Copy[] = [];
+  // A copy that is noted twice would count as its own double.
+  for (const copy of notedIn(doc, 'words'))
+    if (!copies.some(({ made }) => overlap(made, copy.made))) copies.push(copy);
+  return copies;
+}
+
+/** Those that the document has, oldest first. */
+function notedIn(doc: Y.Doc, kind: Kind): Copy[] {
   const isEntry = (value: unknown): value is Entry =>
     Array.isArray(value) && value.length === 5 && value.every((n) => Number.isInteger(n) && n >= 0);
-  const copies: Copy[] = [];
-  for (const [client, clock, length, copyClient, copyClock] of entriesIn(doc).toArray().filter(isEntry)) {
-    const made: Run = [copyClient, copyClock, length];
-    // A copy that is noted twice would count as its own double.
-    const isNew = !copies.some((copy) => overlap(copy.made, made));
-    if (isNew && length > 0 && copyClock + length <= Y.getState(doc.store, copyClient))
-      copies.push({ of: [client, clock, length], made });
-  }
-  return copies;
+  return entriesIn(doc, kind)
+    .toArray()
+    .filter(isEntry)
+    .filter(([, , length, client, clock]) => length > 0 && clock + length <= Y.getState(doc.store, client))
+    .map(([client, clock, length, ...copy]) => ({ of: [client, clock, length], made: [...copy, length] }));
 }
 
 /** Splits the run by the letters that were first typed, through any number of Undos. */

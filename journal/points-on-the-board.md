@@ -1,0 +1,43 @@
+# Points are stored where they are on the board
+
+A model tester moved a box as one user, aimed the free tip of its arrow as another, and pressed Undo as the first. The tip jumped 263 px. Aimed offline, it was lost under "Saved".
+
+[Shapes merged by property](shapes-by-property.md), and we had taken Excalidraw's properties as they came. Its `points` count from `x` and `y`, which are the first point. So moving the bound end of an arrow
+rewrote the origin and every point, and aiming the tip rewrote every point too. Either user's write carried the other's work, and a pair from two writers described a line that nobody had drawn.
+Eleven of the thirteen cases in `web/tests/geometry.test.ts` failed on that model.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| Position, size and points are one property. | Nothing is ever displaced, but of a moved box and an aimed tip one is always lost. |
+| The same properties, but a reshaping writes the origin too. | It mends Undo. The offline tip is still lost half of the time. |
+| A box's four sides are properties, like a line's points. | A move by 300 px beside a resize by 50 px gives a box that is inside out, and an image loses its proportions. |
+| Each point is a property in the board's coordinates, and the later write wins. | Moving a line writes every point, and so does moving a box for a bound end. That erases a placing which the mover never saw. |
+| The same, and a placing outranks a move that did not know of it. | Chosen. |
+
+## The rule
+
+A user either *places* something by hand, or *carries* it along with a whole shape. A placing raises the property's rank to the clock's time, or past the highest rank seen. A move keeps the rank that its user saw.
+So a move that knew of a placing has the same rank, comes later in the array and wins, and one that did not know loses. Ranks count from what was last drawn, and not from the document, since a placing can arrive in the middle of a drag.
+
+Our first idea was a flag on the entry, with no number. Undo puts back the entry that a write replaced, and an old flagged entry would then beat every later move.
+A counter would do for that, but a live drag writes 20 times a second, so the longer of two drags would win and not the later.
+
+- **Bends** have fractional indexes, chosen at random between their neighbours. Numbering them by position would hand one user's bend to another when a third is added.
+- **A turned line** stores its points as they show, and its angle only says how the selection box stands. Excalidraw turns a line around the middle of its curve, which moves with every point.
+- **An elbow arrow's** corners are one property, since half of one route and half of another are not square. Its first and last segments are stretched to the ends.
+- **A box** is rigid, so a resize writes its position and angle too. A label's growth does not, or typing would cancel a move.
+- **Old lines** are not converted. Their `x`, `y` and `points` give each point that has no entry of its own.
+
+## What it costs
+
+A resize and a move of one box at the same time both stood before, with the resized corner carried off. Now the resize stands and the move does not. Nothing can keep the corner, the move and the shape all at once.
+Moving a line writes an entry for each point, where it wrote one. Other shapes move for the same bytes as before, and for 9 more once they have been resized.
+
+## Tests
+
+`line-model.test.ts` plays three members on the store alone, and passed 5,000 histories of 40 steps. `random-geometry.test.ts` does the same with a mouse in Chromium.
+Its first version failed for a wrong reason: it expected a bend to stay although the mover had seen it, and had then moved the line while offline.

@@ -1,0 +1,122 @@
+// One person places tips, bends, ends and corners at random, while another moves the same shapes and undoes that.
+// `SEEDS=20 FIRST_SEED=1000` runs more histories.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+
+import * as prng from 'lib0/prng';
+
+import { agree, apart, arrive, fill, newBoard, press } from './support/canvas.js';
+import { BLANK, assertAt, handlesOf, move, pull } from './support/handles.js';
+import type { Person, Point } from './support/person.js';
+import { World } from './support/world.js';
+
+const FIRST_SEED = Number(process.env.FIRST_SEED ?? 0);
+const SEEDS = Number(process.env.SEEDS ?? 2);
+const ROUNDS = 8;
+
+/** Each shape keeps to a part of the canvas, so that a drag hits the shape that it is meant for. */
+const SHAPES = [
+  { type: 'ellipse', from: [320, 180], to: [400, 260] },
+  { type: 'arrow', from: [405, 220], to: [850, 220] },
+  { type: 'line', from: [350, 400], to: [850, 400] },
+  { type: 'rectangle', from: [500, 560], to: [650, 660] },
+] satisfies { type: string; from: Point; to: Point }[];
+const HANDLES = [
+  { type: 'arrow', at: 1, home: [850, 220] },
+  { type: 'line', at: 1, home: [600, 400] },
+  { type: 'line', at: 2, home: [850, 400] },
+  { type: 'rectangle', at: 1, home: [690, 690] },
+] satisfies { type: string; at: number; home: Point }[];
+type Handle = (typeof HANDLES)[number];
+
+const world = await World.start();
+after(() => world.stop());
+const both = [await arrive(world, 'Ada'), await arrive(world, 'Bo')] as [Person, Person];
+
+const between = (a: Point, b: Point): Point => [(a[0] + b[0]) / 2, (a[1] + b[1]) / 2];
+
+class History {
+  /** Where the placer left each handle, unless the mover has seen that and moved the shape since. */
+  private readonly placed = new Map<Handle, Point>();
+  checks = 0;
+
+  constructor(
+    private readonly mover: Person,
+    private readonly placer: Person,
+    private readonly random: prng.PRNG,
+  ) {}
+
+  async playRound(): Promise<void> {
+    await this.moveAny(['ellipse', 'line', 'rectangle']);
+    const handle = prng.oneOf(this.random, HANDLES);
+    if (prng.bool(this.random)) {
+      await apart(both, async () => {
+        const point = await this.place(handle);
+        await this.meddle(['ellipse', handle.type]);
+        this.placed.set(handle, point);
+      });
+    } else {
+      await agree(both);
+      this.placed.set(handle, await this.place(handle));
+      await agree(both);
+      await this.meddle(['ellipse']);
+      await agree(both);
+    }
+    for (const [{ type, at }, point] of this.placed) {
+      assertAt((await handlesOf(this.mover, type))[at], point);
+      this.checks++;
+    }
+  }
+
+  private async meddle(movable: string[]): Promise<void> {
+    for (let step = 0; step < 3; step++) {
+      const key = prng.oneOf(this.random, ['z', 'z', 'y', '']);
+      if (key) await press(this.mover, `Control+${key}`);
+      else await this.moveAny(movable.filter((type) => type !== 'arrow'));
+    }
+  }
+
+  private async moveAny(types: string[]): Promise<void> {
+    const type = prng.oneOf(this.random, types);
+    const [first, second] = (await handlesOf(this.mover, type)) as [Point, Point];
+    const to = this.near(SHAPES.find((shape) => shape.type === type)?.from as Point, first);
+    const hold = type === 'line' ? first : between(first, second);
+    await move(this.mover, hold, [hold[0] + to[0] - first[0], hold[1] + to[1] - first[1]]);
+    for (const handle of HANDLES) if (handle.type === type) this.placed.delete(handle);
+  }
+
+  private async place({ type, at, home }: Handle): Promise<Point> {
+    const points = await handlesOf(this.placer, type);
+    const [x, y] = points[at] as Point;
+    const isBox = type === 'rectangle';
+    const to = this.near(home, [x, y]);
+    await pull(this.placer, isBox ? [x - 20, y - 20] : [x, y], isBox ? [x + 6, y + 6] : [x, y], to);
+    const placed = (await handlesOf(this.placer, type))[at] as Point;
+    assertAt(placed, to, 10);
+    return placed;
+  }
+
+  /** Far enough from `other` to count as a drag. */
+  private near([x, y]: Point, other: Point): Point {
+    const point: Point = [x + prng.int32(this.random, -30, 30), y + prng.int32(this.random, -20, 20)];
+    return Math.hypot(point[0] - other[0], point[1] - other[1]) > 25 ? point : this.near([x, y], other);
+  }
+}
+
+for (let seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+  test(`what one person placed last stays there while the other moves and undoes, seed ${seed}`, async () => {
+    const [mover, placer] = seed % 2 ? both : [both[1], both[0]];
+    await newBoard(...both);
+    for (const { type, from, to } of SHAPES) {
+      await placer.draw(type, from, to);
+      if (type === 'ellipse' || type === 'rectangle') await fill(placer, '#a5d8ff');
+      await placer.page.mouse.click(...BLANK);
+    }
+    await pull(placer, [400, 400], [600, 400], [600, 430]);
+    await agree(both);
+    const history = new History(mover, placer, prng.create(seed + 1));
+    for (let round = 0; round < ROUNDS; round++) await history.playRound();
+    assert.ok(history.checks >= ROUNDS);
+  });
+}
