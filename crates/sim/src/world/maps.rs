@@ -98,8 +98,9 @@ impl World {
         }
         let was_running = self.is_running(node);
         self.shut_down(node);
-        if unmoved.is_some_and(|unmoved| unmoved.len() < after.shards.len()) {
-            self.machine(node).has_gained = true;
+        if let Some(unmoved) = unmoved {
+            let old = &mut self.machine(node).had_all_along;
+            *old = Some(common_shards(old.as_ref().unwrap_or(&unmoved), &unmoved));
         }
         if was_running {
             self.start(node);

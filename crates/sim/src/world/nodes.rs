@@ -22,8 +22,8 @@ pub struct Machine {
     pub disk: SimDisk,
     /// What a start would be told, by the rules of the real driver.
     pub boot: Boot,
-    /// It has gained shards since its last sync, so the checks expect of it what they do of a lost disk.
-    pub has_gained: bool,
+    /// The shards that it has had in every map from its last sync to the one that it has. `None` if those are the same.
+    pub had_all_along: Option<Range<u16>>,
     /// The shards that every map has given it since the one that it has. `None` if there has been no other.
     pub unmoved: Option<Range<u16>>,
     /// The disk's counter at the last sync that was reported.
@@ -44,7 +44,7 @@ impl Machine {
             disk,
             boot,
             charter,
-            has_gained: false,
+            had_all_along: None,
             unmoved: None,
             proven: 0,
             sync_time: Duration::ZERO,
@@ -97,7 +97,10 @@ impl World {
             machine.boot = Boot::Lost;
         }
         let (boot, store) = (machine.boot, WatchedStore::new(store));
-        let doubt = if machine.has_gained { Boot::Lost } else { boot };
+        let shards = machine.charter.federation.node(node).expect("nodes stay listed").shards.len();
+        // The checks expect of a node that starts with other shards what they do of a lost disk.
+        let has_gained = machine.had_all_along.as_ref().is_some_and(|old| old.len() < shards);
+        let doubt = if has_gained { Boot::Lost } else { boot };
         machine.is_log_busy = false;
         self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
         self.checks.see_start(node, doubt, store.contents());
@@ -164,7 +167,7 @@ impl World {
         match synced {
             Some((ticket, counter, written)) => {
                 let machine = self.machine(node);
-                (machine.boot, machine.has_gained, machine.proven) = (Boot::Current, false, counter);
+                (machine.boot, machine.had_all_along, machine.proven) = (Boot::Current, None, counter);
                 self.checks.see_synced(node, written);
                 self.feed_node(node, |core| core.handle_synced(ticket));
             }

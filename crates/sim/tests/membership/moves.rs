@@ -313,6 +313,27 @@ fn a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it
 
 /// The heir gains the group's half in the first map, and more in the second.
 #[test]
+fn a_node_that_gains_and_loses_shards_while_it_is_down_votes_as_before() {
+    let mut world = World::new(4);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let sleeper = node(0, 0);
+    let halves = if group.shard().0 < SHARDS / 2 { [0, 1] } else { [1, 0] };
+    world.move_shards(relay(0), &halves);
+    tell_all(&mut world);
+    world.run_until("the first move has ended", |world| world.has_handed_over(relay(0)));
+    world.kill(sleeper);
+    for owners in [&[0][..], &halves] {
+        world.move_shards(relay(0), owners);
+        tell_all(&mut world);
+    }
+    world.start(sleeper);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    world.commit(ann, group, Change::Rotate);
+    world.settle();
+}
+
+#[test]
 fn a_node_that_gives_shards_up_after_missing_a_map_hands_over_their_votes() {
     let mut world = World::new(8);
     let [ann, bob] = world.add_users();
