@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mio::Poll;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tessellate_relay::epochs::holds_shards;
 use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
@@ -27,8 +27,11 @@ use crate::{Home, boot, files, memory, services};
 /// Runs a node until SIGTERM or SIGINT, or until its operator's map has dropped it and its shards are handed over.
 ///
 /// Give it a process of its own. To take up new shards or a new key, or to recover from a damaged
-/// store, it executes the same command line again under the same process id.
+/// store, it executes the running program again, with the same arguments and process id.
 pub fn run(config: &Path) -> anyhow::Result<()> {
+    // Supervisors take it for a request to reload, and a node follows its files unasked.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    restore_process_name();
     tessellate_wire::hashing::seed_maps(files::random());
     let mut home = Home::open(config)?;
     start_logging(home.config.log);
@@ -120,8 +123,22 @@ fn stop_for(failure: &Failure) -> ! {
 /// Returns only on failure.
 fn start_over() -> anyhow::Error {
     let mut arguments = std::env::args_os();
-    let error = Command::new(arguments.next().unwrap_or_default()).args(arguments).exec();
+    let name = arguments.next().unwrap_or_default();
+    // The next release may have been installed under that name, to be started when the operator chooses.
+    let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { name.clone() };
+    let error = Command::new(program).arg0(name).args(arguments).exec();
     anyhow::Error::new(error).context("cannot start over")
+}
+
+/// After starting over, `ps` and `pgrep` would otherwise know the process as "exe".
+fn restore_process_name() {
+    #[cfg(target_os = "linux")]
+    if let Some(path) = std::env::args_os().next()
+        && let Some(name) = Path::new(&path).file_name()
+        && let Ok(name) = std::ffi::CString::new(name.as_encoded_bytes())
+    {
+        _ = rustix::thread::set_name(&name);
+    }
 }
 
 fn start_logging(format: LogFormat) {

@@ -4,7 +4,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::time::SystemTime;
 
 use anyhow::Context;
 use rustls::ServerConfig;
@@ -31,6 +30,7 @@ pub static UNFLUSHED_BYTES: AtomicU64 = AtomicU64::new(0);
 pub struct Watcher {
     federation: Watched,
     certificate: Option<Certificate>,
+    is_certificate_old: bool,
     faults_file: Option<Watched>,
     is_told_full: bool,
     sync_delay_ms: Arc<AtomicU64>,
@@ -47,7 +47,7 @@ struct Certificate {
 
 struct Watched {
     path: PathBuf,
-    seen: Option<(SystemTime, u64, u64)>,
+    seen: Option<(i64, i64, u64, u64)>,
 }
 
 impl Watcher {
@@ -63,6 +63,7 @@ impl Watcher {
         Ok(Watcher {
             federation: watched(&config.federation),
             certificate: certificate.transpose()?,
+            is_certificate_old: false,
             faults_file: config.disk.faults_file.as_ref().map(watched),
             is_told_full: false,
             sync_delay_ms: Arc::default(),
@@ -101,12 +102,17 @@ impl Watcher {
                 Err(error) => tracing::error!(%error, "ignoring the changed federation file"),
             }
         }
-        if let Some(Certificate { chain, key, current }) = &mut self.certificate
-            && (chain.has_changed() | key.has_changed())
-        {
-            match load_certificate(&chain.path, &key.path) {
-                Ok(config) => drop(current.send_replace(config)),
-                Err(error) => tracing::error!("keeping the old certificate: {error:#}"),
+        if let Some(Certificate { chain, key, current }) = &mut self.certificate {
+            let has_changed = chain.has_changed() | key.has_changed();
+            // What kept it from being read may be mended elsewhere, as in a folder's permissions.
+            if has_changed || self.is_certificate_old {
+                let loaded = load_certificate(&chain.path, &key.path);
+                self.is_certificate_old = loaded.is_err();
+                match loaded {
+                    Ok(config) => drop(current.send_replace(config)),
+                    Err(error) if has_changed => tracing::error!("keeping the old certificate: {error:#}"),
+                    Err(_) => {}
+                }
             }
         }
         if let Some(file) = &mut self.faults_file
@@ -145,8 +151,9 @@ fn is_near_reserve(space: DiskSpace, reserve: u64) -> bool {
 
 impl Watched {
     fn has_changed(&mut self) -> bool {
+        // Unlike the time of writing, this one also moves when the file gets another owner or mode.
         let now =
-            self.path.metadata().ok().and_then(|file| Some((file.modified().ok()?, file.ino(), file.len())));
+            self.path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec(), file.ino(), file.len()));
         std::mem::replace(&mut self.seen, now) != now
     }
 }

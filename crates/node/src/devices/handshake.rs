@@ -1,17 +1,21 @@
 //! A device's TLS and WebSocket handshakes.
 
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_tungstenite::tungstenite;
+use tokio_tungstenite::tungstenite::handshake::machine::TryParse;
+use tokio_tungstenite::tungstenite::handshake::server::{Request, create_response, write_response};
+use tokio_tungstenite::tungstenite::http::header::{CONNECTION, HeaderValue};
 
 use super::tls::Tls;
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 const READ_BYTES: usize = 2 << 10;
+const UPGRADE_REQUIRED: &[u8] =
+    b"HTTP/1.1 426 Upgrade Required\r\nConnection: Upgrade, close\r\nUpgrade: websocket\r\n\
+    Sec-WebSocket-Version: 13\r\nContent-Length: 0\r\n\r\n";
 
 pub async fn shake_hands(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -19,7 +23,9 @@ pub async fn shake_hands(
 ) -> Result<Option<Tls>> {
     let mut tls = config.map(Tls::new).transpose()?;
     let (mut received, mut request) = (Vec::with_capacity(READ_BYTES), Vec::new());
-    while !is_whole(&request) {
+    let mut searched = 0;
+    while !ends_head(&request[searched..]) {
+        searched = request.len().saturating_sub(2);
         ensure!(request.len() < MAX_REQUEST_BYTES, "the request is too long");
         ensure!(socket.read_buf(&mut received).await? > 0, "the device hung up");
         match &mut tls {
@@ -33,42 +39,29 @@ pub async fn shake_hands(
         }
         received.clear();
     }
-    let mut answer = upgrade(&request)?;
+    let upgraded = upgrade(&request);
+    let mut answer = upgraded.as_deref().unwrap_or(UPGRADE_REQUIRED).to_vec();
     if let Some(tls) = &mut tls {
         tls.seal(&[], &std::mem::take(&mut answer), &mut answer)?;
     }
     socket.write_all(&answer).await?;
-    Ok(tls)
+    upgraded.map(|_| tls)
 }
 
-fn is_whole(request: &[u8]) -> bool {
-    request.ends_with(b"\n\r\n") || request.ends_with(b"\n\n")
+/// Whether these bytes of a request hold the empty line that ends its head.
+fn ends_head(bytes: &[u8]) -> bool {
+    bytes.windows(3).any(|three| matches!(three, b"\n\r\n" | [_, b'\n', b'\n']))
 }
 
-/// The answer to a whole request.
-fn upgrade(request: &[u8]) -> Result<Vec<u8>> {
-    let config = tungstenite::protocol::WebSocketConfig::default().read_buffer_size(0);
-    let accepted = tungstenite::accept_with_config(Exchange { request, answer: Vec::new() }, Some(config));
-    Ok(std::mem::take(&mut accepted.map_err(|error| anyhow!("{error}"))?.get_mut().answer))
-}
-
-struct Exchange<'a> {
-    request: &'a [u8],
-    answer: Vec<u8>,
-}
-
-impl Read for Exchange<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        Read::read(&mut self.request, bytes)
-    }
-}
-
-impl Write for Exchange<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Write::write(&mut self.answer, bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+/// The answer to a whole request, if that is a WebSocket's.
+fn upgrade(bytes: &[u8]) -> Result<Vec<u8>> {
+    let (length, mut request) = Request::try_parse(bytes)?.context("the request is cut short")?;
+    ensure!(length == bytes.len(), "bytes follow the request");
+    // A proxy may add a line of its own, and tungstenite reads only the first.
+    let lines: Vec<_> = request.headers().get_all(CONNECTION).iter().map(HeaderValue::as_bytes).collect();
+    let connection = HeaderValue::from_bytes(&lines.join(&b','))?;
+    request.headers_mut().insert(CONNECTION, connection);
+    let mut answer = Vec::new();
+    write_response(&mut answer, &create_response(&request)?)?;
+    Ok(answer)
 }

@@ -24,6 +24,7 @@ mod old_stores;
 mod operations;
 mod outsiders;
 mod packaging;
+mod platforms;
 mod presence;
 mod repeated_commands;
 mod rotations;

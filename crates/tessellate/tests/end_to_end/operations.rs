@@ -222,6 +222,21 @@ fn browsers_get_a_renewed_certificate_without_a_restart() {
     let second = renew();
     eventually(|| is_served(&second));
     assert!(!is_served(&first));
+
+    // As when a hook hands the key to the node's user a moment later: its size and time of writing stay the same.
+    let errors = || std::fs::read_to_string(relays.log(0)).unwrap().matches("keeping the old").count();
+    relays.signal(0, Signal::STOP);
+    let (third, before) = (renew(), errors());
+    let (secret, file) = (std::fs::read(&key).unwrap(), File::options().write(true).open(&key).unwrap());
+    file.write_all_at(&vec![b'?'; secret.len()], 0).unwrap();
+    let written = file.metadata().unwrap().modified().unwrap();
+    relays.signal(0, Signal::CONT);
+    eventually(|| errors() > before);
+    relays.signal(0, Signal::STOP);
+    file.write_all_at(&secret, 0).unwrap();
+    file.set_modified(written).unwrap();
+    relays.signal(0, Signal::CONT);
+    eventually(|| is_served(&third));
 }
 
 #[test]

@@ -83,15 +83,17 @@ impl Relays {
     /// With these variables in the nodes' environment.
     pub fn restart_with(&mut self, nodes: impl IntoIterator<Item = usize>, variables: &[(&str, &Path)]) {
         for node in nodes {
-            let log = OpenOptions::new().create(true).append(true).open(self.log(node)).unwrap();
             let mut command = tessellate();
-            command
-                .args(["node", "--config"])
-                .arg(self.node(node).config_path())
-                .envs(variables.iter().copied());
-            let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
-            assert!(self.processes[node].replace(process).is_none(), "the node was running");
+            command.envs(variables.iter().copied());
+            self.restart_as(node, command);
         }
+    }
+
+    pub fn restart_as(&mut self, node: usize, mut program: std::process::Command) {
+        let log = OpenOptions::new().create(true).append(true).open(self.log(node)).unwrap();
+        program.args(["node", "--config"]).arg(self.node(node).config_path());
+        let process = program.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        assert!(self.processes[node].replace(process).is_none(), "the node was running");
     }
 
     /// Starts a node that has been set up in `dir` since the cluster was laid out, and returns its number.

@@ -1,0 +1,64 @@
+//! A node among package managers, supervisors, balancers and proxies.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use rustix::process::Signal;
+
+use crate::federation::{free_address, seat};
+use crate::harness::{Relays, eventually, operator, status_once_safe};
+
+#[test]
+fn a_node_whose_shards_change_does_not_run_a_release_that_was_staged_meanwhile() {
+    let mut relays = Relays::start();
+    let (installed, trace) = (relays.path("tessellate"), relays.path("the staged release ran"));
+    symlink(env!("CARGO_BIN_EXE_tessellate"), &installed).unwrap();
+    relays.kill([0]);
+    relays.restart_as(0, std::process::Command::new(&installed));
+    relays.wait_until_ready();
+    std::fs::remove_file(&installed).unwrap();
+    std::fs::write(&installed, format!("#!/bin/sh\ntouch '{}'\n", trace.display())).unwrap();
+    std::fs::set_permissions(&installed, PermissionsExt::from_mode(0o755)).unwrap();
+
+    let starts = || std::fs::read_to_string(relays.log(0)).unwrap().matches("started").count();
+    let before = starts();
+    let line = format!("add-node {} --unchecked --node {}", seat("washington"), free_address());
+    operator(&relays.cluster.dir, &line).expect(0);
+    eventually(|| starts() > before || trace.exists());
+    assert!(!trace.exists());
+    let pid = std::fs::read_to_string(relays.node(0).dir.join("pid")).unwrap();
+    assert_eq!(std::fs::read_to_string(format!("/proc/{}/comm", pid.trim())).unwrap(), "tessellate\n");
+}
+
+#[test]
+fn a_node_outlives_a_hangup() {
+    let relays = Relays::start();
+    relays.signal(0, Signal::HUP);
+    status_once_safe(&relays, 0);
+}
+
+#[test]
+fn every_http_request_gets_an_answer() {
+    let relays = Relays::start();
+    let answer = |request: &str| {
+        let mut socket = TcpStream::connect(relays.node(0).config.browsers.as_ref().unwrap().listen).unwrap();
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        String::from_utf8(status[9..].to_vec()).unwrap()
+    };
+    let upgrade = |connection: &str, version: u8| {
+        let key = "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
+        let rest = format!("Upgrade: websocket\r\nSec-WebSocket-Version: {version}\r\n{key}\r\n\r\n");
+        answer(&format!("GET / HTTP/1.1\r\nHost: relay\r\n{connection}\r\n{rest}"))
+    };
+    assert_eq!(upgrade("Connection: Upgrade", 13), "101");
+    assert_eq!(upgrade("Connection: keep-alive\r\nconnection: upgrade", 13), "101");
+    assert_eq!(upgrade("Connection: Upgrade", 8), "426");
+    assert_eq!(upgrade("Connection: close", 13), "426");
+    for plain in ["GET / HTTP/1.1\r\nHost: relay\r\n\r\n", "HEAD / HTTP/1.0\r\n\r\n"] {
+        assert_eq!(answer(plain), "426");
+    }
+    assert_eq!(answer("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"), "426");
+}
