@@ -15,7 +15,7 @@ from pathlib import Path
 
 from common import CANARY, Event
 
-TRIM_OFTEN = "snapshot_after_records = 40\ntrim_grace_s = 2\n"
+TRIM_OFTEN = "snapshot_after_records = 40\ntrim_grace_s = 2\nkeep_trimmed_s = 5\n"
 DROP_EPOCHS = "keep_epochs_s = 0\n"
 
 
