@@ -12,6 +12,8 @@ use super::devices::SimDevice;
 use super::{Dev, World};
 use crate::checks::{MAP, PLAINTEXT, TEXT, read_map};
 
+const GROUPS_AT_ONCE: usize = 100;
+
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
     pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
@@ -36,6 +38,24 @@ impl World {
             is_ready(admin) && editors.iter().copied().all(is_ready)
         });
         group
+    }
+
+    /// So many groups of the device's user alone, with their boards closed.
+    pub fn closed_groups(&mut self, device: Dev, count: usize) -> Vec<GroupId> {
+        let create = |core: &mut SimDevice| {
+            let created = core.with_membership(|groups, host| groups.create_group_with(host, PLAINTEXT, &[]));
+            created.expect("a device can create a group").0
+        };
+        let mut groups = Vec::new();
+        while groups.len() < count {
+            let batch = (groups.len()..count).take(GROUPS_AT_ONCE).map(|_| self.act(device, create));
+            let batch: Vec<GroupId> = batch.collect();
+            self.run_until("the groups are created", |world| {
+                batch.iter().all(|group| world.is_member(device, *group))
+            });
+            groups.extend(batch);
+        }
+        groups
     }
 
     /// Creates a group and opens its board, without waiting.
