@@ -261,6 +261,79 @@ test('an edit in a subdocument is an error until that has a provider of its own'
   assert.equal(text, 'inside');
 });
 
+for (const [when, isEarly, hasParent] of [
+  ['before its board has loaded', false, true],
+  ['before it has a provider', true, true],
+  ['in a document without a provider', false, false],
+] as const) {
+  test(`an edit in a reloaded subdocument is saved if it is made ${when}`, async () => {
+    const [, { page }] = await team();
+    const text = await page.evaluate(
+      async ({ isEarly, hasParent }) => {
+        const [board, pages] = [await client.createBoard(), hasParent ? map : new lib.Y.Doc().getMap()];
+        pages.set('page', new lib.Y.Doc());
+        for (const words of ['first', 'second and longer', 'third']) {
+          const inner = pages.get('page') as Y.Doc;
+          if (isEarly) inner.getText().insert(0, `${words},`);
+          const own = new lib.TessellateProvider(client, board, inner);
+          if (!isEarly) inner.getText().insert(0, `${words},`);
+          await own.whenSaved();
+          inner.destroy();
+        }
+        const copy = new lib.Y.Doc();
+        lib.Y.applyUpdate(copy, await client.board(board).export());
+        return copy.getText().toJSON();
+      },
+      { isEarly, hasParent },
+    );
+    assert.deepEqual(text.split(',').sort(), ['', 'first', 'second and longer', 'third']);
+  });
+}
+
+for (const way of ['connected', 'reconnected', 'destroyed at once', 'never connected'] as const) {
+  test(`an edit under ids that the board has used is not called stored, in a provider that is ${way}`, async () => {
+    const [board, { page }] = await team();
+    await save(page, 'first', 'edit');
+    const outcome = await page
+      .evaluate(
+        async ({ board, way }) => {
+          const doc = new lib.Y.Doc();
+          doc.clientID = provider.doc.clientID;
+          doc.getMap('board').set('other', 'edit');
+          const twin = new lib.TessellateProvider(client, board, doc, { connect: way !== 'never connected' });
+          if (way === 'destroyed at once') twin.destroy();
+          if (way === 'reconnected') {
+            await twin.whenSaved().catch(() => undefined);
+            await provider.board.discardRefused();
+            twin.disconnect();
+            twin.connect();
+          }
+          await (way === 'never connected' ? client.close() : twin.whenSaved());
+        },
+        { board, way },
+      )
+      .catch(String);
+    assert.match(outcome ?? 'saved', /refused|not on this device/);
+  });
+}
+
+test('a value that the app has altered in place keeps no later edit from being saved', async () => {
+  const [board, { page }] = await team();
+  await page.evaluate(async (board) => {
+    const shape = map.set('shape', { x: 1 });
+    await provider.whenSaved();
+    shape.x = 2;
+    provider.disconnect();
+    map.set('while', 'disconnected');
+    provider.connect();
+    await provider.whenSaved();
+    provider.destroy();
+    map.set('between', 'providers');
+    lib.open(board, provider.doc);
+    await provider.whenSaved();
+  }, board);
+});
+
 /** It has a state that that release’s Yjs document wrote, later updates, and an unsent edit. */
 test('a board that release 0.3.0 stored in IndexedDB opens whole', async () => {
   const stored = JSON.parse(readFileSync(join(WEB, 'tests/fixtures/indexeddb-board-0.3.0.json'), 'utf8')) as {

@@ -5,10 +5,11 @@
 
 import * as Y from 'yjs';
 
+import { agreedStateVector, noteAgreement } from './agreement.js';
 import { encodeState } from './codec.js';
 import { TessellateError } from './errors.js';
 import { OwnEdits } from './own-edits.js';
-import type { ToView, ViewState } from './protocol.js';
+import type { Contents, ToView, ViewState } from './protocol.js';
 import type { Tab } from './tab.js';
 import type { BoardId, SaveState } from './types.js';
 
@@ -145,8 +146,8 @@ export class Courier {
 
   /** Without sending anything to the board, finds out whether the device has all that the document holds now. */
   private async compare(): Promise<boolean> {
-    const [update, { doubts }] = [this.encode(undefined), this];
-    if (!update || !(await this.tab.call('holdsDocument', this.board, update))) return false;
+    const [contents, { doubts }] = [this.encode(undefined), this];
+    if (!contents || !(await this.tab.call('holdsDocument', this.board, contents))) return false;
     if (this.doubts === doubts && this.view && !this.isConnected) {
       this.hasUnsent = false;
       this.tab.send({ type: 'unsent', view: this.view, hasUnsent: false });
@@ -157,11 +158,11 @@ export class Courier {
 
   /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
   private async handOver(): Promise<void> {
-    const update = this.hasUnconfirmed && !this.isDropped && this.encode(undefined);
-    if (!update) return;
+    const contents = this.hasUnconfirmed && !this.isDropped && this.encode(undefined);
+    if (!contents) return;
     this.hasUnsent = false;
     this.edits.noteAllSent();
-    await this.tab.call('storeDocument', this.board, update, !this.doc.gc);
+    await this.tab.call('storeDocument', this.board, contents);
   }
 
   private open(view: string): void {
@@ -189,6 +190,8 @@ export class Courier {
     try {
       if (message.type === 'opened' || message.type === 'progress' || message.type === 'updates')
         this.edits.merge(message.updates);
+      if (this.isConnected && ['local', 'saved'].includes(this.saveState))
+        noteAgreement(this.doc, this.board);
     } finally {
       if (this.isConnected) this.recipient.receive(message, before);
       this.recipient.handleChange();
@@ -205,9 +208,9 @@ export class Courier {
 
   private catchUp(): void {
     const { view, hostStateVector } = this;
-    const update = view && hostStateVector && this.encode(hostStateVector);
-    if (!update) return;
-    this.tab.send({ type: 'catch-up', view, update, keepsHistory: !this.doc.gc, sequence: ++this.sequence });
+    const contents = view && hostStateVector && this.encode(hostStateVector);
+    if (!contents) return;
+    this.tab.send({ type: 'catch-up', view, ...contents, sequence: ++this.sequence });
     if (this.hasUnsent) this.lastOwn = this.sequence;
     this.hasUnsent = false;
   }
@@ -219,11 +222,12 @@ export class Courier {
     this.doubts++;
   }
 
-  private encode(stateVector: Uint8Array | undefined): Uint8Array | undefined {
+  private encode(stateVector: Uint8Array | undefined): Contents | undefined {
     try {
       const update = encodeState(this.doc, stateVector);
+      const unchecked = encodeState(this.doc, agreedStateVector(this.doc, this.board));
       this.hasUnencoded = false;
-      return update;
+      return { update, unchecked, keepsHistory: !this.doc.gc };
     } catch (cause) {
       this.hasUnencoded = true;
       this.recipient.handleError(new Error('Yjs cannot encode this document', { cause }));

@@ -15,7 +15,7 @@ import type {
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 5;
+export const PROTOCOL_VERSION = 6;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -32,6 +32,12 @@ export const names = {
 
 /** Names a host. Each host of a device has a higher term than all before it. */
 export type Term = number;
+
+/** The worker's script and WebAssembly, which a page keeps so that it can start more workers without its server. */
+export interface WorkerFiles {
+  script: Blob | undefined;
+  wasm: Blob;
+}
 
 /** What a tab's worker is started with. */
 export type Start = {
@@ -52,6 +58,14 @@ export type Start = {
   | { job: 'erase' | 'salvage' }
 );
 
+/** What a page's document holds, as far as the host may lack it. */
+export interface Contents {
+  update: Uint8Array;
+  /** The part that is not known to agree with the board, even if the board has its ids. */
+  unchecked: Uint8Array;
+  keepsHistory: boolean;
+}
+
 /** A view is one provider's connection to a board, until it disconnects or the host changes. */
 export type FromView = { view: string } &
   /** Without a state vector the view only follows the save state. */
@@ -60,7 +74,7 @@ export type FromView = { view: string } &
     // `isApplied` says that the app applied an update, which is how refused edits are made again.
     | { type: 'edit'; update: Uint8Array; isApplied: boolean; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
-    | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
+    | ({ type: 'catch-up'; sequence: number } & Contents)
     /** Whether the document holds edits that will come only with the next catch-up. */
     | { type: 'unsent'; hasUnsent: boolean }
     | { type: 'presence'; update: Uint8Array }

@@ -8,7 +8,7 @@ import { Courier } from './courier.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { Subdocuments } from './subdocuments.js';
+import { Subdocuments, giveOwnClientId } from './subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -72,6 +72,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   ) {
     super();
     this.board = client.board(board);
+    giveOwnClientId(doc);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
     this.undoneOrder = new UndoneOrder(doc, this);

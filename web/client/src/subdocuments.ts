@@ -1,10 +1,21 @@
 // No update of a document carries what is inside its subdocuments. Each needs a provider and a board of its own.
 
+import { uint32 } from 'lib0/random';
 import type * as Y from 'yjs';
 
 const providers = new WeakMap<Y.Doc, number>();
 /** Lets the provider of a subdocument tell those of the documents around it. */
 const watchers = new Set<Subdocuments>();
+
+const ownIds = new WeakMap<Y.Doc, number>();
+
+/**
+ * Yjs gives a subdocument its parent's `clientID`, also each time that it is unloaded. Its next edits would then
+ * repeat the ids of its earlier ones.
+ */
+export function giveOwnClientId(doc: Y.Doc): void {
+  if (doc._item) ownIds.set(doc, (doc.clientID = ownIds.get(doc) ?? uint32()));
+}
 
 /** Notices edits in a provider's subdocuments, at any depth, that nothing syncs. */
 export class Subdocuments {
@@ -43,6 +54,7 @@ export class Subdocuments {
   private readonly watch = (subdoc: Y.Doc) => {
     if (this.watched.has(subdoc)) return;
     this.watched.add(subdoc);
+    giveOwnClientId(subdoc);
     subdoc.on('subdocs', this.handleSubdocs);
     subdoc.on('afterTransaction', this.handleTransaction);
     subdoc.subdocs.forEach(this.watch);

@@ -82,6 +82,12 @@ impl Core {
         Ok(self.state(board)?.news_in(update)?)
     }
 
+    /// Whether the board has other content under the update's ids, which `newsIn` does not look at.
+    #[wasm_bindgen(js_name = reusesIds)]
+    pub fn reuses_ids(&self, group: &str, update: &[u8]) -> Result<bool> {
+        Ok(self.state(group)?.reuses_ids(update) == Ok(true))
+    }
+
     #[wasm_bindgen(js_name = stateVector)]
     pub fn state_vector(&self, board: &str) -> Result<Vec<u8>> {
         Ok(self.state(board)?.state_vector())

@@ -157,17 +157,21 @@ impl BoardState {
 
     /// Refuses an edit that uses an id of the board for something else. It could displace what is there.
     pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
-        let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
-        let shown = |update: &[u8]| self.gate.with_shown_neighbours(update);
-        match is_repeat
-            && Union::gather([&shown(&self.encode())?[..], &shown(update)?], 1)?.1.last_rival.is_some()
-        {
+        match self.reuses_ids(update)? {
             true => {
                 Err("the board has other content under its ids, since two documents have shared a client id"
                     .into())
             }
             false => Ok(()),
         }
+    }
+
+    /// Whether the board has other content under an id of `update`. [`BoardState::news_in`] passes over such ids.
+    pub fn reuses_ids(&self, update: &[u8]) -> Result<bool, BadUpdate> {
+        let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
+        let shown = |update: &[u8]| self.gate.with_shown_neighbours(update);
+        Ok(is_repeat
+            && Union::gather([&shown(&self.encode())?[..], &shown(update)?], 1)?.1.last_rival.is_some())
     }
 
     /// Whether something waits for an update that has not come.
@@ -251,7 +255,7 @@ impl BoardState {
                     news.is_empty()
                 })
             })
-        })
+        }) && super::merge_updates(updates.iter().copied()).and_then(|all| self.reuses_ids(&all)) != Ok(true)
     }
 
     pub fn keeps_history(&self) -> bool {

@@ -73,6 +73,14 @@ fn an_import_that_shares_a_client_id_with_the_board_is_refused() {
         assert!(import(file("title", titles)).unwrap_err().to_string().contains("shared a client id"));
     }
     assert_eq!(import(file("owner", &["ann"])), Ok(None));
+
+    // A driver keeps such an edit as refused. It does not pass for one that the board has by now.
+    let refused = world.act(ann, |core| {
+        core.keep_refused(group, file("title", &["plan"]));
+        core.review_refused(group);
+        core.board_status(group).refused
+    });
+    assert_eq!(refused, 1);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 // What a tab can ask of the device.
 
-import type { News } from '../protocol.js';
+import type { Contents, News } from '../protocol.js';
 import type {
   AttachmentId,
   BoardId,
@@ -102,9 +102,8 @@ export function makeCalls(
       }),
     exportBoard: (board: BoardId) => openBoard(board).export(),
 
-    storeDocument: (board: BoardId, update: Uint8Array, keepsHistory: boolean) =>
-      openBoard(board).storeDocument(update, keepsHistory),
-    holdsDocument: (board: BoardId, update: Uint8Array) => openBoard(board).holdsDocument(update),
+    storeDocument: (board: BoardId, contents: Contents) => openBoard(board).storeDocument(contents),
+    holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
     discardRefused: (board: BoardId) => openBoard(board).discardRefused(),
 

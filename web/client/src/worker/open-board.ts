@@ -4,7 +4,7 @@ import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 
 import { messageOf } from '../errors.js';
-import type { FromView, ToView, ViewState } from '../protocol.js';
+import type { Contents, FromView, ToView, ViewState } from '../protocol.js';
 import type { AttachmentId, BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, type Core, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
@@ -14,6 +14,8 @@ const FORWARD_BYTES = 128 << 10;
 /** How long a device may be without a majority, as after its start, before an export makes do with its own copy. */
 const REACH_WITHIN_MS = 5000;
 const EMPTY_UPDATE_BYTES = 2;
+const REUSED_IDS =
+  'the board has other content under the ids of an edit, since two documents have shared a clientID';
 
 type Send = (message: ToView) => void;
 
@@ -96,7 +98,7 @@ export class OpenBoard {
       this.setPresence(view, message.update);
     } else if (message.type === 'unsent') {
       view.hasUnsent = message.hasUnsent;
-    } else if (message.type === 'catch-up' && this.mayBeOthers(message.update)) {
+    } else if (message.type === 'catch-up' && this.mayBeOthers(message)) {
       view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
       if (view.held) this.take(view, view.held);
@@ -136,16 +138,16 @@ export class OpenBoard {
   }
 
   /** Takes whatever the board lacks of a document whose view has ended. */
-  async storeDocument(update: Uint8Array, keepsHistory: boolean): Promise<void> {
+  async storeDocument(contents: Contents): Promise<void> {
     this.load();
-    if (this.submit(update, { keepsHistory }) === 'unsupported') this.keepRefused(update);
+    if (this.submit(contents.update, contents) === 'unsupported') this.keepRefused(contents.update);
     await this.store(undefined);
   }
 
   /** Whether the disk has all of a document already. */
-  async holdsDocument(update: Uint8Array): Promise<boolean> {
+  async holdsDocument(contents: Contents): Promise<boolean> {
     this.load();
-    const isHeld = !this.isNews(update);
+    const isHeld = !this.isNews(contents);
     await this.driver.durable();
     return isHeld;
   }
@@ -264,13 +266,14 @@ export class OpenBoard {
   }
 
   /** Whether a viewer's document has something that the board lacks and may yet read. */
-  private mayBeOthers(update: Uint8Array): boolean {
+  private mayBeOthers(contents: Contents): boolean {
     const { standing, synced } = this.status();
-    return standing === 'viewer' && !synced && this.isNews(update);
+    return standing === 'viewer' && !synced && this.isNews(contents);
   }
 
-  private isNews(update: Uint8Array): boolean {
+  private isNews({ update, unchecked }: Contents): boolean {
     try {
+      if (this.driver.core.reusesIds(this.id, unchecked)) return true;
       return this.driver.core.newsIn(this.id, update) !== undefined;
     } catch (error) {
       rethrowTrap(error);
@@ -285,7 +288,7 @@ export class OpenBoard {
     view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
       view.isSuspect = false;
-      view.isRefused = this.isNews(edit.update);
+      view.isRefused = this.isNews(edit);
       if (view.isRefused) this.reset(view);
     } else {
       this.author = view;
@@ -312,8 +315,12 @@ export class OpenBoard {
   }
 
   /** Gives an update to the core, as an edit or else as refused. Of a `whole` document only what is new counts. */
-  private submit(update: Uint8Array, whole?: { keepsHistory: boolean }, isKept = false): Verdict {
+  private submit(update: Uint8Array, whole?: Contents, isKept = false): Verdict {
     const { core } = this.driver;
+    if (whole && core.reusesIds(this.id, whole.unchecked)) {
+      if (!isKept) this.keepRefused(whole.unchecked);
+      return { pastLimit: REUSED_IDS };
+    }
     const takesEdits = core.takesEdits(this.id);
     try {
       if (whole?.keepsHistory && takesEdits) this.driver.act((core) => core.keepHistory(this.id));
