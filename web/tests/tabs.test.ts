@@ -97,19 +97,49 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   const frozenAt = Date.now();
   await writing[1];
   context.diagnostic(`saved ${Date.now() - frozenAt} ms after the freeze`);
-  assert.equal(second.workers().length, 1);
+  assert.equal(await hostsIn(second), 1);
   await second.evaluate(() => provider.board.rotateKeys());
 
   await thaw();
   await writing[0];
   await ada.page.evaluate(() => provider.board.rename('Thawed'));
-  await eventually(() => Promise.resolve(assert.equal(ada.page.workers().length, 0)));
+  await eventually(async () => assert.equal(await hostsIn(ada.page), 0));
   await becomes(bo.page, () => [map.size, provider.board.info?.title], [2 * edits, 'Thawed']);
 
   await Promise.all([ada.page.close(), second.close()]);
   const third = await resume(await openTab(ada), board);
   await save(third, 'after', 'a restart');
   await becomes(bo.page, () => map.size, 2 * edits + 1);
+});
+
+test('a tab takes over, and starts again after each freeze, without the app’s server', async () => {
+  const { ada, bo, second } = await twoTabsAndAPeer();
+  await ada.context.route('**/assets/**', (route) => route.abort());
+  await ada.page.close();
+  for (let round = 1; round <= 3; round++) {
+    await save(second, 'round', String(round));
+    const thaw = await freeze(second, { isWarned: true });
+    await thaw();
+  }
+  await save(second, 'round', 'last');
+  await shows(bo.page, { round: 'last' });
+});
+
+test('a page that may not run a worker from memory still takes over without the app’s server', async () => {
+  const ada = await newUser(world, root);
+  const [board, second] = [await createBoard(ada), await openTab(ada)];
+  await second.evaluate(() => {
+    const policy = { httpEquiv: 'Content-Security-Policy', content: "worker-src 'self'" };
+    document.head.append(Object.assign(document.createElement('meta'), policy));
+  });
+  await resume(second, board);
+  await ada.context.route('**/assets/**', (route) => route.abort());
+  await ada.page.close();
+  await save(second, 'taken', 'over');
+  await ada.context.unrouteAll();
+  const thaw = await freeze(second, { isWarned: true });
+  await thaw();
+  await save(second, 'started', 'again');
 });
 
 test('a tab that is frozen in the middle of a write holds up no other', async () => {
@@ -205,8 +235,19 @@ test('a host whose worker is busy for long is left alone', async () => {
     for (const until = Date.now() + 6000; Date.now() < until;);
   });
   await save(second, 'same', 'host');
-  assert.deepEqual([ada.page.workers().length, second.workers().length], [1, 0]);
+  assert.deepEqual([await hostsIn(ada.page), await hostsIn(second)], [1, 0]);
 });
+
+/** A tab has one worker at most. One that runs the device waits for the tabs' locks, and one that stands by does not. */
+async function hostsIn(page: Page): Promise<number> {
+  assert.ok(page.workers().length <= 1);
+  const isHost = await page.workers()[0]?.evaluate(async () => {
+    const name = crypto.randomUUID();
+    const { held = [], pending = [] } = await navigator.locks.request(name, () => navigator.locks.query());
+    return pending.some(({ clientId }) => clientId === held.find((lock) => lock.name === name)?.clientId);
+  });
+  return Number(isHost ?? 0);
+}
 
 interface Driven {
   _connection: { toImpl(page: Page): { delegate: { _mainFrameSession: { _client: CDPSession } } } };

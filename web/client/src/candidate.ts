@@ -1,4 +1,4 @@
-// A tab's offer to run the device. It waits for the host's lock, and keeps a worker while it holds that.
+// A tab's offer to run the device. It has a worker ready while it waits for the host's lock, and runs it while it holds that.
 
 import { type Failure, failureOf } from './errors.js';
 import { type DeviceWorker, platform, whenAborted } from './platform/index.js';
@@ -15,6 +15,9 @@ export interface Listener {
 
 export class Candidate {
   worker: DeviceWorker | undefined;
+  /** Resolves once the tab could take over without the network. */
+  readonly prepared: Promise<void>;
+  private readonly launcher = platform.newLauncher();
   private tenure = new AbortController();
   private isWithdrawn = false;
   private ended: Promise<void>;
@@ -24,6 +27,7 @@ export class Candidate {
     private readonly device: string,
     private readonly listener: Listener,
   ) {
+    this.prepared = this.launcher.prepare();
     this.ended = this.stand();
   }
 
@@ -37,6 +41,7 @@ export class Candidate {
     this.isWithdrawn = true;
     clearTimeout(this.retry);
     this.tenure.abort();
+    this.launcher.close();
     return this.ended;
   }
 
@@ -51,9 +56,12 @@ export class Candidate {
     };
     let release: (() => void) | undefined;
     try {
+      // If this fails, starting the worker tries again, and says why.
+      await Promise.race([this.launcher.prepare().catch(() => undefined), whenAborted(tenure.signal)]);
+      tenure.signal.throwIfAborted();
       release = await platform.lockAsHost(this.device, tenure);
       tenure.signal.throwIfAborted();
-      const worker = platform.startWorker(this.listener.start(), (message) =>
+      const worker = this.launcher.start(this.listener.start(), (message) =>
         message.type === 'ended' ? end(message.failure) : this.listener.receive(message),
       );
       this.worker = worker;

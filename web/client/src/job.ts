@@ -12,10 +12,9 @@ export async function runJob(
 ): Promise<Ended> {
   let worker: DeviceWorker | undefined;
   const ended = await new Promise<Ended>((resolve) => {
-    worker = platform.startWorker(
-      { job, ...location, tab: '' },
-      (message) => message.type === 'ended' && resolve(message),
-    );
+    worker = platform
+      .newLauncher()
+      .start({ job, ...location, tab: '' }, (message) => message.type === 'ended' && resolve(message));
   });
   await worker?.stop();
   if (ended.failure) throw errorOf(ended.failure);

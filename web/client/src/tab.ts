@@ -1,7 +1,7 @@
 // A tab's line to the host.
 
 import { Candidate } from './candidate.js';
-import { type Failure, TessellateError, errorOf, storageCleared } from './errors.js';
+import { type Failure, TessellateError, errorOf, failureOf, storageCleared } from './errors.js';
 import { type Location, platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, names } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
@@ -66,7 +66,6 @@ export class Tab {
     this.inbox = new BroadcastChannel(names.tab(device, this.id));
     this.everyone = new BroadcastChannel(names.everyone(device));
     this.inbox.onmessage = ({ data }: MessageEvent<FromHost>) => this.receive(data, this.toHost);
-    void this.attend(device).catch(() => undefined);
     // A function cannot be posted. The client calls it.
     const posted = { ...options, token: typeof options.token === 'function' ? undefined : options.token };
     this.candidate = new Candidate(device, {
@@ -74,6 +73,9 @@ export class Tab {
       receive: (message) => this.receive(message, this.candidate.worker),
       handleEnd: (failure) => failure && this.handleWorkerFailure(failure),
     });
+    this.candidate.prepared
+      .then(() => this.attend(device))
+      .catch((error: unknown) => this.closedBy ?? this.handleWorkerFailure(failureOf(error)));
   }
 
   get closedBy(): TessellateError | undefined {

@@ -84,8 +84,8 @@ impl Core {
 
     /// Whether the board has other content under the update's ids, which `newsIn` does not look at.
     #[wasm_bindgen(js_name = reusesIds)]
-    pub fn reuses_ids(&self, group: &str, update: &[u8]) -> Result<bool> {
-        Ok(self.state(group)?.reuses_ids(update) == Ok(true))
+    pub fn reuses_ids(&self, board: &str, update: &[u8]) -> Result<bool> {
+        Ok(self.state(board)?.reuses_ids(update) == Ok(true))
     }
 
     #[wasm_bindgen(js_name = stateVector)]

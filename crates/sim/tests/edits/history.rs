@@ -76,9 +76,9 @@ fn an_import_that_shares_a_client_id_with_the_board_is_refused() {
 
     // A driver keeps such an edit as refused. It does not pass for one that the board has by now.
     let refused = world.act(ann, |core| {
-        core.keep_refused(group, file("title", &["plan"]));
-        core.review_refused(group);
-        core.board_status(group).refused
+        core.keep_refused(group.first_board(), file("title", &["plan"]));
+        core.review_refused(group.first_board());
+        core.board_status(group.first_board()).refused
     });
     assert_eq!(refused, 1);
 }

@@ -1,6 +1,7 @@
 import { erase } from '../indexed-db-schema.js';
-import { type FromWorker, type Start, names } from '../protocol.js';
+import { names } from '../protocol.js';
 import { answerProbes, watchHost } from '../pulse.js';
+import { BrowserLauncher } from './browser-launcher.js';
 import type { Platform } from './index.js';
 
 export const platform: Platform = {
@@ -28,20 +29,7 @@ export const platform: Platform = {
     return release;
   },
 
-  startWorker(start, receive) {
-    const worker = new Worker(new URL('../worker/browser.js', import.meta.url), { type: 'module' });
-    worker.onmessage = ({ data }: MessageEvent<FromWorker>) => receive(data);
-    worker.onerror = ({ message }) =>
-      receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
-    worker.postMessage({ ...start, knownCommits: knownCommits(start.store) } satisfies Start);
-    return {
-      postMessage: (message) => worker.postMessage(message),
-      stop() {
-        worker.onerror = worker.onmessage = null;
-        return Promise.resolve(worker.terminate());
-      },
-    };
-  },
+  newLauncher: () => new BrowserLauncher(knownCommits),
 
   // Not in a worker, whose script may have left the server since this page was loaded.
   erase: ({ store }) => erase(store),

@@ -19,7 +19,7 @@ export interface Platform {
   lock(name: string, signal: AbortSignal): Promise<() => void>;
   /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */
   lockAsHost(device: string, tenure: AbortController): Promise<() => void>;
-  startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
+  newLauncher(): Launcher;
   /** The caller holds the host's lock. */
   erase(location: Location): Promise<void>;
   /** Keeps the number of the store's commits outside it, so that the next start notices if the last are lost. */
@@ -28,6 +28,15 @@ export interface Platform {
   persist(): Promise<boolean>;
   /** Calls `listener` when the page is about to go. Returns the call that stops that. */
   onLeaving(listener: () => void): () => void;
+}
+
+/** Starts one worker after another. */
+export interface Launcher {
+  /** Resolves once the next worker needs nothing more from the network. */
+  prepare(): Promise<void>;
+  start(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
+  /** Ends a worker that was prepared and never started. */
+  close(): void;
 }
 
 export interface DeviceWorker {

@@ -8,7 +8,7 @@ import threads from 'node:worker_threads';
 import { failureOf } from '../errors.js';
 import { runJob } from '../job.js';
 import { type FromWorker, type Start, names } from '../protocol.js';
-import type { Platform } from './index.js';
+import type { DeviceWorker, Platform } from './index.js';
 
 /** Broadcasts reach every thread, and every copy of this package, but these locks do not. */
 const scope = crypto.randomUUID();
@@ -28,24 +28,7 @@ export const platform: Platform = {
 
   lockAsHost: (device, tenure) => lock(names.host(device), tenure.signal),
 
-  startWorker(start, receive) {
-    // Spelled so that a bundler for servers does not take the worker and its native module for its own.
-    const file = join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
-    const workerData: Start = { ...start, locks: [...queues.keys()] };
-    const worker = Reflect.construct(threads.Worker, [file, { workerData, execArgv: [] }]);
-    let listener: typeof receive | undefined = receive;
-    worker.on('message', (message: FromWorker) => listener?.(message));
-    worker.on('error', (error) => listener?.({ type: 'ended', failure: failureOf(error) }));
-    const exited = new Promise<void>((resolve) => worker.once('exit', () => resolve()));
-    return {
-      postMessage: (message) => worker.postMessage(message),
-      stop() {
-        listener = undefined;
-        worker.postMessage('stop');
-        return exited;
-      },
-    };
-  },
+  newLauncher: () => ({ prepare: () => Promise.resolve(), start: startWorker, close: () => undefined }),
 
   async erase(location) {
     await runJob(platform, 'erase', location);
@@ -55,6 +38,25 @@ export const platform: Platform = {
 
   onLeaving: () => () => undefined,
 };
+
+function startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker {
+  // Spelled so that a bundler for servers does not take the worker and its native module for its own.
+  const file = join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
+  const workerData: Start = { ...start, locks: [...queues.keys()] };
+  const worker = Reflect.construct(threads.Worker, [file, { workerData, execArgv: [] }]);
+  let listener: typeof receive | undefined = receive;
+  worker.on('message', (message: FromWorker) => listener?.(message));
+  worker.on('error', (error) => listener?.({ type: 'ended', failure: failureOf(error) }));
+  const exited = new Promise<void>((resolve) => worker.once('exit', () => resolve()));
+  return {
+    postMessage: (message) => worker.postMessage(message),
+    stop() {
+      listener = undefined;
+      worker.postMessage('stop');
+      return exited;
+    },
+  };
+}
 
 function lock(name: string, signal: AbortSignal): Promise<() => void> {
   return new Promise((resolve, reject) => {

@@ -1,7 +1,7 @@
-// The worker of the tab that holds the host's lock, in a browser.
+// A tab's worker in a browser. It loads at once, and is started when the tab gets the host's lock.
 
 import { failureOf } from '../errors.js';
-import type { FromWorker, Start, ToHost } from '../protocol.js';
+import type { FromWorker, Start, ToHost, WorkerFiles } from '../protocol.js';
 import { answerProbes } from '../pulse.js';
 import { loadCore } from './core.js';
 import { Superseded } from './disk.js';
@@ -38,14 +38,29 @@ const surroundings: Surroundings = {
   onOnline: (listener) => addEventListener('online', listener),
 };
 
-onmessage = async ({ data: start }: MessageEvent<Start>) => {
-  if (start.job !== 'host') {
-    const [database] = await Promise.all([IndexedDb.read(start), loadCore()]);
-    return postMessage({ type: 'ended', salvaged: await salvage(database) } satisfies FromWorker);
-  }
+onmessage = async ({ data: kept }: MessageEvent<WorkerFiles | undefined>) => {
+  const files = await load(kept);
+  onmessage = ({ data }: MessageEvent<Start>) => run(data);
+  postMessage({ type: 'loaded', files });
+};
+
+async function load(kept: WorkerFiles | undefined): Promise<WorkerFiles> {
+  if (kept) return loadCore({ module_or_path: new Response(kept.wasm) }).then(() => kept);
+  const script = fetch(location.href, { cache: 'force-cache' })
+    .then((response) => response.blob())
+    .catch(() => undefined);
+  const response = await fetch(new URL('../../wasm/core_bg.wasm', import.meta.url));
+  const [wasm] = await Promise.all([response.clone().blob(), loadCore({ module_or_path: response })]);
+  return { script: await script, wasm };
+}
+
+async function run(start: Start): Promise<void> {
+  if (start.job !== 'host')
+    return postMessage({
+      type: 'ended',
+      salvaged: await salvage(await IndexedDb.read(start)),
+    } satisfies FromWorker);
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
-  const claim = IndexedDb.claim(start, () => end());
-  const [database] = await Promise.all([claim, loadCore()]);
-  await Host.start(start, database, surroundings);
-};
+  await Host.start(start, await IndexedDb.claim(start, () => end()), surroundings);
+}

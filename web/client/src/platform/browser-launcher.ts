@@ -1,0 +1,90 @@
+// Starts a page's workers. The app's server may be out of reach by the time that one is needed, or have other files.
+//
+// So the first is loaded before the client opens, and hands its files to the page, from which later ones are made.
+// They come from the server only if that fails, as under a content security policy or with a script in several files.
+
+import { failureOf } from '../errors.js';
+import type { FromWorker, Start, WorkerFiles } from '../protocol.js';
+import type { DeviceWorker, Launcher } from './index.js';
+
+type Said = FromWorker | { type: 'loaded'; files: WorkerFiles };
+
+export class BrowserLauncher implements Launcher {
+  private files: WorkerFiles | undefined;
+  private next: { loaded: Promise<Worker>; life: AbortController } | undefined;
+
+  constructor(private readonly knownCommits: (store: string) => number) {}
+
+  async prepare(): Promise<void> {
+    await this.loadNext().loaded;
+  }
+
+  start(start: Start, receive: (message: FromWorker) => void): DeviceWorker {
+    const { loaded, life } = this.loadNext();
+    this.next = undefined;
+    let running: Worker | undefined;
+    const tell = (message: FromWorker) => life.signal.aborted || receive(message);
+    loaded
+      .then((worker) => {
+        listen(worker, (message) => message.type === 'loaded' || tell(message));
+        worker.postMessage({ ...start, knownCommits: this.knownCommits(start.store) } satisfies Start);
+        running = worker;
+      })
+      .catch((error: unknown) => tell({ type: 'ended', failure: failureOf(error) }));
+    return {
+      postMessage: (message) => running?.postMessage(message),
+      stop: () => Promise.resolve(life.abort()),
+    };
+  }
+
+  close(): void {
+    this.next?.life.abort();
+    this.next = this.files = undefined;
+  }
+
+  private loadNext() {
+    if (this.next) return this.next;
+    const life = new AbortController();
+    const loaded = this.fromMemory(life.signal).catch(() => this.fromServer(life.signal));
+    const next = (this.next = { loaded, life });
+    loaded.catch(() => this.next === next && (this.next = undefined));
+    return next;
+  }
+
+  private async fromMemory(until: AbortSignal): Promise<Worker> {
+    if (!this.files?.script) throw new Error('the page has no copy of the worker');
+    const url = URL.createObjectURL(this.files.script);
+    try {
+      return await this.load(new Worker(url, { type: 'module' }), until);
+    } finally {
+      URL.revokeObjectURL(url);
+    }
+  }
+
+  private fromServer(until: AbortSignal): Promise<Worker> {
+    until.throwIfAborted();
+    return this.load(new Worker(new URL('../worker/browser.js', import.meta.url), { type: 'module' }), until);
+  }
+
+  private load(worker: Worker, until: AbortSignal): Promise<Worker> {
+    return new Promise((resolve, reject) => {
+      const end = (reason?: string) => {
+        worker.terminate();
+        reject(new Error(reason));
+      };
+      until.addEventListener('abort', () => end('the worker was stopped'));
+      listen(worker, (message) => {
+        if (message.type === 'ended') return end(message.failure?.reason);
+        if (message.type === 'loaded' && !until.aborted) this.files = message.files;
+        resolve(worker);
+      });
+      worker.postMessage(this.files);
+    });
+  }
+}
+
+function listen(worker: Worker, receive: (message: Said) => void): void {
+  worker.onmessage = ({ data }: MessageEvent<Said>) => receive(data);
+  worker.onerror = ({ message }) =>
+    receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
+}
