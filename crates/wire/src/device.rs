@@ -131,10 +131,16 @@ pub enum Request {
         removed: Vec<BlobId>,
         /// The blobs that the board no longer needs, if it is open.
         spent: Vec<BlobId>,
-        /// Whether a snapshot's notice waits too.
-        has_notice: bool,
-        /// The size of the edits that must be taken before one can be.
+        /// Whether one of the edits deletes something, or a snapshot waits too.
+        frees_space: bool,
+        /// The size of the edits, if one of them deletes or removes something.
         edit_bytes: u64,
+    },
+    /// A record of the board that follows no other, such as a snapshot's notice. It passes submissions that the
+    /// relay has refused, and gets no receipts. Its sender sees it in the log.
+    Notice {
+        board: BoardId,
+        record: Bytes,
     },
 }
 
@@ -339,6 +345,7 @@ pub enum Operation {
     Lookup,
     Epoch,
     MakeRoom,
+    Notice,
 }
 
 impl Request {
@@ -350,7 +357,9 @@ impl Request {
             | Request::Unsubscribe { topic }
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
-            Request::Presence { board, .. } | Request::MakeRoom { board, .. } => Topic::Board(*board),
+            Request::Presence { board, .. }
+            | Request::Notice { board, .. }
+            | Request::MakeRoom { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
         }
@@ -366,6 +375,7 @@ impl Request {
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
             Request::MakeRoom { .. } => Operation::MakeRoom,
+            Request::Notice { .. } => Operation::Notice,
         }
     }
 }

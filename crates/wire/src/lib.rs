@@ -20,6 +20,7 @@ pub mod link;
 pub mod listing;
 pub mod log;
 pub mod merkle;
+mod notice;
 mod packed;
 pub mod parts;
 pub mod peer;

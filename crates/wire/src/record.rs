@@ -1,12 +1,11 @@
 //! The unit that relays store and copy.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Fields;
 use crate::crypto::side_by_side::Hashes;
-use crate::log::{Head, Heads, LogId};
+use crate::log::Heads;
+pub use crate::notice::{Inputs, SnapshotNotice};
 use crate::receipt::{Pledge, SavedProof};
 use crate::{
     BlobId, BoardId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature,
@@ -90,52 +89,6 @@ pub struct Cut {
 
 impl Signable for Cut {
     const PURPOSE: &'static str = "tessellate cut";
-}
-
-/// Says that a blob, which three relays have synced, holds everything in a board's logs up to `covers`.
-/// A second writer confirms it by posting the same notice.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedNotice", into = "EncodedNotice")]
-pub struct SnapshotNotice {
-    pub blob: BlobId,
-    pub bytes: u64,
-    pub covers: Heads,
-    /// Blobs that the board no longer needs once this snapshot stands.
-    pub releases: Vec<BlobId>,
-    /// Where the covered records lie that it carries unmerged and that name blobs, by log and position.
-    pub awaits: BTreeSet<(LogId, u64)>,
-}
-
-/// Awaited places follow the covered heads, with no hash. So notices from before there were any keep their bytes,
-/// which are signed, endorsed and stored.
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "SnapshotNotice")]
-struct EncodedNotice {
-    blob: BlobId,
-    bytes: u64,
-    covers: Heads,
-    releases: Vec<BlobId>,
-}
-
-impl From<SnapshotNotice> for EncodedNotice {
-    fn from(SnapshotNotice { blob, bytes, mut covers, releases, awaits }: SnapshotNotice) -> Self {
-        covers.extend(awaits.into_iter().map(|(log, position)| (log, Head { position, hash: Hash::ZERO })));
-        EncodedNotice { blob, bytes, covers, releases }
-    }
-}
-
-impl From<EncodedNotice> for SnapshotNotice {
-    fn from(EncodedNotice { blob, bytes, mut covers, releases }: EncodedNotice) -> Self {
-        let awaited = covers.extract_if(.., |(_, head)| head.hash == Hash::ZERO && head.position > 0);
-        let awaits = awaited.map(|(log, head)| (log, head.position)).collect();
-        SnapshotNotice { blob, bytes, covers, releases, awaits }
-    }
-}
-
-impl SnapshotNotice {
-    pub fn digest(&self) -> Hash {
-        Hash::of("tessellate snapshot", self)
-    }
 }
 
 /// "The snapshot with this digest was confirmed by writers who had the right to."

@@ -163,8 +163,8 @@ impl<D: Document> Content<D> {
             || (self.unapplied.is_empty() && !self.may_lack_needed() && !self.state.may_have_rivals())
     }
 
-    /// Whether one update may take the place of all that the state holds, here or at the relays.
-    pub fn may_fold(&self) -> bool {
+    /// Whether one update may take the place of all that the state holds.
+    fn may_fold(&self) -> bool {
         self.is_final() && self.is_caught_up && self.showing() == Showing::All
     }
 
@@ -542,6 +542,13 @@ impl<D: Document> Content<D> {
             records.map(|record| self.replica.open_inline(core, &parse_authored(record)?)).collect();
         let merged = updates.and_then(|updates| merge_updates(updates.iter().map(|update| &update[..])).ok());
         merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
+    }
+
+    /// Says that the board has no use for a blob.
+    pub fn release<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, blob: BlobId) {
+        let edits = outbox.push_release(core, self.board, blob);
+        self.replica.spend_on_echo(edits.first, blob);
+        self.note_own(core, &edits, Bytes::new(), true);
     }
 
     pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Fence, Record};
-use tessellate_wire::{BoardId, Federation, Hash, RelayId, RelaySet, Time};
+use tessellate_wire::{BoardId, Federation, Hash, RelayId, RelaySet, Time, encode};
 
 use crate::reading::cursor::{Cursor, Place, Relation};
 use crate::reading::renaming::Renaming;
@@ -156,7 +156,7 @@ impl Evidence {
     }
 
     /// Drops the fences that can only matter to records which are read and judged already.
-    /// Writers prune at different times and compare what is left, so no later record may make a fence matter again.
+    /// Folds prune at different heads and must agree on what is left, so no later record may make a fence matter again.
     pub fn prune(&mut self, read: &Cursor, unjudged: &[Place]) {
         self.fences.retain(|(_, fence)| {
             fence.heads.iter().any(|&(log, head)| {
@@ -176,23 +176,8 @@ impl Evidence {
         self.found_in.retain(|hash, _| hashes.contains(hash));
     }
 
-    pub fn includes(&self, other: &Evidence) -> bool {
-        other.fences.iter().all(|fence| self.fences.contains(fence)) && other.proved.is_subset(&self.proved)
-    }
-
-    /// Whether all that a snapshot's evidence says is known here. It carries no signatures.
-    pub fn bears_out(&self, other: &Evidence) -> bool {
-        let is_found = |(hash, logs): (&Hash, &Vec<LogId>)| {
-            let heads =
-                || other.fences.iter().flat_map(|(_, fence)| &fence.heads).filter(|it| it.1.hash == *hash);
-            // A writer that cannot check a head goes by its name, and publishes whatever then counts.
-            let is_known = |log: &LogId| match self.found_in.get(hash) {
-                Some(known) => known.contains(log),
-                None => heads().any(|(name, _)| name == log),
-            };
-            heads().next().is_some() && logs.iter().all(is_known)
-        };
-        self.includes(other) && other.found_in.iter().all(is_found)
+    pub fn sort(&mut self) {
+        self.fences.sort_by_cached_key(encode);
     }
 
     #[cfg(feature = "faults")]

@@ -1,43 +1,33 @@
 //! All that an open board does beyond reading its logs: the document and snapshots.
 
 use bytes::Bytes;
-use tessellate_wire::codec::size_of;
-use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{Time, Topic};
 
-use super::audit::{Audit, Finding};
 use super::content::Content;
-use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
+use super::offers::Offers;
+use super::snapshotting::{LEAST_CONDENSED_BYTES, Snapshotting};
 use super::timers::{DEPENDENCY_WITHIN, GAP_WITHIN, SOON};
 use crate::agenda::doubled;
 use crate::blob::MAX_BLOB_BYTES;
 use crate::context::{Core, Standing};
 use crate::link::Trouble;
 use crate::outbox::Outbox;
-use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
-use crate::rows::Table;
-use crate::{Document, Showing, Store};
+use crate::{Document, Store};
 
 /// Witnesses are asked early when this much is kept.
 const KEPT_BYTES: usize = 1 << 20;
 /// Records from epochs that never come. Beyond this, the board is read afresh from another relay.
 const MAX_EARLY_BYTES: usize = 32 << 20;
-const STALE_AFTER_RECORDS: u64 = 5_000;
-/// Nothing that waits at a quota is replaced for a smaller saving.
-const LEAST_CONDENSED_BYTES: usize = 16 << 10;
 
 pub(super) struct Full<D> {
     pub content: Content<D>,
     offers: Offers,
     /// The relay has named its snapshots since a blob was found to be gone.
     pub are_offers_fresh: bool,
-    pub audit: Option<Box<Audit>>,
-    draft: Draft,
-    /// Whether the store has been asked for an upload that began before the board was opened.
-    has_resumed_draft: bool,
+    pub snapshotting: Snapshotting,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
@@ -45,57 +35,16 @@ pub(super) struct Full<D> {
     search: Option<(Time, u32)>,
 }
 
-enum Draft {
-    None,
-    Wanted,
-    Uploading(SnapshotNotice),
-}
-
 impl<D: Document> Full<D> {
-    pub fn new(content: Content<D>) -> Full<D> {
-        let (offers, audit) = Default::default();
+    pub fn new<S: Store>(core: &Core<S>, content: Content<D>) -> Full<D> {
         Full {
+            snapshotting: Snapshotting::load(core, content.board),
             content,
-            offers,
+            offers: Offers::default(),
             are_offers_fresh: false,
-            audit,
-            draft: Draft::None,
-            has_resumed_draft: false,
             waiting: 0,
             gap_check: None,
             search: None,
-        }
-    }
-
-    pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
-        match confirm.map(|record| parse_notice(self.content.board, record)) {
-            // Another would wait behind the same edits, and only take more of the group's quota.
-            None if outbox.has_unsaved_notice(self.content.board) => {}
-            None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
-            Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
-                self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.board))));
-            }
-            _ => {}
-        }
-    }
-
-    pub fn is_busy_with_snapshot(&self) -> bool {
-        self.is_sending_or_checking_snapshot() || matches!(self.draft, Draft::Wanted)
-    }
-
-    pub fn is_sending_or_checking_snapshot(&self) -> bool {
-        self.audit.is_some() || matches!(self.draft, Draft::Uploading(_))
-    }
-
-    /// A check reads all that follows the snapshot a second time, and may never catch up with a writer in a burst.
-    /// That writer can confirm a fresh one at once.
-    pub fn replace_stale_snapshot(&mut self, feed: &Feed) {
-        let is_stale = |audit: &Audit| {
-            let later = Cursor::at(audit.notice.covers.clone(), false).distance_to(&feed.cursor.heads());
-            later > STALE_AFTER_RECORDS.max(audit.notice.bytes / BYTES_PER_RECORD)
-        };
-        if matches!(self.draft, Draft::None) && self.audit.as_deref().is_some_and(is_stale) {
-            self.draft = Draft::Wanted;
         }
     }
 
@@ -104,7 +53,7 @@ impl<D: Document> Full<D> {
         self.content.echoes.rename(renaming);
         self.content.replica.rename(renaming);
         self.content.skipped.rename(renaming);
-        self.audit = None;
+        self.snapshotting.restart_fold();
     }
 
     /// Call it before anything is read from where the cursor has stepped back to.
@@ -112,7 +61,7 @@ impl<D: Document> Full<D> {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.content.replica.forget_unread(&feed.cursor);
         self.content.echoes.handle_retreat(&feed.topic, &feed.cursor);
-        self.audit = None;
+        self.snapshotting.restart_fold();
         let lacks_some =
             self.content.kept.has_orphans() || self.content.echoes.missed(outbox).next().is_some();
         if lacks_some && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
@@ -131,8 +80,6 @@ impl<D: Document> Full<D> {
         let board = self.content.board;
         self.content.is_caught_up = feed.is_caught_up();
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
-        // A snapshot must have whatever is new in the records that it covers.
-        self.content.replica.is_sifting_due |= self.audit.is_some() || matches!(self.draft, Draft::Wanted);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
@@ -143,24 +90,16 @@ impl<D: Document> Full<D> {
         } else if witnesses.is_synced {
             self.call_witnesses_early(core, feed, witnesses);
         }
-        // Snapshots are taken and confirmed only of what the document has been able to show.
-        if self.is_busy_with_snapshot() && self.content.showing() == Showing::Behind {
-            core.context.agenda.wake(feed.topic, core.context.now() + SOON);
-        }
         if core.standing(board.group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
-            self.advance_draft(core, outbox, feed, witnesses);
             if self.content.is_caught_up && outbox.held_back(board).is_none() && outbox.take_review(board) {
                 self.condense_backlog(core, outbox);
-                self.abandon_bloated_draft(core, outbox);
+                self.snapshotting.abandon_bloated_draft(core, outbox, &mut self.content);
             }
             outbox.offer_boards_room(&mut core.context, board, &self.content.replica.pending.spent);
-            self.advance_audit(core, outbox, feed, witnesses);
+            self.snapshotting.advance(core, outbox, &mut self.content, feed, witnesses);
         } else {
-            if matches!(self.draft, Draft::Uploading(_)) {
-                core.context.rows.delete(Table::Draft.of_board(board));
-            }
-            (self.draft, self.audit) = (Draft::None, None);
+            self.snapshotting.stop(core);
         }
         let early_bytes = self.content.replica.early_bytes(core);
         if early_bytes > MAX_EARLY_BYTES {
@@ -171,6 +110,7 @@ impl<D: Document> Full<D> {
     }
 
     pub fn handle_offers(&mut self, offers: Offers) {
+        self.snapshotting.handle_offers(&offers);
         (self.offers, self.are_offers_fresh) = (offers, self.content.replica.lacks_blob);
     }
 
@@ -209,10 +149,7 @@ impl<D: Document> Full<D> {
         if self.content.kept.bytes > KEPT_BYTES {
             witnesses.ask_by(now + SOON);
         }
-        let needs_evidence = waiting > 0
-            || self.content.kept.has_doubts()
-            || self.audit.is_some()
-            || matches!(self.draft, Draft::Wanted);
+        let needs_evidence = waiting > 0 || self.content.kept.has_doubts();
         if needs_evidence && self.content.replica.pending.evidence.has_unconfirmed_heads(&feed.cursor) {
             witnesses.ask_by(now + SOON);
         }
@@ -237,43 +174,6 @@ impl<D: Document> Full<D> {
         }
     }
 
-    /// Relays free only a snapshot that a notice names, so the notice is stored for as long as the upload is.
-    fn advance_draft<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        outbox: &mut Outbox,
-        feed: &Feed,
-        witnesses: &Witnesses,
-    ) {
-        let content = &self.content;
-        let key = || Table::Draft.of_board(content.board);
-        if !std::mem::replace(&mut self.has_resumed_draft, true)
-            && let Some(notice) = core.context.rows.get(&key())
-        {
-            self.draft = Draft::Uploading(notice);
-        }
-        match &self.draft {
-            Draft::Wanted
-                if content.may_fold()
-                    && !content.kept.has_doubts()
-                    && content.replica.hearsay.is_empty()
-                    && !content.is_tainted
-                    && !content.must_read_afresh()
-                    && !content.replica.awaits_blob(core, &content.replica, &feed.cursor, witnesses) =>
-            {
-                let notice = Snapshot::take(core, outbox, content, &feed.cursor);
-                notice.iter().for_each(|notice| core.context.rows.put(key(), notice));
-                self.draft = notice.map_or(Draft::None, Draft::Uploading);
-            }
-            Draft::Uploading(notice) if !outbox.is_uploading(content.board, notice.blob) => {
-                post_notice(core, outbox, content.board, notice, Stance::Proposes);
-                core.context.rows.delete(key());
-                self.draft = Draft::None;
-            }
-            _ => {}
-        }
-    }
-
     /// Relays promise only so much room past a quota, which the backlog fits if the board does.
     fn condense_backlog<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         let (backlog, content) = (outbox.backlog(self.content.board), &mut self.content);
@@ -287,46 +187,5 @@ impl<D: Document> Full<D> {
             blob.into_iter().for_each(|blob| content.replica.spend_on_echo(edits.first, blob));
             content.note_own(core, &edits, update, false);
         }
-    }
-
-    /// A snapshot of much that has since been deleted may never fit.
-    fn abandon_bloated_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        let (Draft::Uploading(notice), content) = (&self.draft, &mut self.content) else { return };
-        let (board, blob) = (content.board, notice.blob);
-        let fresh = content.state.encode().len()
-            + size_of(&content.replica.pending)
-            + size_of(&content.replica.streams);
-        if outbox.bytes_to_upload(board, blob) > fresh + LEAST_CONDENSED_BYTES {
-            outbox.abandon_upload(&mut core.context, board, blob);
-            let edits = outbox.push_release(core, board, blob);
-            content.replica.spend_on_echo(edits.first, blob);
-            content.note_own(core, &edits, Bytes::new(), true);
-            core.context.rows.delete(Table::Draft.of_board(board));
-            self.draft = Draft::Wanted;
-        }
-    }
-
-    fn advance_audit<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        outbox: &mut Outbox,
-        feed: &Feed,
-        witnesses: &mut Witnesses,
-    ) {
-        let Some(audit) = &mut self.audit else { return };
-        match audit.advance(core, outbox, &self.content, &feed.cursor, witnesses) {
-            Finding::Pending => return,
-            Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
-            Finding::Sound(unreleased) => {
-                post_notice(core, outbox, self.content.board, &audit.notice, Stance::Confirms);
-                for blob in unreleased {
-                    let edits = outbox.push_release(core, self.content.board, blob);
-                    self.content.note_own(core, &edits, Bytes::new(), true);
-                }
-            }
-            Finding::Lacks(update) => self.content.publish(core, outbox, update.into()),
-            Finding::Unsound => tracing::warn!(board = ?self.content.board, "declined to confirm a snapshot"),
-        }
-        self.audit = None;
     }
 }

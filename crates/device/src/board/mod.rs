@@ -1,10 +1,11 @@
 //! An open board: reads its logs, merges what counts, and knows when it has everything.
 
-mod audit;
 mod content;
 mod dispute;
 mod echoes;
 mod evidence;
+mod fold;
+mod folding;
 mod full;
 mod history;
 mod inquiry;
@@ -12,6 +13,8 @@ mod journal;
 mod kept;
 #[cfg(feature = "light")]
 mod light;
+mod notices;
+mod offers;
 mod premises;
 mod presence;
 mod quickest;
@@ -19,6 +22,7 @@ mod replica;
 mod restoring;
 mod signatures;
 mod snapshot;
+mod snapshotting;
 mod timers;
 mod undecided;
 
@@ -27,14 +31,13 @@ use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, BoardId, Refusal, Time, Topic};
 
-use self::audit::Audit;
 use self::content::Content;
 use self::full::Full;
 pub(crate) use self::journal::Row as JournalRow;
 use self::kept::Kept;
+use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
-use self::snapshot::Offers;
 pub(crate) use self::snapshot::is_only_being_checked;
 use crate::context::{Context, Core, Standing};
 use crate::outbox::Outbox;
@@ -66,7 +69,8 @@ pub(crate) struct Board<D> {
 
 impl<D: Document> Board<D> {
     pub fn open<S: Store>(core: &mut Core<S>, outbox: &Outbox, id: BoardId, document: D) -> Board<D> {
-        Board::with(id, Some(Content::load(core, outbox, id, document)))
+        let (content, cursor) = Content::load(core, outbox, id, document);
+        Board::with(id, Some((Full::new(core, content), cursor)))
     }
 
     #[cfg(feature = "light")]
@@ -89,12 +93,12 @@ impl<D: Document> Board<D> {
 
     #[cfg(feature = "faults")]
     pub fn spoil(&mut self, update: Bytes) {
-        self.full.as_mut().expect("it is not light").content.state.add(update).expect("it is valid");
+        self.full.iter_mut().for_each(|full| full.snapshotting.faults.updates.push(update.clone()));
     }
 
     #[cfg(feature = "faults")]
     pub fn make_up_proof(&mut self, digest: tessellate_wire::Hash) {
-        self.full.iter_mut().for_each(|full| full.content.replica.pending.evidence.make_up_proof(digest));
+        self.full.iter_mut().for_each(|full| full.snapshotting.faults.proofs.push(digest));
     }
 
     #[cfg(feature = "faults")]
@@ -122,15 +126,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn is_busy_with_snapshot(&self) -> bool {
-        self.full.as_ref().is_some_and(|full| full.is_busy_with_snapshot())
-    }
-
-    pub fn is_sending_or_checking_snapshot(&self) -> bool {
-        self.full.as_ref().is_some_and(|full| full.is_sending_or_checking_snapshot())
-    }
-
-    pub fn replace_stale_snapshot(&mut self) {
-        self.full.iter_mut().for_each(|full| full.replace_stale_snapshot(&self.feed));
+        self.full.as_ref().is_some_and(|full| full.snapshotting.is_busy())
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -145,6 +141,7 @@ impl<D: Document> Board<D> {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.witnesses.resync();
+        self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
 
@@ -190,7 +187,8 @@ impl<D: Document> Board<D> {
 
     /// The caller subscribes again.
     pub fn rebuild<S: Store>(self, core: &mut Core<S>, outbox: &Outbox) -> Board<D> {
-        Board::with(self.id, self.full.map(|full| full.content.rebuild(core, outbox)))
+        let rebuilt = self.full.map(|full| full.content.rebuild(core, outbox));
+        Board::with(self.id, rebuilt.map(|(content, cursor)| (Full::new(core, content), cursor)))
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
@@ -253,7 +251,6 @@ impl<D: Document> Board<D> {
             self.tally.finish_skimming(&mut self.feed);
         }
         core.context.agenda.touch(self.feed.topic);
-        self.audit().into_iter().for_each(|audit| audit.handle_run(core, &run));
         let arrivals = self.feed.handle_run(run);
         self.take(core, outbox, arrivals);
     }
@@ -261,19 +258,21 @@ impl<D: Document> Board<D> {
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        let is_for_audit = !self.feed.is_behind() && self.audit().is_some();
+        let is_for_fold =
+            !self.feed.is_behind() && self.full.as_ref().is_some_and(|full| full.snapshotting.is_folding());
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
-        let has_helped = self.audit().is_some_and(|audit| audit.handle_page(core, runs))
-            || !arrivals.is_empty()
-            || self.feed.has_retreated
-            || !(self.feed.is_behind() || is_for_audit);
+        let has_helped =
+            self.full.as_mut().is_some_and(|full| full.snapshotting.handle_page(core, &self.feed, runs))
+                || !arrivals.is_empty()
+                || self.feed.has_retreated
+                || !(self.feed.is_behind() || is_for_fold);
         match has_helped && do_all_fit {
             // What follows a snapshot may be trimmed by now, or lie under other names at this relay.
-            false if is_for_audit => self.feed.postpone_fetch(&mut core.context),
+            false if is_for_fold => self.feed.postpone_fetch(&mut core.context),
             is_of_use => self.feed.end_fetch(&mut core.context, is_of_use, None),
         }
         // A log that has been trimmed whole leaves no run that could fail to fit.
-        let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped && !is_for_audit);
+        let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped && !is_for_fold);
         if !do_all_fit || (self.was_page_in_vain && !was_in_vain) {
             self.renew_at = Some(core.context.retry_time(None, 0));
         }
@@ -308,14 +307,9 @@ impl<D: Document> Board<D> {
         }
     }
 
-    pub fn handle_snapshot_wanted<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        outbox: &Outbox,
-        confirm: Option<&[u8]>,
-    ) {
+    pub fn handle_snapshot_wanted<S: Store>(&mut self, core: &mut Core<S>, confirm: Option<&[u8]>) {
         let Some(full) = &mut self.full else { return };
-        full.handle_snapshot_wanted(outbox, confirm);
+        full.snapshotting.handle_wanted(core, confirm);
         if full.content.replica.has_doubtful_blob(core) {
             self.witnesses.ask_everyone();
         }
@@ -392,6 +386,9 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
+            if full.snapshotting.take_question() {
+                self.renew_at = Some(core.context.now());
+            }
             if full.content.replica.lacks_blob {
                 let wait = if full.are_offers_fresh { ABSENT_FOR / 4 } else { FIRST_RETRY };
                 self.renew_at.get_or_insert(core.context.now() + wait);
@@ -400,13 +397,13 @@ impl<D: Document> Board<D> {
         self.renew_at.take_if(|at| core.context.is_due(self.feed.topic, *at)).is_some()
     }
 
-    fn with(id: BoardId, content: Option<(Content<D>, Cursor)>) -> Board<D> {
-        let (content, cursor) = content.unzip();
+    fn with(id: BoardId, full: Option<(Full<D>, Cursor)>) -> Board<D> {
+        let (full, cursor) = full.unzip();
         let mut board = Board {
             id,
             feed: Feed::new(Topic::Board(id), cursor.unwrap_or_default()),
             witnesses: Witnesses::default(),
-            full: content.map(|content| Box::new(Full::new(content))),
+            full: full.map(Box::new),
             #[cfg(feature = "light")]
             tally: light::Tally::default(),
             presence: None,
@@ -421,11 +418,12 @@ impl<D: Document> Board<D> {
     }
 
     fn fetch<S: Store>(&mut self, core: &mut Core<S>, is_loading: bool) {
-        let audit = self.full.as_ref().and_then(|full| full.audit.as_ref());
         if self.feed.is_behind() && !is_loading {
             self.feed.fetch(&mut core.context, None);
-        } else if let Some(cursor) = audit.and_then(|audit| audit.lagging_cursor(&self.feed.cursor)) {
-            self.feed.fetch(&mut core.context, Some(cursor));
+        } else if let Some(cursor) =
+            self.full.as_ref().and_then(|full| full.snapshotting.lagging_cursor(&self.feed.cursor))
+        {
+            self.feed.fetch(&mut core.context, Some(&cursor));
         }
     }
 
@@ -438,12 +436,8 @@ impl<D: Document> Board<D> {
             && (self.tally.is_skimming() || self.feed.is_caught_up())
     }
 
-    pub fn drop_audit_of(&mut self, snapshot: BlobId) {
-        self.full.iter_mut().for_each(|full| _ = full.audit.take_if(|audit| audit.notice.blob == snapshot));
-    }
-
-    fn audit(&mut self) -> Option<&mut Audit> {
-        self.full.as_mut()?.audit.as_deref_mut()
+    pub fn cancel_fold(&mut self) {
+        self.full.iter_mut().for_each(|full| full.snapshotting.cancel());
     }
 
     fn notice_retreat(&mut self, outbox: &mut Outbox) {
@@ -460,6 +454,7 @@ impl<D: Document> Board<D> {
             self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {
+            full.snapshotting.notices.handle_arrivals(&arrivals);
             full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]

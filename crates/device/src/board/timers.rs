@@ -9,8 +9,10 @@ pub const SOON: Duration = Duration::from_millis(500);
 pub const GAP_WITHIN: Duration = Duration::from_secs(2);
 /// Another relay is visited for what an edit builds on. Any author that is still there has published it by then.
 pub const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
-/// From having a snapshot: it is called unsound. A right one matches as soon as the records after it are read.
-pub const MATCH_WITHIN: Duration = Duration::from_secs(30);
+/// A fold has got no further: it is given up. Relays ask again.
+pub const FOLD_STALLS_AFTER: Duration = Duration::from_secs(30);
+/// Witnesses have not borne out all that a new snapshot was to cover: it covers as much as they have.
+pub const WITNESSED_WITHIN: Duration = Duration::from_secs(3);
 /// The device itself publishes what its edit builds on, whatever kept witnesses from showing it.
 pub const SHOWN_WITHIN: Duration = Duration::from_secs(2);
 /// Relays may be asked about that again. Each answer costs one a signature.

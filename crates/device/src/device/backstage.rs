@@ -27,7 +27,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         }
         if let Some(board) = self.boards.get_mut(&id) {
-            board.handle_snapshot_wanted(&mut self.core, &self.outbox, confirm.as_deref());
+            board.handle_snapshot_wanted(&mut self.core, confirm.as_deref());
         } else if confirm.is_some() {
             self.open_backstage(id, confirm);
         }
@@ -67,8 +67,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let backstage = context.backstage.as_mut().filter(|backstage| backstage.board == id);
         let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&id)) else { return };
         if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
-            board.handle_snapshot_wanted(&mut self.core, &self.outbox, Some(&notice));
-            board.replace_stale_snapshot();
+            board.handle_snapshot_wanted(&mut self.core, Some(&notice));
             self.core.context.agenda.touch(Topic::Board(id));
         }
         let context = &mut self.core.context;

@@ -150,13 +150,13 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&id).into_iter().for_each(|board| board.show_afresh(&mut self.core));
     }
 
-    /// Puts an update in an open board's state that is neither sent nor stored, as a bug might.
+    /// Puts an update that no record holds in the snapshots that an open board computes, as a bug might.
     #[cfg(feature = "faults")]
     pub fn spoil_board(&mut self, id: BoardId, update: Vec<u8>) {
         self.boards.get_mut(&id).expect("the board is open").spoil(update.into());
     }
 
-    /// Has an open board take it as proved that the record with this digest was saved, as changed code might.
+    /// Has an open board's snapshots take it as proved that the record with this digest was saved, as changed code might.
     #[cfg(feature = "faults")]
     pub fn make_up_proof(&mut self, id: BoardId, digest: tessellate_wire::Hash) {
         self.boards.get_mut(&id).expect("the board is open").make_up_proof(digest);

@@ -377,7 +377,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     && is_only_being_checked(&core.context, id, blob)
                 {
                     // Another snapshot has overtaken it. A relay that says so falsely could as well not have asked.
-                    self.boards.get_mut(&id).into_iter().for_each(|board| board.drop_audit_of(blob));
+                    self.boards.get_mut(&id).into_iter().for_each(Board::cancel_fold);
                     core.context.errands.push_back(Errand::Discard(topic));
                 } else if let Some(download) = self.downloads.get_mut(&topic) {
                     download.handle_refused(&mut core.context, &refusal);

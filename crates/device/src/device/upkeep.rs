@@ -11,8 +11,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether a snapshot, a checkpoint or mail is under way, and relays are letting it go on.
     pub fn has_upkeep(&self) -> bool {
         let is_snapshotting = |(id, board): (&BoardId, &Board<D>)| {
-            (board.is_sending_or_checking_snapshot() || self.outbox.has_notice(*id))
-                && !self.outbox.is_refused_in(id.group)
+            board.is_busy_with_snapshot() && !self.outbox.is_refused_in(id.group)
         };
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
             && (self.boards.iter().any(is_snapshotting)

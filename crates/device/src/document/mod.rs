@@ -5,7 +5,6 @@
 mod block;
 mod contest;
 mod copies;
-mod digest;
 mod gate;
 mod ids;
 mod json;
@@ -20,6 +19,7 @@ mod pairs;
 mod pruning;
 mod reader;
 mod rivals;
+mod spelling;
 mod state;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;
@@ -32,7 +32,6 @@ pub use contest::{Contest, KeyOutcome, MapKey};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;
-pub(crate) use state::Comparison;
 
 /// Of arrays and objects within one value, and of types within each other. The libraries recurse through them.
 const MAX_DEPTH: usize = 512;
@@ -86,6 +85,16 @@ impl From<&'static str> for BadUpdate {
 /// One update with the effect of all of these. It drops nothing.
 pub fn merge_updates<'a>(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<u8>, BadUpdate> {
     Ok(union::Union::of(updates)?.encode())
+}
+
+/// The board that these updates make up, as a snapshot holds it. They have been checked. The bytes depend only on
+/// the set of updates, on every platform and in every release, since writers compare them.
+pub(crate) fn fold(updates: &mut Vec<Bytes>) -> Bytes {
+    // Of two copies that differ only in spelling, the first is taken.
+    updates.sort_unstable();
+    updates.dedup();
+    let union = union::Union::of(updates.iter().map(|update| &update[..]));
+    union.expect("they have been read before").pruned().encode().into()
 }
 
 /// Adds updates to a board in order, skipping bad ones as every member does. Returns what a document can take now.

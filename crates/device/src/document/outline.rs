@@ -39,6 +39,13 @@ pub(crate) fn outline(update: &[u8], mut visit: impl FnMut(Part)) -> Result<(), 
     Ok(())
 }
 
+/// Whether the update deletes or overwrites anything.
+pub(crate) fn deletes(update: &[u8]) -> bool {
+    let mut deletes = false;
+    _ = Reader::new(update).update(|piece| deletes |= matches!(piece, Piece::Deletion(_)));
+    deletes
+}
+
 /// The update without the mark by which an export says that its board keeps history.
 pub(crate) fn without_history_mark(update: &[u8]) -> Result<&[u8], BadUpdate> {
     let mut reader = Reader::new(update);

@@ -36,15 +36,6 @@ pub struct BoardState {
     wish: Option<IdSet>,
 }
 
-/// Of another device's account of a board.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Comparison {
-    Same,
-    /// It lacks this update: deletions, history or the filling of a gap, which no record may hold any more.
-    Lacks(Vec<u8>),
-    Differs,
-}
-
 struct Outline {
     inserted: Vec<Ids>,
     referred_to: Vec<Ids>,
@@ -311,25 +302,16 @@ impl BoardState {
         self.updates.iter().flat_map(|update| gate.pass(update.clone())).collect()
     }
 
-    /// `theirs` may have history that this device dropped before it heard that the board keeps it.
-    pub(crate) fn compare(&self, theirs: &BoardState) -> Comparison {
-        let updates: Vec<&[u8]> = theirs.updates.iter().map(|update| &update[..]).collect();
-        let (other, own) = (theirs.pruned_with(&[]), self.pruned_with(&[]));
-        if !theirs.held.difference(&self.held).is_empty()
-            || !other.deleted.difference(&own.deleted).is_empty()
-        {
-            return Comparison::Differs;
-        }
-        let both = if theirs.keeps_history { self.pruned_with(&updates) } else { own };
-        if both.digest() == other.digest() {
-            return Comparison::Same;
-        }
-        let surplus = both.beyond(&other);
-        let is_held = |ids: Ids| theirs.held.includes(ids) || theirs.broken.contains(&ids.client);
-        match !surplus.is_empty() && surplus.ids(Detail::Length).runs().all(is_held) {
-            true => Comparison::Lacks(surplus.encode()),
-            false => Comparison::Differs,
-        }
+    /// The deleted content that this board keeps as history and a snapshot's `state` has dropped, as an update.
+    /// That happens if the snapshot or an earlier one was made just before the board began to keep it.
+    pub(crate) fn history_beyond(&self, state: &[u8]) -> Option<Vec<u8>> {
+        let theirs = Union::of([state]).ok().filter(|_| self.keeps_history && !self.has_rivals())?;
+        let own = self.pruned_with(&[]);
+        let dropped = theirs.ids(Detail::Length).intersection(&theirs.deleted);
+        let (forgotten, mut lacking) = (own.forgotten.clone(), own.beyond(&theirs));
+        lacking.remove_blocks(&lacking.ids(Detail::Length).difference(&dropped));
+        let deleted = lacking.ids(Detail::Length);
+        (!deleted.is_empty()).then(|| Union { blocks: lacking.blocks, deleted, forgotten }.encode())
     }
 
     pub(super) fn updates(&self) -> impl Iterator<Item = &[u8]> {

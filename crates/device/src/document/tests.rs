@@ -131,6 +131,27 @@ fn updates_in_any_order_and_grouping_give_one_state_and_one_document() {
     }
 }
 
+fn however_spelt(state: &[u8]) -> Vec<u8> {
+    union::Union::of([state]).unwrap().encode_with(writer::Writer::values_however_spelt)
+}
+
+fn folded(updates: &[&[u8]]) -> Bytes {
+    fold(&mut updates.iter().map(|update| Bytes::copy_from_slice(update)).collect())
+}
+
+/// Writers that confirm a snapshot may have started from another one than its author.
+#[test]
+fn a_fold_does_not_depend_on_where_earlier_ones_ended() {
+    for seed in 0..2000 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let (edits, ..) = history(rng);
+        let edits: Vec<&[u8]> = edits.iter().map(Vec::as_slice).collect();
+        let (earlier, later) = edits.split_at(rng.random_range(0..=edits.len()));
+        let base = folded(earlier);
+        assert_eq!(folded(&[&[&base[..]], later].concat()), folded(&edits), "seed {seed}");
+    }
+}
+
 /// Those of release 0.3 are such copies. The library has deleted and dropped just what pruning does.
 #[test]
 fn a_librarys_copy_of_a_board_is_the_same_board() {
@@ -138,8 +159,11 @@ fn a_librarys_copy_of_a_board_is_the_same_board() {
         let (edits, copies, writer) = history(&mut Rng::seed_from_u64(seed));
         let state = state_of(&edits.iter().map(Vec::as_slice).collect::<Vec<_>>());
         let copy = writer.transact().encode_diff_v1(&StateVector::default());
-        assert_eq!(state.compare(&state_of(&[&copy])), Comparison::Same, "seed {seed}");
-        assert_eq!(state_of(&[&copy]).compare(&state), Comparison::Same, "seed {seed}");
+        assert_eq!(
+            however_spelt(&state.encode()),
+            however_spelt(&state_of(&[&copy]).encode()),
+            "seed {seed}"
+        );
         assert!(state.encode().len() <= copy.len(), "seed {seed}");
         assert!(copies.iter().all(|copy| state.news_in(copy) == Ok(None)), "seed {seed}");
     }
@@ -153,16 +177,14 @@ fn only_every_insertion_deletion_and_value_makes_the_same_board() {
     let foreign = set(&YrsDocument::new(2), "c", 1);
     let forger = YrsDocument::new(1);
     let [_, forged] = ["a", "b"].map(|key| set(&forger, key, 2));
-    let state = state_of(&[&first, &second, &removal]);
-    let compare = |updates: &[&[u8]]| state.compare(&state_of(updates));
-    assert_eq!(compare(&[&removal, &second, &first]), Comparison::Same);
-    assert_eq!(compare(&[&state.encode()]), Comparison::Same);
-    assert_eq!(compare(&[&first, &removal]), Comparison::Differs);
-    assert_eq!(compare(&[&first, &forged, &removal]), Comparison::Differs);
-    assert_eq!(compare(&[&first, &second, &removal, &foreign]), Comparison::Differs);
-    assert_eq!(state_of(&[&first, &second]).compare(&state), Comparison::Differs);
-    assert_eq!(compare(&[&first, &second]), Comparison::Lacks(removal.clone()));
-    assert!(matches!(compare(&[&second, &removal]), Comparison::Lacks(_)));
+    let state = folded(&[&first, &second, &removal]);
+    assert_eq!(folded(&[&removal, &second, &first, &second]), state);
+    assert_eq!(folded(&[&state]), state);
+    assert_ne!(folded(&[&first, &removal]), state);
+    assert_ne!(folded(&[&first, &forged, &removal]), state);
+    assert_ne!(folded(&[&first, &second, &removal, &foreign]), state);
+    assert_ne!(folded(&[&first, &second]), state);
+    assert_ne!(folded(&[&second, &removal]), state);
 }
 
 #[test]
@@ -197,8 +219,8 @@ fn deleted_content_is_dropped_until_the_board_keeps_history() {
     let folded = state.fold();
     assert!(state_of(&[&folded]).keeps_history() && has(&folded, b"earlier") && !has(&folded, b"earliest"));
 
-    assert_eq!(unaware.compare(&state), Comparison::Same);
-    let Comparison::Lacks(history) = state.compare(&unaware) else { panic!("it lost nothing") };
+    assert_eq!(unaware.history_beyond(&folded), None);
+    let history = state.history_beyond(&unaware.encode()).expect("it lost nothing");
     unaware.add(history.into()).unwrap();
     assert_eq!(unaware.encode(), folded);
 }

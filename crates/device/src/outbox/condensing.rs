@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
-use super::making_room::{carrier_of, is_notice};
+use super::making_room::carrier_of;
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core};
 use crate::{Edits, Store};
@@ -66,13 +66,13 @@ impl Outbox {
         self.unsaved(Topic::Blob(board, blob)).map(bytes).sum()
     }
 
-    /// What relays must still take before the device's next notice.
-    pub(super) fn bytes_before_notice(&self, board: BoardId) -> usize {
+    /// What relays must still take of the board's edits.
+    pub(super) fn backlog_bytes(&self, board: BoardId) -> usize {
         let bytes = |cargo: &Cargo| match (cargo, carrier_of(cargo)) {
             (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(board, blob),
             (Cargo::Edits { update, .. }, None) => RECORD_BYTES + update.len(),
             _ => 0,
         };
-        self.unsaved(Topic::Board(board)).take_while(|cargo| !is_notice(cargo)).map(bytes).sum()
+        self.unsaved(Topic::Board(board)).map(bytes).sum()
     }
 }

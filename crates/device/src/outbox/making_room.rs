@@ -1,16 +1,16 @@
 //! Getting removals and snapshots past a group's quota.
 //!
-//! They free space, but a relay cannot tell a removal from an edit, and both wait behind the edits that it refuses.
+//! They free space, but a relay cannot tell a removal from an edit, and it waits behind the edits that are refused.
 
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_RELEASES, SNAPSHOT_STREAM};
-use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Set, Topic};
 
 use super::queue::Queue;
 use super::{Cargo, Outbox};
 use crate::Store;
 use crate::context::Context;
+use crate::document::outline;
 use crate::membership::Host;
 
 /// What a board's queue knows of the quota, since it last had anything saved.
@@ -30,11 +30,11 @@ impl Outbox {
         let (Topic::Board(board) | Topic::Blob(board, _), Some(relay)) = (topic, context.relay()) else {
             return false;
         };
-        let has_snapshot = self.has_snapshot(board);
+        let frees_space = self.frees_space(board);
         let waiting =
-            self.unsaved(Topic::Board(board)).filter_map(removal_in).count() + usize::from(has_snapshot);
+            self.unsaved(Topic::Board(board)).filter_map(removal_in).count() + usize::from(frees_space);
         let edits = Topic::Board(board);
-        if !has_snapshot && self.unsaved(Topic::Board(board)).next().is_none() {
+        if !frees_space && self.unsaved(Topic::Board(board)).next().is_none() {
             return false;
         }
         let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));
@@ -99,26 +99,24 @@ impl Outbox {
             && self.unsaved(Topic::Board(board)).next().is_some()
     }
 
-    pub fn has_unsaved_notice(&self, board: BoardId) -> bool {
-        self.unsaved(Topic::Board(board)).any(is_notice)
-    }
-
-    pub fn has_notice(&self, board: BoardId) -> bool {
-        let queue = self.queues.get(&Topic::Board(board));
-        queue.is_some_and(|queue| queue.entries.iter().any(|entry| is_notice(&entry.cargo)))
-    }
-
     /// Whether a relay has refused something of the group's for good, as it does at the quota.
     pub fn is_refused_in(&self, group: GroupId) -> bool {
         self.queues.iter().any(|(topic, queue)| topic.group() == Some(group) && !queue.refused_at.is_empty())
     }
 
-    /// Whether a snapshot's chunks or its notice wait.
-    fn has_snapshot(&self, board: BoardId) -> bool {
+    /// Whether a snapshot's chunks wait, or an edit that leaves less for the next one to hold.
+    fn frees_space(&self, board: BoardId) -> bool {
         let uploads = self.uploads.keys().filter(|topic| topic.board() == Some(board));
         let mut firsts = uploads.filter_map(|topic| self.queues.get(topic)?.entries.front());
-        self.has_unsaved_notice(board)
-            || firsts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
+        firsts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
+            || self.backlog_frees_space(board)
+    }
+
+    fn backlog_frees_space(&self, board: BoardId) -> bool {
+        self.unsaved(Topic::Board(board)).any(|cargo| {
+            removal_in(cargo).is_some()
+                || matches!(cargo, Cargo::Edits { update, .. } if outline::deletes(update))
+        })
     }
 
     fn offer_room<S: Store>(&self, context: &mut Context<S>, board: BoardId, spent: &[BlobId]) {
@@ -126,8 +124,8 @@ impl Outbox {
             board,
             removed: self.unsaved(Topic::Board(board)).filter_map(removal_in).take(MAX_RELEASES).collect(),
             spent: spent.iter().rev().take(MAX_RELEASES).copied().collect(),
-            has_notice: self.has_snapshot(board),
-            edit_bytes: self.bytes_before_notice(board) as u64,
+            frees_space: self.frees_space(board),
+            edit_bytes: if self.backlog_frees_space(board) { self.backlog_bytes(board) as u64 } else { 0 },
         });
     }
 
@@ -150,8 +148,4 @@ fn removal_in(cargo: &Cargo) -> Option<BlobId> {
         Cargo::Edits { update, blob, .. } if update.is_empty() => *blob,
         _ => None,
     }
-}
-
-pub(super) fn is_notice(cargo: &Cargo) -> bool {
-    matches!(cargo, Cargo::Record(record) if Header::of(record).is_some_and(|header| header.kind == Kind::Snapshot))
 }

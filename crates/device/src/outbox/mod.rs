@@ -212,11 +212,6 @@ impl Outbox {
         self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
     }
 
-    /// The stream and sequence number of the next own edit, unless it will start a stream.
-    pub fn next_edit(&self, board: BoardId) -> Option<(StreamId, u64)> {
-        self.queues.get(&Topic::Board(board))?.stream
-    }
-
     /// Later edits start a new stream, which depends on nothing that a loss of rights has put in doubt.
     pub fn end_stream(&mut self, board: BoardId) {
         self.queues.get_mut(&Topic::Board(board)).into_iter().for_each(|queue| queue.stream = None);

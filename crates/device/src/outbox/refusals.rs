@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
-use super::making_room::is_notice;
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::context::{Core, Errand};
 use crate::link::Trouble;
@@ -57,9 +56,7 @@ impl Outbox {
         let is_about_access = matches!(refusal, Refusal::NotMember { .. } | Refusal::ReadOnly { .. });
         let culprit = queue
             .first_unsaved()
-            .filter(|entry| is_lasting && entry.is_verbatim() && !(entry.is_proof() && is_about_access))
-            // Saved edits that go before it may be what is refused, and only the snapshot can make room.
-            .filter(|entry| !(is_notice(&entry.cargo) && matches!(refusal, Refusal::Quota(_))));
+            .filter(|entry| is_lasting && entry.is_verbatim() && !(entry.is_proof() && is_about_access));
         if let Some((row, digest)) =
             culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
         {

@@ -121,6 +121,7 @@ impl Arena {
         let rng = &mut self.rig.rng;
         let releases = (0..releases).map(|_| BlobId(rng.random())).collect();
         let body = encode(&SnapshotNotice {
+            inputs: None,
             blob: BlobId(rng.random()),
             bytes: 1000,
             covers,

@@ -144,6 +144,7 @@ impl Attacker {
                 let releases = vec![BlobId([1; 16]); self.count(1_000)];
                 let (blob, bytes) = (BlobId(self.arena.rig.rng.random()), self.number());
                 let notice = encode(&SnapshotNotice {
+                    inputs: None,
                     blob,
                     bytes,
                     covers: self.heads(topic, 900),
@@ -233,7 +234,7 @@ impl Attacker {
                     board: group.first_board(),
                     spent: removed.clone(),
                     removed,
-                    has_notice: true,
+                    frees_space: true,
                     edit_bytes: nonce % 2 * self.number(),
                 }
             }

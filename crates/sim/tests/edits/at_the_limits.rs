@@ -62,7 +62,7 @@ fn restarts_take_no_further_snapshot_while_a_notice_waits() {
     let ([ann], group) = team(&mut world);
     assert!(save(&mut world, ann, group, "1"));
     world.tamper(move |packet| match request_from(packet, ann) {
-        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+        Some(Request::Notice { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
     for _ in 0..4 {
@@ -233,7 +233,6 @@ fn a_group_makes_room_after_its_quota_is_lowered_to_a_tenth_of_what_it_holds() {
 }
 
 #[test]
-#[should_panic(expected = "nothing is freed")]
 fn a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot() {
     let mut world = with_quota(500_000);
     let ([ann, bob], group) = team(&mut world);

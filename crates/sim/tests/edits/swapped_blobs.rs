@@ -7,12 +7,11 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tessellate_device::membership::{Host, Role};
 use tessellate_sim::{Dev, Fate, PLAINTEXT, Unsealed, World, relay};
-use tessellate_wire::device::Request;
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::{BlobId, GroupId, Hash, Rng, StreamId, Topic, decode, encode};
+use tessellate_wire::{BlobId, GroupId, Hash, Rng, StreamId, Topic, encode};
 
 use crate::snapshots::{self, ask_for_snapshot, await_trim, notices_from, trimmed_at, write};
-use crate::{add_member, meter, move_to, request_from, team};
+use crate::{add_member, meter, move_to, team};
 
 /// Through a relay that has no log of them yet.
 fn swap(world: &mut World, writer: Dev, group: GroupId) {
@@ -92,12 +91,9 @@ fn post(world: &mut World, writer: Dev, group: GroupId, notice: &SnapshotNotice,
 fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotNotice {
     let proposed = Rc::new(RefCell::new(None));
     let seen = proposed.clone();
-    world.tamper(move |packet| match request_from(packet, writer) {
-        Some(Request::Submit { records, .. }) if notices_from(writer)(packet) > 0 => {
-            let Ok(Record::Authored(record)) = Record::parse(records.iter().next().unwrap()) else {
-                panic!()
-            };
-            seen.replace(decode::<SnapshotNotice>(record.body).ok());
+    world.tamper(move |packet| match snapshots::notice_from(packet, writer) {
+        Some(record) => {
+            seen.replace(Some(snapshots::parse_notice(record)));
             Fate::Drop
         }
         _ => Fate::Deliver,

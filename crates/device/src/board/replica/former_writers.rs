@@ -46,12 +46,12 @@ impl Replica {
         key @ (stream, _, digest): &WaitingKey,
         lost_in: u64,
     ) -> Option<Authority> {
-        let latest = core.membership.latest_authority(&mut core.context, self.board.group, stream.0);
+        let latest = self.latest_authority(core, stream.0);
         if latest == Authority::LostIn(lost_in) {
             return None;
         }
         let mut is_continuation = |digest, Waiting { record, places }: &Waiting| match parse_authored(record)
-            .map(|record| core.authority(self.board.group, &record.header))
+            .map(|record| self.authority(core, &record.header))
         {
             Some(Authority::Holds) => true,
             Some(Authority::LostIn(later)) if later > lost_in => {

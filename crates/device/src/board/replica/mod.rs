@@ -3,6 +3,7 @@
 mod former_writers;
 mod opening;
 mod repeats;
+mod rights;
 mod waiting;
 mod waiting_blobs;
 
@@ -31,6 +32,8 @@ const UNKNOWN_SIGNER: StreamKey = (DeviceId([0; 32]), StreamId([0; 8]));
 
 pub(super) struct Replica {
     board: BoardId,
+    /// The epoch whose rights it goes by, if that is not the device's own.
+    as_of: Option<u64>,
     /// Each stream's next sequence number.
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
@@ -114,6 +117,7 @@ impl Replica {
         let (has_pending_changed, is_blocked, lacks_blob, early) = Default::default();
         Replica {
             board,
+            as_of: None,
             streams,
             pending,
             hearsay: Vec::new(),
@@ -156,7 +160,6 @@ impl Replica {
             waiting.places.iter().for_each(|place| self.hold(key, &waiting.record, *place));
         }
         self.pending.evidence.absorb(other.evidence);
-        // Its order stands for notices that will not be read.
         let own = std::mem::take(&mut self.pending.spent);
         let mut seen = Set::default();
         self.pending.spent = other.spent.into_iter().chain(own).filter(|blob| seen.insert(*blob)).collect();
@@ -174,19 +177,12 @@ impl Replica {
         }
     }
 
-    /// A notice has room only for the end of the list. So what a confirmed one has named goes to the front, and
-    /// the next names the others. Nothing is taken out, since a relay may not have acted on this one.
     fn note_notice<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
         let Some((header, notice)) = parse_notice(self.board, record) else { return };
         let is_confirmation = header.sequence == Stance::Confirms as u64;
-        if is_confirmation && core.authority(self.board.group, &header) != Authority::Never {
+        if is_confirmation && self.authority(core, &header) != Authority::Never {
             self.confirmed_snapshots.push(notice.blob);
             blob::drop_if_scarce(&mut core.context, self.board, &notice.releases);
-        }
-        if is_confirmation && notice.releases.len() < self.pending.spent.len() {
-            let named: Set<BlobId> = notice.releases.into_iter().collect();
-            self.pending.spent.sort_by_key(|blob| !named.contains(blob));
-            self.has_pending_changed = true;
         }
     }
 
@@ -264,7 +260,7 @@ impl Replica {
                 if !(is_signed || record.is_signed_for(&Topic::Board(self.board))) {
                     return None;
                 }
-                match core.authority(self.board.group, &record.header) {
+                match self.authority(core, &record.header) {
                     Authority::Never => return None,
                     Authority::Unknown => {
                         core.hear_of_epoch(self.board.group, record.header.epoch, None);

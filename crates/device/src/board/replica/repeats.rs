@@ -56,6 +56,11 @@ impl Replica {
         self.rivals.len() > known
     }
 
+    /// Has the next sifting look at each rival again.
+    pub fn forget_rivals(&mut self) {
+        self.rivals.clear();
+    }
+
     fn look_into<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Holds {
         let Some((record, _)) = parse_edit(record) else { return Holds::Nothing };
         let Some(key) = core.content_key(self.board.group, record.header.epoch) else {

@@ -29,13 +29,18 @@ impl Pending {
         self.evidence.rename(renaming);
     }
 
+    /// Leaves no trace of the order in which records were read.
+    pub fn sort(&mut self) {
+        self.waiting.values_mut().for_each(|waiting| waiting.places.sort_unstable());
+        self.evidence.sort();
+    }
+
     /// Whether a merged edit has made the blob redundant.
     pub fn has_spent(&self, blob: BlobId) -> bool {
         self.spent.contains(&blob) || self.unechoed.iter().any(|(_, spent)| *spent == blob)
     }
 
-    /// Whether each waiting record is the one that its key names, and signed. A snapshot's are checked nowhere else,
-    /// and the writer that confirms it compares only the keys.
+    /// Whether each waiting record is the one that its key names, and signed. A snapshot's are checked nowhere else.
     pub fn is_genuine(&self, board: BoardId) -> bool {
         let topic = Topic::Board(board);
         self.waiting.iter().all(|((stream, sequence, digest), Waiting { record, .. })| {
@@ -96,7 +101,7 @@ impl Replica {
                 }
                 continue;
             }
-            let verdict = match core.authority(self.board.group, &record.header) {
+            let verdict = match self.authority(core, &record.header) {
                 Authority::Holds => Verdict::Counts,
                 Authority::LostIn(epoch) => self.judge(core, cursor, &key, &places, epoch),
                 Authority::Unknown => Verdict::Waits,
@@ -133,7 +138,7 @@ impl Replica {
             if *sequence <= next
                 && let Some((record, edits)) = parse_edit(record)
                 && edits.sequences().end > next
-                && let Authority::LostIn(epoch) = core.authority(self.board.group, &record.header)
+                && let Authority::LostIn(epoch) = self.authority(core, &record.header)
             {
                 let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
                 // If it was saved, its origin has published a pledge with its fence, and so has one of any four relays.
@@ -177,7 +182,7 @@ impl Replica {
                 && let Some(&place) = waiting.places.last()
                 && let Some((record, edits)) = parse_edit(&waiting.record)
                 && edits.sequences().end > next
-                && matches!(core.authority(self.board.group, &record.header), Authority::LostIn(_))
+                && matches!(self.authority(core, &record.header), Authority::LostIn(_))
                 && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
             {
                 let ends_chain = is_needed(&edits, &update);

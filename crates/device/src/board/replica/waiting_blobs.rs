@@ -54,7 +54,7 @@ impl Replica {
     /// Whether a removed writer's record is among them, which only every relay's word may clear.
     pub fn has_doubtful_blob<S: Store>(&self, core: &mut Core<S>) -> bool {
         self.pending.waiting_records().filter_map(|record| parse_authored(record)).any(|record| {
-            matches!(core.authority(self.board.group, &record.header), Authority::LostIn(_))
+            matches!(self.authority(core, &record.header), Authority::LostIn(_))
                 && self.open_inline(core, &record).is_none()
         })
     }
@@ -84,8 +84,7 @@ impl Replica {
             .map(|(_, waiting)| &waiting.record)
             .filter(|record| parse_edit(record).is_some_and(|(_, edits)| edits.sequences().end > next));
         *sequence >= next
-            && core.membership.latest_authority(&mut core.context, self.board.group, stream.0)
-                != Authority::Holds
+            && self.latest_authority(core, stream.0) != Authority::Holds
             && due.all(|record| {
                 self.blob_of(core, record)
                     .is_some_and(|blob| blob::is_nowhere(&core.context, Topic::Blob(self.board, blob)))
@@ -103,7 +102,7 @@ impl Replica {
         witnesses: &Witnesses,
     ) -> bool {
         let Some(Waiting { record, places }) = self.pending.waiting.get(key) else { return false };
-        let authority = parse_authored(record).map(|record| core.authority(self.board.group, &record.header));
+        let authority = parse_authored(record).map(|record| self.authority(core, &record.header));
         let Some(Authority::LostIn(epoch)) = authority else { return false };
         if witnesses.in_epoch(epoch).len() == RELAYS && self.is_stranded(core, key) {
             return true;

@@ -6,7 +6,7 @@ use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
@@ -112,10 +112,11 @@ impl<S: Store> Owner<S> {
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
-            Request::MakeRoom { board, removed, spent, has_notice, edit_bytes } => {
+            Request::MakeRoom { board, removed, spent, frees_space, edit_bytes } => {
                 self.check_access(caller, board.group, Access::Write)?;
-                self.make_room(caller.device, board, &removed, &spent, has_notice, edit_bytes)?;
+                self.make_room(caller.device, board, &removed, &spent, frees_space, edit_bytes)?;
             }
+            Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
             Request::Fetch { topic, cursor, max_bytes } => {
@@ -167,6 +168,16 @@ impl<S: Store> Owner<S> {
         } else {
             self.take_hashed(topic, records, digests, Some(caller.session));
         }
+        Ok(())
+    }
+
+    fn take_notice(&mut self, caller: Caller, board: BoardId, record: &[u8]) -> Result<(), Refusal> {
+        if Header::of(record).is_none_or(|header| header.kind == Kind::Edit) {
+            return Err(Refusal::Malformed("this record is no notice".into()));
+        }
+        let (topic, records) = (Topic::Board(board), Records::one(record));
+        self.check_submission(caller, topic, &records)?;
+        self.take_all(topic, records, None);
         Ok(())
     }
 

@@ -45,6 +45,7 @@ impl<S: Store> Owner<S> {
         let quota = self.shared.cx.limits.group_stored_bytes;
         let promised = self.shared.group(group).room_promised.get(&device).copied().unwrap_or_default();
         let (extra, to_come) = match topic {
+            Topic::Board(_) if records.iter().all(is_of_snapshot) => (u64::MAX, 0),
             _ if records.iter().all(is_of_snapshot) => {
                 (promised.for_snapshot.saturating_add(quota), records.iter().next().map_or(0, rest_of_blob))
             }
@@ -60,15 +61,15 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    /// Only a snapshot frees space, and a writer can neither propose nor confirm one while it has edits that relays
-    /// lack. So what that snapshot would free does not count against those edits.
+    /// Only a snapshot frees space, and only of what the edits under it have deleted or removed.
+    /// So what that snapshot would free does not count against those edits.
     pub(in crate::owner) fn make_room(
         &mut self,
         device: DeviceId,
         board: BoardId,
         removed: &[BlobId],
         spent: &[BlobId],
-        has_notice: bool,
+        frees_space: bool,
         edit_bytes: u64,
     ) -> Result<(), Refusal> {
         let (shared, group) = (&mut self.shared, board.group);
@@ -85,7 +86,8 @@ impl<S: Store> Owner<S> {
         let mut freed: Set<Topic> = removed.iter().take(MAX_RELEASES).map(topic_of).collect();
         let has_removal = freed.iter().any(|topic| shared.topic_usage(*topic).charged > 0);
         // Without a removal, a further proposal would free no more than the one that nobody confirms.
-        let may_propose = (has_removal || has_notice && proposed.clone().all(|(author, _)| author != device))
+        let may_propose = (has_removal
+            || frees_space && proposed.clone().all(|(author, _)| author != device))
             && snapshots.iter().all(|one| !shared.awaits_trim(board, one.notice.blob));
         let to_confirm = proposed.rfind(|(author, _)| shared.seconders(board, *author)(device));
         if may_propose || to_confirm.is_some() {
@@ -107,7 +109,7 @@ impl<S: Store> Owner<S> {
         let needed = needed.saturating_sub(quota.saturating_add(quota / EDITS_SHARE));
         let promised = shared.group(group).room_promised.entry(device).or_default();
         promised.for_snapshot = promised.for_snapshot.max(bytes);
-        promised.for_edits = bytes.min(needed);
+        promised.for_edits = if edit_bytes == 0 { 0 } else { bytes.min(needed) };
         Ok(())
     }
 }

@@ -132,7 +132,12 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.shared.snapshots_of(board);
         let (place, digest) = (snapshots.place_of(notice), Record::digest(&topic, bytes));
         let snapshot = &snapshots.0[place];
+        // Readers take a snapshot only with its confirmation. A proposal that is signed again is none.
+        let is_proposal = |record: &[u8]| Header::of(record).is_some_and(|header| header.sequence == 0);
         if snapshot.is_confirmed
+            || (!snapshot.signers.is_empty()
+                && is_proposal(bytes)
+                && snapshot.records.iter().all(|it| is_proposal(it)))
             || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
             || !record.is_signed_for(&topic)
             || snapshot

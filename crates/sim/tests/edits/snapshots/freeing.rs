@@ -54,10 +54,10 @@ fn a_relay_with_a_full_list_of_snapshots_follows_a_trim_that_it_has_missed() {
     world.run_until("old snapshots are freed", |world| blobs(world, group) < 16);
 }
 
-/// Eve uploads a snapshot, and nothing that she sends to the board arrives.
+/// Eve uploads a snapshot, and its notice does not arrive.
 fn upload_without_notice(world: &mut World, eve: Dev, seat: usize, group: GroupId) {
     world.tamper(move |packet| match request_from(packet, eve) {
-        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+        Some(Request::Notice { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
     ask_for_snapshot(world, eve, seat, group);

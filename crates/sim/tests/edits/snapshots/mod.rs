@@ -12,13 +12,13 @@ mod withheld_blobs;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
+use tessellate_sim::{Dev, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::record::{Kind, Record};
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::record::{Kind, Record, SnapshotNotice};
+use tessellate_wire::{GroupId, RelayId, Topic, decode};
 
 pub use self::freeing::blobs;
-use crate::{count_events, message_to, request_from};
+use crate::{count_events, request_from};
 
 /// Relays trim soon. They ask for a snapshot after this many records.
 pub fn world(seed: u64, snapshot_after_records: u64) -> World {
@@ -74,19 +74,20 @@ fn is_notice(record: &[u8]) -> bool {
     matches!(Record::parse(record), Ok(Record::Authored(record)) if record.header.kind == Kind::Snapshot)
 }
 
-pub fn notices_from(device: Dev) -> impl Fn(&Packet) -> usize {
-    move |packet| match request_from(packet, device) {
-        Some(Request::Submit { records, .. }) => records.iter().filter(|record| is_notice(record)).count(),
-        _ => 0,
+pub fn notice_from(packet: &Packet, device: Dev) -> Option<&[u8]> {
+    match request_from(packet, device) {
+        Some(Request::Notice { record, .. }) if is_notice(record) => Some(record),
+        _ => None,
     }
 }
 
-/// Keeps live records from a device.
-fn withhold_from(world: &mut World, device: Dev) {
-    world.tamper(move |packet| match message_to(packet, device) {
-        Some(ToDevice::Run { .. }) => Fate::Drop,
-        _ => Fate::Deliver,
-    });
+pub fn parse_notice(record: &[u8]) -> SnapshotNotice {
+    let Ok(Record::Authored(record)) = Record::parse(record) else { panic!("it is no notice") };
+    decode(record.body).unwrap()
+}
+
+pub fn notices_from(device: Dev) -> impl Fn(&Packet) -> usize {
+    move |packet| notice_from(packet, device).is_some().into()
 }
 
 /// Has the device check the notices in its relay's logs, as a relay would ask it to.

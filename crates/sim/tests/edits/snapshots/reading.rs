@@ -12,7 +12,8 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 
 use super::{
-    absent_viewer, ask_for_snapshot, await_trim, open_from_snapshot, trimmed, trimmed_at, world, write,
+    absent_viewer, ask_for_snapshot, await_trim, notice_from, open_from_snapshot, trimmed, trimmed_at, world,
+    write,
 };
 use crate::{await_key, count_events, move_to, pin, request_from, team};
 
@@ -43,8 +44,8 @@ fn a_reader_does_not_start_from_a_snapshot_that_nobody_has_confirmed() {
     write(&mut world, ann, group, 40);
     let mut proposal = Records::default();
     world.tamper(move |packet| {
-        if let Some(Request::Submit { records, .. }) = request_from(packet, ann) {
-            proposal = records.clone();
+        if let Some(notice) = notice_from(packet, ann) {
+            proposal = Records::one(notice);
         } else if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), snapshots, .. }) =
             &mut packet.message
         {

@@ -5,16 +5,15 @@ use std::time::Duration;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Record, SnapshotNotice};
-use tessellate_wire::{GroupId, Topic, decode};
+use tessellate_wire::{GroupId, Topic};
 
 use super::{
-    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, is_notice, notices_from, open_from_snapshot,
-    trimmed, world, write,
+    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, notice_from, notices_from,
+    open_from_snapshot, parse_notice, trimmed, world, write,
 };
-use crate::{await_key, count_events, message_to, meter, move_to, request_from, team};
+use crate::{await_key, count_events, message_to, meter, move_to, team};
 
 fn second_device(world: &mut World, first: Dev, group: GroupId) -> Dev {
     let second = world.link_device(first);
@@ -94,17 +93,12 @@ fn offer_one_users_snapshot(pretends_to_trim: bool) {
     let mut notices: Vec<Vec<u8>> = Vec::new();
     let mut liar = None;
     world.tamper(move |packet| {
-        let covers = notices.first().map(|record| match Record::parse(record) {
-            Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().covers,
-            _ => unreachable!(),
-        });
+        let covers = notices.first().map(|record| parse_notice(record).covers);
         let lies = pretends_to_trim
             && packet.to == newcomer.into()
             && *liar.get_or_insert(packet.from) == packet.from;
-        if let Some(Request::Submit { records, .. }) =
-            request_from(packet, ann).or(request_from(packet, laptop))
-        {
-            notices.extend(records.iter().filter(|record| is_notice(record)).map(<[u8]>::to_vec));
+        if let Some(notice) = notice_from(packet, ann).or(notice_from(packet, laptop)) {
+            notices.push(notice.to_vec());
         } else if let Message::ToDevice(ToDevice::Heads {
             topic: Topic::Board(_), snapshots, trimmed, ..
         }) = &mut packet.message

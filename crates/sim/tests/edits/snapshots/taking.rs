@@ -5,16 +5,15 @@ use std::time::Duration;
 use tessellate_device::membership::Role;
 use tessellate_device::{Event, Store, YrsDocument};
 use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::record::{Record, SnapshotNotice};
-use tessellate_wire::{GroupId, Topic, decode};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::{GroupId, Topic};
 use yrs::{Map, WriteTxn};
 
 use super::{
-    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, is_notice, notices_from, open_from_snapshot,
-    trimmed, withhold_from, world, write,
+    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, blobs, notice_from, notices_from,
+    open_from_snapshot, parse_notice, trimmed, world, write,
 };
-use crate::{await_key, count_events, message_to, meter, request_from, team};
+use crate::{await_key, count_events, message_to, meter, team};
 
 #[test]
 fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
@@ -24,12 +23,12 @@ fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
     write(&mut world, ann, group, 20);
     write(&mut world, bob, group, 20);
     world.run_for(Duration::from_secs(2));
-    withhold_from(&mut world, ann);
-    let unseen = world.set(bob, group, "unseen", "1");
-    world.run_until("it is saved", |world| world.is_saved(unseen));
+    world.tamper(move |packet| if notice_from(packet, ann).is_some() { Fate::Drop } else { Fate::Deliver });
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_for(Duration::from_secs(1));
-    assert!(!world.board(ann, group).contains_key("unseen"));
+    assert_eq!(blobs(&mut world, group), 1);
+    let unseen = world.set(bob, group, "unseen", "1");
+    world.run_until("it is saved", |world| world.is_saved(unseen));
     world.stop_tampering();
     world.run_for(Duration::from_secs(2));
     ask_to_confirm(&mut world, bob, 1, group);
@@ -275,13 +274,7 @@ fn a_snapshot_releases_no_blob_whose_edit_it_does_not_cover() {
     write(&mut world, ann, group, 3);
     world.run_for(Duration::from_secs(2));
     let releases = meter(&mut world, move |packet| {
-        let Some(Request::Submit { records, .. }) = request_from(packet, ann) else { return 0 };
-        let notices =
-            records.iter().filter(|record| is_notice(record)).map(|record| match Record::parse(record) {
-                Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().releases.len(),
-                _ => 0,
-            });
-        notices.sum()
+        notice_from(packet, ann).map_or(0, |notice| parse_notice(notice).releases.len())
     });
     let proposals = meter(&mut world, notices_from(ann));
     world.set(ann, group, "large", &"x".repeat(60_000));

@@ -10,14 +10,14 @@ use rand::SeedableRng;
 use tessellate_device::YrsDocument;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Unsealed, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, GroupId, Hash, Rng, StreamId, Topic, encode};
 use yrs::{Map, WriteTxn};
 
-use super::{absent_viewer, ask_for_snapshot, await_trim, is_notice, open_from_snapshot, world, write};
-use crate::{await_key, move_to, pin, request_from, team};
+use super::{absent_viewer, ask_for_snapshot, await_trim, notice_from, open_from_snapshot, world, write};
+use crate::{await_key, move_to, pin, team};
 
 const LIAR: usize = 4;
 const SECOND: Duration = Duration::from_secs(1);
@@ -64,10 +64,8 @@ fn a_snapshot_that_awaits_a_blob_does_not_displace_one_that_has_merged_it() {
     let is_still_scripted = is_scripted.clone();
     world.tamper(move |packet| {
         for device in [ann, bob, cat, dan] {
-            if let Some(Request::Submit { records, .. }) = request_from(packet, device) {
-                let notice = records.iter().find(|record| is_notice(record));
-                seen.borrow_mut().extend(notice.map(|notice| (device, Bytes::copy_from_slice(notice))));
-            }
+            let notice = notice_from(packet, device);
+            seen.borrow_mut().extend(notice.map(|notice| (device, Bytes::copy_from_slice(notice))));
         }
         let is_favoured = [cat.into(), dan.into()].contains(&packet.to);
         match &mut packet.message {

@@ -1,24 +1,15 @@
-//! A hash of a pruned union, by which two devices compare their boards.
+//! A block's values, however they are spelt, by which two copies of it are compared.
 //!
-//! It covers every id, anchor, deletion and value, but not how a value is spelt. Up to release 0.3 each device
+//! Up to release 0.3 each device
 //! stored what its library wrote, and those copies remain. The libraries reorder keys, turn one kind of number
 //! into another, drop the key `__proto__`, add options to subdocuments, and change the last digits of numbers in JSON.
 
 use std::collections::BTreeMap;
 
-use tessellate_wire::Hash;
-
 use super::block::{Block, Content, kind};
 use super::json::{self, Json};
 use super::reader::{Checked, Reader, Token};
-use super::union::Union;
 use super::writer::Writer;
-
-impl Union<'_> {
-    pub fn digest(&self) -> Hash {
-        Hash::of_parts(&[&self.encode_with(Writer::values_however_spelt)])
-    }
-}
 
 impl Writer {
     pub fn values_however_spelt(&mut self, block: &Block) {

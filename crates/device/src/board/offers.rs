@@ -1,0 +1,282 @@
+//! The confirmed snapshots that a relay offers: which of them to believe, and starting from one.
+
+use std::collections::BTreeSet;
+
+use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
+use tessellate_wire::record::{Endorsement, Header, SnapshotNotice};
+use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
+
+use super::content::Content;
+use super::replica::{StreamKey, first_edits};
+use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
+use crate::context::Core;
+use crate::membership::{Authority, Role};
+use crate::reading::cursor::{Cursor, Place};
+use crate::reading::feed::Feed;
+use crate::reading::renaming::Renaming;
+use crate::reading::witnesses::Witnesses;
+use crate::sealing::parse_authored;
+use crate::{Document, Event, Store, blob};
+
+/// As many as a relay offers.
+const REMEMBERED_LOADS: usize = 8;
+/// Reading a record takes about as long as loading this much of a snapshot.
+const BYTES_PER_RECORD: u64 = 256;
+
+/// The snapshots that the relay has offered, and which of them the device is loading.
+#[derive(Default, Clone)]
+pub(super) struct Offers {
+    notices: Records,
+    pub trimmed: Heads,
+    tried: BTreeSet<BlobId>,
+    loading: Option<Choice>,
+}
+
+#[derive(Clone)]
+pub(super) struct Choice {
+    pub notice: SnapshotNotice,
+    backing: Backing,
+    /// Its signers alone do not make it sound, and the own relay may only pretend to have trimmed under it.
+    needs_vouchers: bool,
+}
+
+/// Who stands behind a snapshot. Any but the best is a last resort.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Backing {
+    /// It may be from when nobody else could write.
+    OneUser,
+    /// Two users, but this signer has been removed, and could have signed since in an old epoch.
+    FormerWriter,
+    Sound,
+}
+
+/// Of loading a snapshot, against reading the records under it.
+#[derive(PartialEq, PartialOrd)]
+enum Worth {
+    Nothing,
+    Quicker,
+    Needed,
+}
+
+impl Choice {
+    /// `None` while witnesses may yet vouch for it.
+    pub fn is_believed<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        topic: Topic,
+        witnesses: &mut Witnesses,
+    ) -> Option<bool> {
+        if self.needs_vouchers {
+            self.needs_vouchers = !witnesses.vouch_for(&mut core.context, topic, self.notice.digest())?;
+        }
+        Some(!self.needs_vouchers)
+    }
+}
+
+impl Offers {
+    pub fn new(notices: Records, trimmed: Heads) -> Offers {
+        Offers { notices, trimmed, tried: BTreeSet::new(), loading: None }
+    }
+
+    /// Loads the snapshots that are needed or save time. Returns whether the device is waiting for one.
+    pub fn advance<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+        feed: &mut Feed,
+        witnesses: &mut Witnesses,
+    ) -> bool {
+        while !self.notices.0.is_empty() {
+            if self.loading.is_none() {
+                // Who may vouch for a snapshot depends on the epoch. Reading stops for that only if one could help.
+                let is_in_step = core.membership.is_current(content.board.group);
+                if core.epoch(content.board.group).is_none() || !is_in_step && self.may_help(content, feed) {
+                    return true;
+                }
+                self.heed_releases(core, content, feed);
+                self.loading = self.choose(core, content, feed);
+            }
+            let Some(choice) = &mut self.loading else {
+                *self = Offers::default();
+                break;
+            };
+            let Some(is_believed) = choice.is_believed(core, feed.topic, witnesses) else { return true };
+            if is_believed {
+                let notice = &choice.notice;
+                match Snapshot::fetch(core, content.board, notice, Purpose::Load) {
+                    Fetched::Ready(snapshot) => {
+                        let is_base = content.skipped.distance_to(&feed.cursor.heads()) == 0;
+                        content.loaded.truncate(REMEMBERED_LOADS - 1);
+                        content.loaded.push_front(notice.blob);
+                        content.note_snapshot(core, notice.blob, is_base);
+                        snapshot.merge_into(core, content, feed, &self.trimmed)
+                    }
+                    Fetched::NotYet => return true,
+                    Fetched::Unusable => {}
+                }
+            }
+            self.tried.extend(self.loading.take().map(|choice| choice.notice.blob));
+        }
+        false
+    }
+
+    /// Release 0.4 passed over the removal of an attachment if a snapshot counted it as merged. A later snapshot names it.
+    fn heed_releases<S: Store, D>(&self, core: &mut Core<S>, content: &mut Content<D>, feed: &Feed) {
+        let board = content.board;
+        let spent: Set<BlobId> = content.replica.pending.spent.iter().copied().collect();
+        let is_news = |record: &&[u8]| {
+            parse_authored(record).and_then(|record| decode(record.body).ok()).is_some_and(
+                |notice: SnapshotNotice| {
+                    feed.cursor.distance_to(&notice.covers) == 0
+                        && notice.releases.iter().any(|blob| !spent.contains(blob))
+                },
+            )
+        };
+        let mut notices: Vec<_> =
+            self.notices.iter().filter(is_news).filter_map(|record| parse_notice(board, record)).collect();
+        notices.retain(|(header, _)| core.authority(board.group, header) == Authority::Holds);
+        for (_, notice) in notices.iter().filter(|(header, _)| header.sequence == Stance::Confirms as u64) {
+            let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
+            if is_seconded(core, board, signers) {
+                notice.releases.iter().for_each(|blob| content.replica.spend(*blob));
+            }
+        }
+    }
+
+    /// Checks no signature, since it is asked in every turn of a wait.
+    fn may_help<D>(&self, content: &Content<D>, feed: &Feed) -> bool {
+        let mut notices = self.notices.iter().filter_map(|record| decode(parse_authored(record)?.body).ok());
+        notices.any(|notice| self.worth(&notice, content, feed) > Worth::Nothing)
+    }
+
+    fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
+        let saves = feed.cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
+        let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
+        // A record may stand for an oversized edit, so a count says little where the snapshot frees blobs.
+        let saves_blobs = !notice.releases.is_empty()
+            && saves > 0
+            && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
+        if (is_only_start && saves > 0)
+            || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
+        {
+            Worth::Needed
+        } else if saves_blobs || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
+            Worth::Quicker
+        } else {
+            Worth::Nothing
+        }
+    }
+
+    fn choose<S: Store, D>(&self, core: &mut Core<S>, content: &Content<D>, feed: &Feed) -> Option<Choice> {
+        let is_of_use = |notice: &SnapshotNotice| {
+            !self.tried.contains(&notice.blob) && self.worth(notice, content, feed) > Worth::Nothing
+        };
+        let usable = self.confirmed(core, content.board, is_of_use).into_iter().filter(|choice| {
+            choice.backing == Backing::Sound || self.worth(&choice.notice, content, feed) == Worth::Needed
+        });
+        usable.max_by_key(|Choice { notice, backing, .. }| {
+            (*backing > Backing::OneUser, feed.cursor.distance_to(&notice.covers), *backing)
+        })
+    }
+
+    /// Each of those that writers have confirmed, once.
+    pub fn confirmed<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        board: BoardId,
+        is_wanted: impl Fn(&SnapshotNotice) -> bool,
+    ) -> Vec<Choice> {
+        let notices: Vec<_> = self.notices.iter().filter_map(|record| parse_notice(board, record)).collect();
+        let mut choices: Vec<Choice> = Vec::new();
+        // Only the writer that confirms one has seen for itself that a majority of relays hold what it covers.
+        for (header, notice) in
+            notices.iter().filter(|(header, _)| header.sequence == Stance::Confirms as u64)
+        {
+            let is_known = choices.iter().any(|choice| choice.notice == *notice);
+            if is_known || !could_write(core, board, header) || !is_wanted(notice) {
+                continue;
+            }
+            let signers = || notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
+            let backing = if !is_seconded(core, board, signers()) {
+                Backing::OneUser
+            } else if signers().any(|header| core.authority(board.group, header) == Authority::Holds) {
+                Backing::Sound
+            } else {
+                Backing::FormerWriter
+            };
+            let statement = Endorsement { board, snapshot: notice.digest() };
+            let needs_vouchers = backing < Backing::Sound
+                && statement.find_in(self.notices.iter(), &core.context.config.federation).is_none();
+            choices.push(Choice { notice: notice.clone(), backing, needs_vouchers });
+        }
+        choices
+    }
+}
+
+fn could_write<S: Store>(core: &mut Core<S>, board: BoardId, header: &Header) -> bool {
+    matches!(core.authority(board.group, header), Authority::Holds | Authority::LostIn(_))
+}
+
+/// Whether two users that could write have signed, unless the board has only one.
+fn is_seconded<'a, S: Store>(
+    core: &mut Core<S>,
+    board: BoardId,
+    signers: impl Iterator<Item = &'a Header>,
+) -> bool {
+    let mut users = BTreeSet::new();
+    for header in signers {
+        if could_write(core, board, header) {
+            users.extend(core.membership.user_of(&mut core.context, board.group, header.author));
+        }
+    }
+    users.len() > 1 || {
+        let members = core.membership.members(&mut core.context, board.group);
+        members.iter().filter(|member| member.role != Role::Viewer && !member.devices.is_empty()).count() <= 1
+    }
+}
+
+impl Snapshot {
+    fn merge_into<S: Store, D: Document>(
+        mut self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+        feed: &mut Feed,
+        trimmed: &Heads,
+    ) {
+        let ((reach, renaming), cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        self.pending.rename(&renaming);
+        // A log that is not followed holds other records here, which other fences cover.
+        self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
+        // Nothing links what was read of a skipped log to the snapshot's head, so it may have been another story.
+        let is_skipped = |log: LogId| cursor.position(log) < head_of(&reach, log).position;
+        content.replica.pending.keep_places(|(log, _)| !is_skipped(log));
+        let is_unproven = |place: Place| is_skipped(place.0) && !cursor.is_confirmed(place);
+        content.replica.pending.evidence.forget_found(is_unproven);
+        let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
+        content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
+        content.add_and_store(core, self.state, false);
+        content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
+        blob::drop_if_scarce(&mut core.context, content.board, &self.pending.spent);
+        content.replica.absorb(&self.streams, self.pending);
+        cursor.skip_to(&reach);
+        content.skipped.skip_to(&reach);
+        content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
+        content.kept.handle_snapshot(cursor, &streams);
+        let streams = self.streams.into_iter().map(|(stream, count)| first_edits(stream, count));
+        core.context.emit(Event::SnapshotMerged { board: content.board, streams: streams.collect() });
+    }
+}
+
+/// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
+/// Where the relay has told another story, only to where that relay's log begins.
+/// The logs go by the relay's names, to which the renaming leads from the author's.
+pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
+    let mut cursor = Cursor::at(covers.clone(), false);
+    let renaming = feed.target().map(|heads| Renaming::towards(heads, trimmed, &cursor)).unwrap_or_default();
+    cursor.rename(&renaming);
+    let covers = &cursor.heads();
+    let is_followed =
+        |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
+    let grafts = trimmed.iter().filter(|(log, base)| log.is_graft() && covers_base(covers, *log, *base));
+    (covers.iter().filter(is_followed).chain(grafts).copied().collect(), renaming)
+}

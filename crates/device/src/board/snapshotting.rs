@@ -1,0 +1,369 @@
+//! A writer's part in snapshots: it proposes the result of a fold, and confirms another's if its own fold agrees.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use tessellate_wire::codec::size_of;
+use tessellate_wire::limits::MAX_AWAITED;
+use tessellate_wire::log::Run;
+use tessellate_wire::record::{Inputs, SnapshotNotice};
+use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
+
+use super::content::Content;
+use super::fold::{Fold, releases_of};
+use super::folding::{Folding, Progress};
+use super::notices::Notices;
+use super::offers::Offers;
+use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
+use super::timers::{FOLD_STALLS_AFTER, SOON};
+use crate::blob::MAX_BLOB_BYTES;
+use crate::context::Core;
+use crate::outbox::Outbox;
+use crate::reading::cursor::{Cursor, Place};
+use crate::reading::feed::Feed;
+use crate::reading::witnesses::Witnesses;
+use crate::rows::Table;
+use crate::{Document, Showing, Store};
+
+/// Nothing that waits at a quota is replaced for a smaller saving.
+pub(super) const LEAST_CONDENSED_BYTES: usize = 16 << 10;
+
+pub(super) struct Snapshotting {
+    board: BoardId,
+    pub notices: Notices,
+    folding: Option<Folding>,
+    /// The digest of the snapshot that is being checked, once it has been fetched.
+    proposed: Option<Hash>,
+    is_wanted: bool,
+    /// The own snapshot, until its notice is in a log. Relays free only one that a notice names, so it is stored.
+    draft: Option<Draft>,
+    /// The notice of the last fold, which need not be computed again.
+    computed: Option<SnapshotNotice>,
+    /// Until then it proposes no snapshot in place of one that it cannot check, or two writers could do so for ever.
+    replaces_from: Time,
+    #[cfg(feature = "faults")]
+    pub faults: Faults,
+}
+
+/// What each fold gets wrong, as changed code might.
+#[cfg(feature = "faults")]
+#[derive(Default)]
+pub(super) struct Faults {
+    pub updates: Vec<Bytes>,
+    pub proofs: Vec<Hash>,
+}
+
+struct Draft {
+    notice: SnapshotNotice,
+    is_posted: bool,
+}
+
+enum Outcome {
+    Pending,
+    Computed {
+        snapshot: Box<Snapshot>,
+        awaits: BTreeSet<Place>,
+        inputs: Inputs,
+    },
+    Agreed,
+    /// This one cannot be had or confirmed, and a new one could.
+    Overtaken,
+    Failed,
+}
+
+impl Snapshotting {
+    pub fn load<S: Store>(core: &Core<S>, board: BoardId) -> Snapshotting {
+        let draft = core.context.rows.get(&Table::Draft.of_board(board));
+        Snapshotting {
+            board,
+            notices: Notices::default(),
+            folding: None,
+            proposed: None,
+            is_wanted: false,
+            draft: draft.map(|notice| Draft { notice, is_posted: false }),
+            computed: None,
+            replaces_from: Time(0),
+            #[cfg(feature = "faults")]
+            faults: Faults::default(),
+        }
+    }
+
+    /// A relay asks for a new snapshot, or to confirm the one in this signed notice.
+    pub fn handle_wanted<S: Store>(&mut self, core: &Core<S>, confirm: Option<&[u8]>) {
+        let running = self.folding.as_ref().map(|folding| folding.notice.as_ref());
+        match confirm.map(|record| parse_notice(self.board, record)) {
+            None => self.is_wanted |= self.draft.is_none() && running != Some(None),
+            Some(Some((_, notice))) if running != Some(Some(&notice)) => {
+                (self.folding, self.proposed) =
+                    (Some(Folding::new(self.board, Some(notice), core.context.now())), None);
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_wanted || self.folding.is_some() || self.draft.is_some() || !self.notices.is_empty()
+    }
+
+    pub fn is_folding(&self) -> bool {
+        self.folding.is_some()
+    }
+
+    pub fn cancel(&mut self) {
+        (self.folding, self.proposed) = (None, None);
+    }
+
+    /// The board's cursor has stepped back or been renamed.
+    pub fn restart_fold(&mut self) {
+        self.folding.iter_mut().for_each(Folding::restart);
+    }
+
+    /// Whether the board must subscribe again, to hear which snapshots the relay offers now.
+    pub fn take_question(&mut self) -> bool {
+        self.folding.as_mut().is_some_and(Folding::take_question)
+    }
+
+    pub fn handle_offers(&mut self, offers: &Offers) {
+        self.folding.iter_mut().for_each(|folding| folding.handle_offers(offers));
+    }
+
+    pub fn lagging_cursor(&self, own: &Cursor) -> Option<Cursor> {
+        self.folding.as_ref()?.lagging_cursor(own)
+    }
+
+    /// Returns whether the page took a fold any further.
+    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, runs: &[Run]) -> bool {
+        self.folding.as_mut().is_some_and(|folding| folding.handle_page(core, feed, runs))
+    }
+
+    /// The device may not write.
+    pub fn stop<S: Store>(&mut self, core: &mut Core<S>) {
+        if self.draft.take().is_some() {
+            core.context.rows.delete(Table::Draft.of_board(self.board));
+        }
+        self.cancel();
+        (self.is_wanted, self.notices) = Default::default();
+    }
+
+    pub fn advance<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        content: &mut Content<D>,
+        feed: &Feed,
+        witnesses: &mut Witnesses,
+    ) {
+        self.advance_draft(core, outbox);
+        // A confirmation that is on its way will give the new snapshot a later base.
+        if self.is_wanted && self.folding.is_none() && self.draft.is_none() && self.notices.is_empty() {
+            (self.is_wanted, self.folding) =
+                (false, Some(Folding::new(self.board, None, core.context.now())));
+        }
+        if let Some(mut folding) = self.folding.take() {
+            let outcome = match self.advance_fold(&mut folding, core, outbox, content, feed, witnesses) {
+                Outcome::Pending if folding.has_stalled(core, feed) => Outcome::Failed,
+                outcome => outcome,
+            };
+            match outcome {
+                Outcome::Pending => self.folding = Some(folding),
+                outcome => self.conclude(core, outbox, folding.notice, outcome),
+            }
+        }
+        if feed.is_subscribed() {
+            self.notices.send(&mut core.context, self.board, feed.is_caught_up());
+        }
+    }
+
+    /// A snapshot of much that has since been deleted may never fit in the group's quota.
+    pub fn abandon_bloated_draft<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        content: &mut Content<D>,
+    ) {
+        let Some(blob) = self.draft.as_ref().map(|draft| draft.notice.blob) else { return };
+        let fresh = content.state.encode().len()
+            + size_of(&content.replica.pending)
+            + size_of(&content.replica.streams);
+        if outbox.bytes_to_upload(self.board, blob) > fresh + LEAST_CONDENSED_BYTES {
+            outbox.abandon_upload(&mut core.context, self.board, blob);
+            content.release(core, outbox, blob);
+            core.context.rows.delete(Table::Draft.of_board(self.board));
+            self.draft = None;
+        }
+    }
+
+    fn advance_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) {
+        match &mut self.draft {
+            Some(Draft { notice, is_posted: is_posted @ false })
+                if !outbox.is_uploading(self.board, notice.blob) =>
+            {
+                self.notices.post_snapshot(core, self.board, notice, Stance::Proposes);
+                *is_posted = true;
+            }
+            Some(Draft { is_posted: true, .. }) if self.notices.is_empty() => {
+                core.context.rows.delete(Table::Draft.of_board(self.board));
+                self.draft = None;
+            }
+            _ => {}
+        }
+    }
+
+    fn advance_fold<S: Store, D: Document>(
+        &mut self,
+        folding: &mut Folding,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        content: &mut Content<D>,
+        feed: &Feed,
+        witnesses: &mut Witnesses,
+    ) -> Outcome {
+        let now = core.context.now();
+        // A snapshot is one update, so an edit that breaks documents would hide all the rest from newcomers.
+        match content.showing() {
+            Showing::All => {}
+            Showing::Behind => return (core.context.agenda.wake(feed.topic, now + SOON), Outcome::Pending).1,
+            Showing::Failed => return Outcome::Failed,
+        }
+        if let Some(notice) = folding.notice.as_ref().filter(|_| self.proposed.is_none()) {
+            if notice.inputs.is_none() {
+                return Outcome::Overtaken;
+            } else if self.computed.as_ref() == Some(notice) {
+                return Outcome::Agreed;
+            }
+            // Edits go first. A fold would share the line with their blobs, and then fetch those again.
+            let fetched = (!content.replica.is_fetching_blob)
+                .then(|| Snapshot::fetch(core, self.board, notice, Purpose::Check));
+            match fetched {
+                Some(Fetched::Ready(snapshot)) if is_described_by(&snapshot, notice) => {
+                    self.proposed = Some(snapshot.digest())
+                }
+                Some(Fetched::Ready(_) | Fetched::Unusable) => return Outcome::Failed,
+                Some(Fetched::NotYet) | None => {}
+            }
+            folding.note_progress(now);
+            if self.proposed.is_none() {
+                return Outcome::Pending;
+            }
+        }
+        let is_new = folding.notice.is_none();
+        let (fold, inputs) = match folding.advance(core, feed, witnesses) {
+            Progress::Read(fold, inputs) => (fold, inputs.clone()),
+            Progress::Pending => return Outcome::Pending,
+            Progress::Overtaken => return Outcome::Overtaken,
+            Progress::Failed => return Outcome::Failed,
+        };
+        if fold.is_outdated(core) {
+            return Outcome::Overtaken;
+        }
+        // Relays cannot tell notices from edits by their number, and would ask for one snapshot after another.
+        if is_new && !fold.has_news && inputs.bases.len() == 1 {
+            return Outcome::Failed;
+        }
+        // Folding hides rivals that only a missing edit would show.
+        if content.state.may_have_rivals()
+            || content.state.history_wish().is_some()
+            || witnesses.wants_everyone
+        {
+            return Outcome::Pending;
+        }
+        #[cfg(feature = "faults")]
+        self.faults.apply_to(fold);
+        let Some(snapshot) = fold.finish(core) else {
+            if fold.replica.is_fetching_blob {
+                folding.note_progress(now);
+            }
+            return Outcome::Pending;
+        };
+        if supply_what_is_lacking(core, outbox, content, fold, &snapshot)
+            || content.replica.awaits_blob(core, &fold.replica, &feed.cursor, witnesses)
+        {
+            return Outcome::Failed;
+        }
+        let awaits = fold.replica.awaited_places(core);
+        match &folding.notice {
+            None => Outcome::Computed { snapshot: Box::new(snapshot), awaits, inputs },
+            Some(notice) if self.proposed == Some(snapshot.digest()) && notice.awaits == awaits => {
+                Outcome::Agreed
+            }
+            // Snapshots forget the hashes that late fences are checked against, so a base can make a difference.
+            Some(notice) if notice.inputs != Some(inputs) => Outcome::Overtaken,
+            Some(_) => Outcome::Failed,
+        }
+    }
+
+    fn conclude<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        checked: Option<SnapshotNotice>,
+        outcome: Outcome,
+    ) {
+        let (board, now) = (self.board, core.context.now());
+        self.proposed = None;
+        core.context.agenda.touch(Topic::Board(board));
+        match (outcome, checked) {
+            (Outcome::Computed { snapshot, awaits, inputs }, _) => {
+                let bytes = snapshot.encode();
+                if bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
+                    let notice = SnapshotNotice {
+                        blob: outbox.push_snapshot(core, board, &bytes),
+                        bytes: bytes.len() as u64,
+                        releases: releases_of(&snapshot),
+                        covers: snapshot.covers,
+                        awaits,
+                        inputs: Some(inputs),
+                    };
+                    core.context.rows.put(Table::Draft.of_board(board), &notice);
+                    self.computed = Some(notice.clone());
+                    self.draft = Some(Draft { notice, is_posted: false });
+                }
+            }
+            (Outcome::Agreed, Some(notice)) => {
+                self.notices.post_snapshot(core, board, &notice, Stance::Confirms);
+                self.computed = Some(notice);
+            }
+            (Outcome::Overtaken, _) if now >= self.replaces_from => {
+                (self.is_wanted, self.replaces_from) = (self.draft.is_none(), now + FOLD_STALLS_AFTER);
+            }
+            (Outcome::Failed, Some(_)) => tracing::warn!(?board, "declined to confirm a snapshot"),
+            _ => tracing::debug!(?board, "gave up a fold"),
+        }
+    }
+}
+
+#[cfg(feature = "faults")]
+impl Faults {
+    fn apply_to(&self, fold: &mut Fold) {
+        self.updates.iter().for_each(|update| fold.add_update(update.clone()));
+        self.proofs.iter().for_each(|digest| fold.replica.pending.evidence.make_up_proof(*digest));
+    }
+}
+
+fn is_described_by(snapshot: &Snapshot, notice: &SnapshotNotice) -> bool {
+    let spent: Set<&BlobId> = snapshot.pending.spent.iter().collect();
+    notice.releases.iter().all(|blob| spent.contains(blob))
+}
+
+/// Publishes what newcomers would need and no record holds any more. Returns whether the snapshot must wait for that.
+fn supply_what_is_lacking<S: Store, D: Document>(
+    core: &mut Core<S>,
+    outbox: &mut Outbox,
+    content: &mut Content<D>,
+    fold: &Fold,
+    snapshot: &Snapshot,
+) -> bool {
+    // These rest on a fence that nobody who starts from a snapshot can check.
+    let unchecked = fold.replica.unchecked.iter().map(|unchecked| unchecked.update.clone());
+    let lacking: Vec<Bytes> =
+        unchecked.chain(content.state.history_beyond(&snapshot.state).map(Bytes::from)).collect();
+    // Whatever an earlier fold has published may still be there.
+    if !content.is_tainted && !content.kept.has_doubts() {
+        for update in &lacking {
+            if outbox.own_edits(content.board).all(|(_, own, _)| own != update) {
+                content.publish(core, outbox, update.clone());
+            }
+        }
+    }
+    !lacking.is_empty()
+}

@@ -1,0 +1,119 @@
+//! What writers tell relays of a snapshot, and the two forms in which that has been signed.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::log::{Head, Heads, LogId};
+use crate::{BlobId, Hash};
+
+/// The first form begins with the snapshot's blob. No blob has this id, since ids are hashes.
+const SECOND_FORM: BlobId = BlobId(*b"snapshot notice2");
+
+/// Says that a blob, which three relays have synced, holds everything in a board's logs up to `covers`.
+/// A second writer confirms it by posting the same notice.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SnapshotNotice {
+    pub blob: BlobId,
+    pub bytes: u64,
+    pub covers: Heads,
+    /// Blobs that the board no longer needs once this snapshot stands.
+    pub releases: Vec<BlobId>,
+    /// Where the covered records lie that it carries unmerged and that name blobs, by log and position.
+    pub awaits: BTreeSet<(LogId, u64)>,
+    /// `None` in a notice of release 0.5 or earlier, whose snapshot is a copy of its author's board.
+    pub inputs: Option<Inputs>,
+}
+
+/// What a snapshot was computed from, besides the records that it covers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inputs {
+    /// The digests of the notices of earlier snapshots. There are several only after writers have raced.
+    pub bases: Vec<Hash>,
+    /// Its authors' rights are those of this epoch.
+    pub epoch: u64,
+}
+
+impl SnapshotNotice {
+    pub fn digest(&self) -> Hash {
+        Hash::of("tessellate snapshot", self)
+    }
+}
+
+/// A notice keeps the form that it was signed, endorsed and stored in.
+impl Serialize for SnapshotNotice {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs } = self;
+        if let Some(inputs) = inputs {
+            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs)).serialize(serializer);
+        }
+        // The first form lists awaited places after the covered heads, with no hash.
+        let awaited = awaits.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
+        let heads: Heads = covers.iter().copied().chain(awaited).collect();
+        (blob, (bytes, heads, releases)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SnapshotNotice {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<SnapshotNotice, D::Error> {
+        deserializer.deserialize_tuple(2, EitherForm)
+    }
+}
+
+struct EitherForm;
+
+impl<'de> Visitor<'de> for EitherForm {
+    type Value = SnapshotNotice;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a snapshot's notice")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<SnapshotNotice, A::Error> {
+        let too_short = || A::Error::invalid_length(0, &self);
+        let blob: BlobId = parts.next_element()?.ok_or_else(too_short)?;
+        if blob == SECOND_FORM {
+            let (blob, bytes, covers, releases, awaits, inputs) =
+                parts.next_element()?.ok_or_else(too_short)?;
+            return Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: Some(inputs) });
+        }
+        let (bytes, mut covers, releases): (u64, Heads, _) = parts.next_element()?.ok_or_else(too_short)?;
+        let awaited = covers.extract_if(.., |(_, head)| head.hash == Hash::ZERO && head.position > 0);
+        let awaits = awaited.map(|(log, head)| (log, head.position)).collect();
+        Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RelayId, decode, encode};
+
+    #[test]
+    fn each_form_keeps_its_bytes() {
+        let log = LogId { relay: RelayId::ALL[1], run: 2 };
+        let first = SnapshotNotice {
+            blob: BlobId([3; 16]),
+            bytes: 4,
+            covers: vec![(log, Head { position: 9, hash: Hash([5; 32]) })],
+            releases: vec![BlobId([6; 16])],
+            awaits: [(log, 7)].into(),
+            inputs: None,
+        };
+        let inputs = Some(Inputs { bases: vec![Hash([8; 32])], epoch: 10 });
+        let second = SnapshotNotice { inputs, ..first.clone() };
+        let log: &[u8] = &[1, 2, 0, 0, 0, 0, 0, 0, 0];
+        let id = |byte: u8| [&[16][..], &[byte; 16]].concat();
+        let hash = |byte: u8| [&[32][..], &[byte; 32]].concat();
+        let (covered, releases) = ([log, &[9], &hash(5)].concat(), [&[1][..], &id(6)].concat());
+        let old = [&id(3)[..], &[4, 2], &covered, log, &[7], &hash(0), &releases].concat();
+        let mark: &[u8] = b"\x10snapshot notice2";
+        let new = [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10]];
+        for (notice, bytes) in [(first, old), (second, new.concat())] {
+            assert_eq!(encode(&notice), bytes);
+            assert_eq!(decode::<SnapshotNotice>(&bytes).unwrap(), notice);
+        }
+    }
+}
