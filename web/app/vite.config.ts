@@ -2,7 +2,7 @@ import { cpSync, readdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join, relative } from 'node:path';
 import { fileURLToPath } from 'node:url';
 
-import { defineConfig } from 'vite';
+import { type Plugin, defineConfig } from 'vite';
 
 const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
 
@@ -11,6 +11,23 @@ function copyFonts() {
   cpSync(here('../node_modules/@excalidraw/excalidraw/dist/prod/fonts'), here('dist/fonts'), {
     recursive: true,
   });
+}
+
+/** Excalidraw would also turn to that party whenever the site's copy of a font did not load. */
+function dropFontFallback(): Plugin {
+  const fallback = /\w+\.push\(new URL\(\w+,\s*\w+\.ASSETS_FALLBACK_URL\)\)/;
+  let isDropped = false;
+  return {
+    name: 'drop-font-fallback',
+    transform(code, id) {
+      if (!id.includes('@excalidraw') || !fallback.test(code)) return;
+      isDropped = true;
+      return code.replace(fallback, 'void 0');
+    },
+    generateBundle() {
+      if (!isDropped) this.error('Excalidraw now finds its fonts in another way');
+    },
+  };
 }
 
 /** Gives the service worker the files to keep. The 13 MB Chinese font is kept only once it is used. */
@@ -36,6 +53,7 @@ export default defineConfig({
     },
   },
   plugins: [
+    dropFontFallback(),
     {
       name: 'static-files',
       writeBundle() {

@@ -26,7 +26,8 @@ export const run = (program: string, args: string[], cwd?: string) =>
 
 const launching = () => ({
   executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
-  args: ['--disable-gpu', '--disable-quic'],
+  // No name resolves, so that not even a faulty app reaches another machine.
+  args: ['--disable-gpu', '--disable-quic', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'],
 });
 
 export interface Visitor {

@@ -10,6 +10,7 @@ import { bindCursors } from './cursors';
 import { handleDrop } from './drop';
 import { bindErasing } from './erasing';
 import { admitImage, bindImages, leaveOutPlaceholders } from './images';
+import { embeddedFiles, withoutPage } from './outside';
 import { bindPointer } from './pointer';
 import { ShapeBinding } from './shapes';
 import { bindUndo } from './undo';
@@ -69,6 +70,8 @@ export const Whiteboard = memo(function Whiteboard({
   );
   const checkPaste = useCallback<NonNullable<ExcalidrawProps['onPaste']>>(
     (pasted) => {
+      pasted.elements &&= pasted.elements.map(withoutPage);
+      pasted.files &&= embeddedFiles(pasted.files);
       if (api) leaveOutPlaceholders(api, provider.doc, pasted);
       return pasted.elements?.length !== 0;
     },

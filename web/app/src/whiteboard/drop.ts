@@ -4,6 +4,8 @@ import { MIME_TYPES, loadFromBlob, serializeLibraryAsJSON } from '@excalidraw/ex
 import type { ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
 import type { DragEvent } from 'react';
 
+import { embeddedFiles, withoutPage } from './outside';
+
 export async function handleDrop(api: ExcalidrawImperativeAPI, event: DragEvent): Promise<void> {
   const { target, clientX, clientY } = event;
   const file = event.dataTransfer.files[0];
@@ -17,9 +19,14 @@ export async function handleDrop(api: ExcalidrawImperativeAPI, event: DragEvent)
   const drawing = await loadFromBlob(file, null, null).catch(() => undefined);
   if (drawing) {
     // Excalidraw gives a library's shapes new ids, and puts them where they are dropped.
-    const item = { id: '', status: 'unpublished', created: 0, elements: drawing.elements } as const;
+    const item = {
+      id: '',
+      status: 'unpublished',
+      created: 0,
+      elements: drawing.elements.map(withoutPage),
+    } as const;
     dataTransfer.setData(MIME_TYPES.excalidrawlib, serializeLibraryAsJSON([item]));
-    api.addFiles(Object.values(drawing.files));
+    api.addFiles(Object.values(embeddedFiles(drawing.files)));
   } else {
     dataTransfer.items.add(file);
   }

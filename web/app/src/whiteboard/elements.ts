@@ -5,6 +5,7 @@ import type { ExcalidrawElement } from '@excalidraw/excalidraw/element/types';
 
 import { type MiddleOf, fromParts } from './geometry';
 import { isIndex } from './indexes';
+import { withoutPage } from './outside';
 import { noteArrowEnds } from './picture';
 import type { Properties } from './store';
 
@@ -58,7 +59,7 @@ function toElement(id: string, shape: Properties): ExcalidrawElement | undefined
   if (isBlank(shape)) return;
   const text = shape.type === 'text' && { text: shape.originalText };
   const index = isIndex(shape.index) ? shape.index : null;
-  const copy = { ...structuredClone(omit(shape, NOT_STORED)), ...text, index };
+  const copy = { ...structuredClone(omit(withoutPage(shape), NOT_STORED)), ...text, index };
   return restoreElements([copy as ExcalidrawElement], null).find(({ isDeleted }) => !isDeleted);
 }
 
