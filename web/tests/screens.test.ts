@@ -116,7 +116,7 @@ test('a link that is cut short or was revoked is explained in a user’s words',
   await open(new URL(link).hash.slice(0, -9));
   await eve.sees('It is incomplete or mistyped. Copy all of it again.');
   await open(new URL(link).hash);
-  await eve.sees('The link has expired or was ended, or the board is gone.');
+  await eve.sees(/^The relays do not know this link\..* it has expired or was ended\.$/);
   await goHome(eve);
   await eve.sees(/No boards yet/);
   await eventually(async () => assert.equal(await eve.page.getByRole('alert').count(), 0));

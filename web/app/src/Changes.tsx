@@ -4,7 +4,7 @@ import { useCallback, useState } from 'react';
 import type { Asked, BoardId, ChangeInfo, Tessellate, UserId } from 'tessellate-sync';
 
 import { BLIP_MS, useConnection, useLasting, useLive } from './hooks';
-import { ROLES, explain, titleOf } from './words';
+import { ROLES, count, explain, titleOf } from './words';
 
 export function useChanges(client: Tessellate): ChangeInfo[] {
   return useLive(client, 'changes', () => client.changes);
@@ -44,7 +44,7 @@ interface Props {
   nameOf?: (user: UserId) => string;
 }
 
-/** Lists the changes that are slow to commit, and those that were refused until the user has seen that. */
+/** Lists the changes that are slow to commit, and refusals and a new recovery key until the user has seen them. */
 export function Changes({ client, about, nameOf }: Props) {
   const changes = useChanges(client).filter(about);
   const connection = useConnection(client);
@@ -52,6 +52,14 @@ export function Changes({ client, about, nameOf }: Props) {
   const waiting = changes.filter(({ state }) => state === 'waiting');
   const isSlow = useLasting(waiting.length > 0, BLIP_MS) || (waiting.length > 0 && !isOnline);
   const refused = changes.filter((change) => change.state === 'refused' && !isOutdated(change, changes));
+  const newKeys = changes.filter(
+    ({ asked, state }) => asked.type === 'replaceRecoveryKey' && state === 'committed',
+  );
+  // An earlier refusal is hidden only while the success after it is listed.
+  const done = changes.filter(
+    ({ id, asked }) => asked.type === 'replaceRecoveryKey' && id <= (newKeys.at(-1)?.id ?? 0),
+  );
+  const ended = newKeys.flatMap(({ endedInvites }) => endedInvites).length;
   const line = ({ asked, board }: ChangeInfo) => {
     const info = nameOf ? undefined : client.boards.find(({ id }) => id === board);
     return (
@@ -69,6 +77,15 @@ export function Changes({ client, about, nameOf }: Props) {
               <li key={change.id}>{line(change)}</li>
             ))}
           </ul>
+        </section>
+      )}
+      {newKeys.length > 0 && (
+        <section className="changes row" role="alert">
+          <span className="grow">
+            <strong>Your recovery key has been replaced.</strong> Only the new one works.
+            {ended > 0 && ` ${count(ended, 'invite link')} stopped working.`}
+          </span>
+          <button onClick={() => done.forEach(({ id }) => void client.dismissChange(id))}>OK</button>
         </section>
       )}
       {refused.map((change) => (

@@ -2,18 +2,18 @@ import { useCallback, useState } from 'react';
 import type { Device, Tessellate } from 'tessellate-sync';
 
 import { Changes, ofType, useAsking, useWaiting } from './Changes';
+import { useEndingLinks } from './ending-links';
 import { useAction, useAnswer } from './hooks';
 import { Confirm, Copyable, Dialog, NameField, Problem } from './parts';
 import { ReplaceKey } from './RecoveryKey';
-import { count, dateOf, titleOf } from './words';
+import { count, dateOf } from './words';
 
 export function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
   const read = useCallback(() => readDevices(client), [client]);
   const devices = useAnswer(client, 'devices', read) ?? [];
   const readPersistent = useCallback(() => client.persistent, [client]);
   const mayBeCleared = useAnswer(client, 'devices', readPersistent) === false;
-  const readLinks = useCallback(() => describeLinks(client), [client]);
-  const links = useAnswer(client, 'boards', readLinks);
+  const links = useEndingLinks(client, 'member');
   const { run, isWaiting, error } = useAction();
   const asking = useAsking(client);
   const [code, setCode] = useState<{ secret: string; id: string | undefined }>();
@@ -120,16 +120,6 @@ function SignOut({ client }: { client: Tessellate }) {
       )}
     </>
   );
-}
-
-/** A revocation ends every link of every board, whoever made it, since the device may have seen them. */
-async function describeLinks(client: Tessellate): Promise<string> {
-  const boards = client.boards.filter(({ access }) => access === 'member');
-  const lines = boards.map(async (board) => {
-    const open = (await client.board(board.id).invites()).filter(({ expiresAt }) => expiresAt > Date.now());
-    return open.length > 0 ? [`${count(open.length, 'invite link')} to “${titleOf(board)}”`] : [];
-  });
-  return (await Promise.all(lines)).flat().join(', ');
 }
 
 async function readDevices(client: Tessellate) {

@@ -66,7 +66,7 @@ export function Home({ session }: { session: Session }) {
           </form>
         </div>
         <Problem>{error}</Problem>
-        <FinishRecovery session={session} />
+        <FinishRecovery client={client} />
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
         {boards.length === 0 && standing && (
           <p className="empty">

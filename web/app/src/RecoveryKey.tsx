@@ -1,9 +1,9 @@
-import { type SubmitEvent, useState } from 'react';
+import { type SubmitEvent, useCallback, useState } from 'react';
 import type { Tessellate } from 'tessellate-sync';
 
-import { useAction, useBoards } from './hooks';
+import { useEndingLinks } from './ending-links';
+import { useAction, useAnswer, useBoards } from './hooks';
 import { Copyable, Notice, Problem } from './parts';
-import type { Session } from './session';
 import { useStanding } from './Standing';
 
 /** Shown at every start until the user says that the key is kept. */
@@ -24,15 +24,18 @@ export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: ()
   );
 }
 
-/** The key is never stored, and a board with no other member online opens only with it. */
-export function FinishRecovery({ session: { client, lacksRecoveryKey } }: { session: Session }) {
+/** The key is never stored, and an admin's board with no other member online opens only with it. */
+export function FinishRecovery({ client }: { client: Tessellate }) {
   const [key, setKey] = useState('');
-  const [isGiven, setGiven] = useState(false);
+  const read = useCallback(() => client.recovery(), [client]);
+  const recovery = useAnswer(client, 'devices', read);
   const { run, error } = useAction();
-  if (!useIsRecovering(client) || !lacksRecoveryKey || isGiven) return null;
+  if (!useIsRecovering(client) || !recovery) return null;
+  if (recovery === 'under-way')
+    return <p className="banner">Your recovery key is opening your boards. Keep this page open.</p>;
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    run(() => client.resumeRecovery(key.trim()).then(() => setGiven(true)));
+    run(() => client.resumeRecovery(key.trim()));
   };
   return (
     <form className="banner row wrap" onSubmit={submit}>
@@ -64,6 +67,7 @@ export function ReplaceKey({ client }: { client: Tessellate }) {
   const [isDone, setDone] = useState(false);
   const { run, isWaiting, error } = useAction();
   const isRecovering = useIsRecovering(client);
+  const links = useEndingLinks(client, 'admin');
   const replace = async () => {
     await client.replaceRecoveryKey(current.trim(), next);
     setCurrent('');
@@ -80,6 +84,7 @@ export function ReplaceKey({ client }: { client: Tessellate }) {
               : 'Keep this new key somewhere safe. Keep the old one too, until this one has taken effect.'}
           </p>
           <Copyable label="New recovery key" text={next} />
+          {!isDone && links && <p>Replacing the key ends {links}.</p>}
           {!isDone && (
             <button className="primary" disabled={isWaiting} onClick={() => run(replace)}>
               Use the new key

@@ -20,6 +20,11 @@ const SHUT_OUT: Partial<Record<Standing, [title: string, advice: string]>> = {
     'That device code has expired',
     'A code works for an hour. Make a new one on your other device.',
   ],
+  'code-cancelled': ['That device code was cancelled', 'Make a new one on your other device.'],
+  'key-unconfirmed': [
+    'That recovery key has not taken effect',
+    'Replacing your key was begun and not finished. Use the key that you had before this one, or any that you have made since.',
+  ],
   'key-replaced': ['That recovery key was replaced', 'Only your newest recovery key works.'],
 };
 

@@ -5,8 +5,6 @@ import { type Options, Tessellate } from 'tessellate-sync';
 export interface Session {
   client: Tessellate;
   name: string;
-  /** An earlier page began to recover this user's boards, and took the key with it. */
-  lacksRecoveryKey: boolean;
 }
 
 export async function resumeSession(federation: string): Promise<Session | undefined> {
@@ -17,19 +15,12 @@ export async function resumeSession(federation: string): Promise<Session | undef
 /** `secret` is a link code or a recovery key. Without one, a browser with no device gets a new user. */
 export async function startSession(federation: string, name: string, secret = ''): Promise<Session> {
   const options: Options = { federation, name: storeName(federation) };
-  const isRecovery = secret.includes('recovery');
-  if (secret) options[isRecovery ? 'recoveryKey' : 'linkCode'] = secret;
+  if (secret) options[secret.includes('recovery') ? 'recoveryKey' : 'linkCode'] = secret;
   const client = await Tessellate.open(options);
   localStorage.setItem(storeName(federation), name);
-  const recovering = `${storeName(federation)}/recovered`;
-  if (isRecovery) localStorage.setItem(recovering, client.device);
   client.on('stopped', () => localStorage.removeItem(storeName(federation)));
   nameDevice(client).catch(console.warn);
-  return {
-    client,
-    name,
-    lacksRecoveryKey: !isRecovery && localStorage.getItem(recovering) === client.device,
-  };
+  return { client, name };
 }
 
 /** The relays see a device's name, so it says no more than the browser tells them anyway. */

@@ -4,6 +4,9 @@ import type { Role } from 'tessellate-sync';
 
 export const ROLES: Record<Role, string> = { viewer: 'Can view', editor: 'Can edit', admin: 'Admin' };
 
+/** Relays cannot tell a link that has ended from one that its maker has yet to send. */
+export const UNKNOWN_LINK = /invite link is unknown/;
+
 /** The first pattern that matches the package's message gives the wording. */
 const EXPLANATIONS: [RegExp, string][] = [
   [/without an admin/, 'A board needs an admin. Make someone else an admin first, or delete the board.'],
@@ -13,7 +16,10 @@ const EXPLANATIONS: [RegExp, string][] = [
   [/no such member/, 'That member or link is gone already.'],
   [/changed after this was asked/, 'The board changed in the meantime, and this would have undone that.'],
   [/invite link has expired/, 'The link has expired.'],
-  [/invite link is unknown/, 'The link has expired or was ended, or the board is gone.'],
+  [
+    UNKNOWN_LINK,
+    'The relays do not know this link. If it is new, it may not have reached them yet. If not, it has expired or was ended.',
+  ],
   [/group has been deleted/, 'The board was deleted.'],
   [/group's size/, 'The board is full.'],
   [/away too long/, 'This browser was away too long to learn whether it happened.'],
@@ -41,7 +47,21 @@ const EXPLANATIONS: [RegExp, string][] = [
     /on this device are not saved/,
     'Some of your work, or a change such as a removal, is only on this device. Signing out would drop it.',
   ],
-  [/recovery key/, 'That is not your current recovery key.'],
+  [
+    /replace (it|the recovery key) again/,
+    'Your old key still works, and the new one does not. Replace it again.',
+  ],
+  [
+    /replaced or used the recovery key/,
+    'Another of your devices replaced or used your recovery key first, or revoked this one.',
+  ],
+  [
+    /one before has not happened/,
+    'That recovery key has not taken effect. Use the one that you had before it.',
+  ],
+  [/not the user's current one/, 'That recovery key was replaced. Only your newest one works.'],
+  [/recovery key is another user's/, 'That recovery key is someone else’s.'],
+  [/waiting for a majority/, 'The relays have yet to accept this browser. Try again in a moment.'],
   [/HTTPS/, 'This page works only at an address that starts with https://.'],
   [
     /fetch|federation file|could not be loaded/i,

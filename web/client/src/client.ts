@@ -15,6 +15,7 @@ import type {
   Device,
   DeviceId,
   Options,
+  Recovery,
   Revoking,
   SalvagedBoard,
   Standing,
@@ -30,7 +31,7 @@ export interface ClientEvents {
   /** A change was asked for, in any tab, or has ended. */
   changes: (changes: ChangeInfo[]) => void;
   connectivity: (connectivity: Connectivity) => void;
-  /** The user's devices have changed, or this one's standing. */
+  /** The user's devices have changed, or this one's standing or recovery. */
   devices: () => void;
   /** A board that no tab has open has new edits. */
   changed: (board: BoardId) => void;
@@ -175,6 +176,11 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   async replaceRecoveryKey(current: string, next: string): Promise<void> {
     await this.tab.call('replaceRecoveryKey', current, next);
     await this.confirmRecoveryKeyKept();
+  }
+
+  /** Nothing, once the key has opened every board that it can. The others wait for a member. */
+  recovery(): Promise<Recovery | undefined> {
+    return this.tab.call('recovery');
   }
 
   /** The key of a recovery is never stored. Pass it again, here or to `open`, if the page closed before the boards were joined. */

@@ -127,8 +127,22 @@ export interface Device {
   linkedBy?: DeviceId;
 }
 
-/** Whether this device is one of its user's. `linking` waits for relays to accept its link code or recovery key. */
-export type Standing = 'active' | 'linking' | 'revoked' | 'code-used' | 'code-expired' | 'key-replaced';
+/**
+ * Whether this device is one of its user's. `linking` waits for relays to accept its link code or recovery key.
+ * `key-unconfirmed` is a new recovery key that has not taken the place of the one before it.
+ */
+export type Standing =
+  | 'active'
+  | 'linking'
+  | 'revoked'
+  | 'code-used'
+  | 'code-expired'
+  | 'code-cancelled'
+  | 'key-replaced'
+  | 'key-unconfirmed';
+
+/** A recovery whose key may yet open a board. It `needs-key` if the device was closed meanwhile. */
+export type Recovery = 'under-way' | 'needs-key';
 
 export interface Revoking {
   /** Devices that stay, as this one always does. With the recovery key, they get back seats that the revoked one took. */

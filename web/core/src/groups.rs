@@ -8,7 +8,7 @@ use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::views::{self, Role, Started};
-use crate::{Core, Result, to_js};
+use crate::{Core, RECOVERING, Result, to_js};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -165,8 +165,16 @@ impl Core {
             DeviceStanding::CodeUsed => "code-used",
             DeviceStanding::CodeExpired => "code-expired",
             DeviceStanding::KeyReplaced => "key-replaced",
+            DeviceStanding::CodeCancelled => "code-cancelled",
+            DeviceStanding::KeyUnconfirmed => "key-unconfirmed",
         };
         name.into()
+    }
+
+    pub fn recovery(&self) -> Option<String> {
+        let membership = self.device.membership();
+        self.device.note(RECOVERING).filter(|_| !membership.has_exhausted_recovery_key())?;
+        Some(if membership.is_recovering() { "under-way" } else { "needs-key" }.into())
     }
 
     #[wasm_bindgen(js_name = nextRecoveryKey)]

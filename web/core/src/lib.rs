@@ -25,6 +25,8 @@ type Result<T> = std::result::Result<T, JsError>;
 
 /// Names of the notes that are kept with the device.
 const UNKEPT_RECOVERY_KEY: &str = "unkept recovery key";
+/// Set from the start of a recovery until its key has opened all that it can.
+const RECOVERING: &str = "recovering";
 const SECRET_DIGEST: &str = "secret digest";
 
 #[wasm_bindgen]
@@ -81,6 +83,9 @@ impl Core {
         };
         let mut device = Device::create(config, store, enrolment, clock())?;
         device.set_note(name, Some(&note));
+        if device.membership().is_recovering() {
+            device.set_note(RECOVERING, Some("yes"));
+        }
         Ok(Core::of(device))
     }
 
@@ -183,6 +188,9 @@ impl Core {
     #[wasm_bindgen(js_name = endTurn)]
     pub fn end_turn(&mut self) -> Result<JsValue> {
         let wants_token = self.device.take_token_request();
+        if self.device.membership().has_exhausted_recovery_key() && self.device.note(RECOVERING).is_some() {
+            self.device.set_note(RECOVERING, None);
+        }
         self.device.end_turn();
         to_js(&views::Turn::drain(&mut self.device, wants_token))
     }

@@ -42,18 +42,24 @@ pub enum DeviceStanding {
     Linking,
     #[error("this device has been revoked")]
     Revoked,
-    #[error("the link code has been used by another device, or cancelled; make a new one")]
+    #[error("the link code has been used by another device; make a new one")]
     CodeUsed,
     #[error("the link code has expired; make a new one")]
     CodeExpired,
     #[error("the recovery key is not the user's current one")]
     KeyReplaced,
+    #[error("the link code was cancelled; make a new one")]
+    CodeCancelled,
+    #[error(
+        "the recovery key is not the user's current one, since its replacement of the one before has not happened"
+    )]
+    KeyUnconfirmed,
 }
 
 impl DeviceStanding {
     /// Whether the device's link code or recovery key was turned down. Its store is of no further use.
     pub fn is_turned_down(self) -> bool {
-        matches!(self, DeviceStanding::CodeUsed | DeviceStanding::CodeExpired | DeviceStanding::KeyReplaced)
+        !matches!(self, DeviceStanding::Active | DeviceStanding::Linking | DeviceStanding::Revoked)
     }
 }
 
@@ -110,12 +116,15 @@ impl Membership {
             None if is_posting || directory.pressing_steps().any(|step| !step.is_void()) => {
                 DeviceStanding::Linking
             }
-            None => DeviceStanding::KeyReplaced,
+            None => DeviceStanding::KeyUnconfirmed,
             Some(code) if self.has_expired(code) && !is_disowned => DeviceStanding::CodeExpired,
-            Some(_)
+            Some(code)
                 if account.confirming.is_idle() && !self.shared.unread.contains(&account.keys_topic()) =>
             {
-                DeviceStanding::CodeUsed
+                match is_disowned && !directory.is_handed_over(code) {
+                    true => DeviceStanding::CodeCancelled,
+                    false => DeviceStanding::CodeUsed,
+                }
             }
             Some(_) => DeviceStanding::Linking,
         }

@@ -46,6 +46,7 @@ impl Membership {
             }
             Err(error) => return Err(error),
         }
+        self.shared.events.push_back(Event::Devices);
         self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
         self.groups.touch_where(|group| group.info().status == Status::Joining).for_each(Group::sync);
         Ok(())
@@ -54,6 +55,12 @@ impl Membership {
     /// Whether the device still holds the recovery key, in memory.
     pub fn is_recovering(&self) -> bool {
         self.shared.account.recovery_key.is_some()
+    }
+
+    /// Whether the recovery key has been given since the store was opened, and has opened every group that it can.
+    /// The others wait for a member. [`Event::Devices`] tells of it.
+    pub fn has_exhausted_recovery_key(&self) -> bool {
+        self.has_exhausted_recovery_key
     }
 
     /// Whether a replacement of the key that has started this device may yet disown it. Relays that hold its packages
@@ -127,6 +134,14 @@ impl Membership {
             host.follow(inbox);
         }
         let is_in_doubt = self.is_recovery_in_doubt();
+        if let Some((key, _)) = account.recovery_key.as_ref().filter(|_| !self.has_exhausted_recovery_key)
+            && self.shared.unread.is_empty()
+            && !is_in_doubt
+            && !self.groups.any(|group| group.may_use_secret(key.device()))
+        {
+            self.has_exhausted_recovery_key = true;
+            self.shared.events.push_back(Event::Devices);
+        }
         let is_over = |(_, since): &mut (Identity, Time)| {
             host.clock().now - *since >= LONGEST_RECOVERY
                 || self.shared.unread.is_empty() && !is_in_doubt && !self.groups.any(Group::may_use_secrets)
@@ -224,7 +239,7 @@ impl Membership {
         match directory.is_admitted(key) {
             true => Some(Ok(())),
             false if directory.is_about_to_admit(key) => None,
-            false => Some(Err(Error::Invalid(DeviceStanding::KeyReplaced.to_string()))),
+            false => Some(Err(Error::Invalid(DeviceStanding::KeyUnconfirmed.to_string()))),
         }
     }
 

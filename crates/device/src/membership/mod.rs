@@ -64,6 +64,7 @@ pub struct Membership {
     agreed_unix_s: Option<u64>,
     reported_standing: DeviceStanding,
     is_following_inbox: bool,
+    has_exhausted_recovery_key: bool,
 }
 
 /// What all groups use.
@@ -160,6 +161,7 @@ impl Membership {
             devices_at: None,
             agreed_unix_s: None,
             reported_standing: DeviceStanding::Linking,
+            has_exhausted_recovery_key: false,
             is_following_inbox: false,
         };
         membership.reported_standing = membership.standing();

@@ -143,7 +143,7 @@ fn a_code_can_be_cancelled() {
     world.await_outcome(ann, change.unwrap()).unwrap();
     let late = world.add_device(Enrolment::Link(code));
     world.run_for(seconds(20));
-    assert_eq!(standing(&world, late), DeviceStanding::CodeUsed);
+    assert_eq!(standing(&world, late), DeviceStanding::CodeCancelled);
     world.settle();
     assert_eq!(world.members(group), [ann]);
 }

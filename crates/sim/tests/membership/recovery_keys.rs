@@ -1,7 +1,7 @@
 //! The recovery key is never stored, and can be replaced.
 
 use tessellate_device::membership::{
-    ChangeId, DeviceStanding, Enrolment, Error, Host, RecoveryKey, Revoking,
+    ChangeId, DeviceStanding, Enrolment, Error, Host, RecoveryKey, Revoking, Status,
 };
 use tessellate_sim::{Dev, World, relay};
 
@@ -168,4 +168,35 @@ fn what_is_signed_with_a_key_that_was_replaced_unseen_is_refused_and_holds_up_no
     assert!(world.await_outcome(phone, in_vain).is_err());
     let change = revoke(&mut world, phone, lost);
     world.await_outcome(phone, change).unwrap();
+}
+
+#[test]
+fn a_new_key_whose_replacement_never_happened_is_unconfirmed_and_not_replaced() {
+    let mut world = World::new(1);
+    let (ann, old) = world.add_user();
+    world.await_accounts(&[ann]);
+    let unused = world.act(ann, |core| core.with_membership(|_, host| old.successor(host.rng()))).unwrap();
+    let found = [unused, old].map(|key| world.add_device(Enrolment::Recover(key)));
+    world.run_for(seconds(10));
+    assert_eq!(
+        found.map(|device| world.device(device).membership().standing()),
+        [DeviceStanding::KeyUnconfirmed, DeviceStanding::Active]
+    );
+}
+
+#[test]
+fn a_recovery_key_is_exhausted_once_only_groups_without_its_seat_are_left() {
+    let mut world = World::new(1);
+    let ((ann, key), [bob]) = (world.add_user(), world.add_users());
+    world.await_accounts(&[ann]);
+    let (own, other) = (world.group_of(ann, &[]), world.group_of(bob, &[ann]));
+    world.settle();
+    world.kill(ann);
+    world.kill(bob);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.run_until("the key is exhausted", |world| {
+        world.device(found).membership().has_exhausted_recovery_key()
+    });
+    let status = |group| world.device(found).membership().group(group).map(|info| info.status);
+    assert_eq!([own, other].map(status), [Some(Status::Member), Some(Status::Joining)]);
 }

@@ -217,7 +217,7 @@ fn revoking_takes_along_all_that_the_device_linked_but_for_the_revokers_chain_an
 
     assert_eq!(revoked(&world, named), expected);
     assert_eq!(world.members(group), [bob, parent, named, revoker]);
-    assert_eq!(world.device(late).membership().standing(), DeviceStanding::CodeUsed);
+    assert_eq!(world.device(late).membership().standing(), DeviceStanding::CodeCancelled);
     assert_eq!(world.device(grandchild).membership().standing(), DeviceStanding::Revoked);
 }
 

@@ -55,7 +55,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const isJoining = info.access === 'joining' && !shutOut;
   const gap =
     GAPS[freshness] ??
-    (isJoining && 'This device has yet to be let in, by another member or your recovery key.');
+    (isJoining && 'This device has yet to be let in. Any other member who is online can do that.');
   const clear = () => run(() => board.clear().then(() => location.replace('#/')));
   const restore = async () => {
     const copy = await storeOldImagesAgain(board, doc, await board.export());
@@ -102,7 +102,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
         </div>
       )}
       {gap && <div className="banner">{gap}</div>}
-      {isJoining && <FinishRecovery session={session} />}
+      {isJoining && <FinishRecovery client={session.client} />}
     </>
   );
 }

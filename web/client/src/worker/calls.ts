@@ -8,6 +8,7 @@ import type {
   DeviceId,
   Invite,
   Member,
+  Recovery,
   Revoking,
   Role,
   Standing,
@@ -60,6 +61,7 @@ export function makeCalls(
     devices: () => driver.act((core) => core.devices() as Device[]),
     linkDevice: () => stored(() => once((core) => core.linkDevice())),
     standing: () => driver.act((core) => core.standing() as Standing),
+    recovery: () => driver.act((core) => core.recovery() as Recovery | undefined),
     renameDevice: (name: string) => stored(() => once((core) => core.renameDevice(name))),
     revokedWith: (device: DeviceId, { keep, recoveryKey }: Revoking) =>
       driver.act((core) => core.revokedWith(device, keep, recoveryKey)),

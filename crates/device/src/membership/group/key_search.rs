@@ -45,6 +45,10 @@ impl Group {
         }
     }
 
+    pub fn may_use_secret(&self, secret: DeviceId) -> bool {
+        self.may_use_secrets() && !self.guests.is_in_vain(secret)
+    }
+
     /// Whether the device knows of something that it has not been able to get here.
     pub fn is_wanting(&self) -> bool {
         self.key_search.lacks_keys || self.info().status == Status::Joining && !self.is_invited_in_vain()
