@@ -34,9 +34,18 @@ pub fn charter() -> &'static Charter {
             tenures: Vec::new(),
             nodes: vec![node(0), node(1)],
         });
-        let federation = Federation { generation: 0, admission_key: key(9).public(), relays };
-        let mut charter =
-            Charter { federation, map_signatures: [Signature([0; 64]); 5], amendments: Vec::new() };
+        let federation = Federation {
+            generation: 0,
+            features: Default::default(),
+            admission_key: key(9).public(),
+            relays,
+        };
+        let mut charter = Charter {
+            federation,
+            map_signatures: [Signature([0; 64]); 5],
+            amendments: Vec::new(),
+            activations: Vec::new(),
+        };
         RelayId::ALL.into_iter().for_each(|seat| charter.sign_map(seat, &key(seat.into())));
         charter
     });

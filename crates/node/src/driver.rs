@@ -11,7 +11,8 @@ use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::common_shards;
-use tessellate_wire::{Charter, Clock, NodeId, Release, Time};
+use tessellate_wire::release::Scope;
+use tessellate_wire::{Charter, Clock, Features, NodeId, Release, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
@@ -78,6 +79,7 @@ impl Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             release: Release::own(),
+            asked_of_devices: Features::of(&[Scope::Everyone]),
             id: home.id,
             charter: home.charter.clone(),
             signer: home.signer.clone(),
@@ -289,10 +291,15 @@ impl Driver {
     fn follow_charter(&mut self, now: Instant) {
         let home = &self.parts.home;
         let exit = self.leaving.map_or(Exit::StartOver, |leaving| leaving.exit);
-        if !home.has_new_key() && !home.has_new_shards() && !home.has_new_listing() {
-            self.core.set_charter(home.charter.clone());
-        } else if !home.is_charter_stored() {
+        let features = home.charter.federation.features;
+        let is_routine = !home.has_new_key() && !home.has_new_shards() && !home.has_new_listing();
+        if !home.is_charter_stored() && (!is_routine || features != self.core.features()) {
             // A new start would not know of it. Until then the node is like any that has yet to hear.
+        } else if !Release::own().features.contains(features) {
+            // It must not store or vote by the old rules. Its next start fails, and says why.
+            self.leave(exit, now, now);
+        } else if is_routine {
+            self.core.set_charter(home.charter.clone());
         } else if home.has_new_key() && home.can_start_again() {
             // Peers refuse the old key, so nothing is saved here until the new one is in use. Its handshakes carry the news.
             self.leave(exit, now, now);
@@ -320,6 +327,7 @@ impl Driver {
             name: home.name(),
             id: home.id,
             pid: std::process::id(),
+            release: Some(Release::own()),
             shards: home.shards(),
             edition: federation.edition(),
             boot: match self.boot {
@@ -343,6 +351,7 @@ impl Driver {
             peer_names: core.peers.iter().map(|peer| node_name(federation, peer.node)).collect(),
             trunks: self.parts.trunks.report(),
             core,
+            as_sent: Default::default(),
         }
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Edition;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, NodeId, RelaySigner};
+use tessellate_wire::{Charter, NodeId, RelaySigner, Release};
 
 use crate::NodeFile;
 use crate::cluster::node_name;
@@ -41,8 +41,9 @@ impl Home {
         let (given_path, learned_path) = (dir.join(&config.federation), dir.join(files::LEARNED_FEDERATION));
         let mut charter = FederationFile::load_signed(&given_path)?.charter;
         // The first maps may still be corrected by assembling the federation again.
+        let first = Edition { generation: 0, map_versions: [1; _], features: charter.federation.features };
         let mut is_stored =
-            !charter.federation.edition().has_news_for(&Edition { generation: 0, map_versions: [1; _] });
+            !charter.federation.edition().has_news_for(&first) && charter.activations.is_empty();
         if learned_path.exists() {
             let learned = FederationFile::load_signed(&learned_path)?.charter;
             let merged = learned.merge(&charter).with_context(|| {
@@ -51,6 +52,12 @@ impl Home {
             is_stored = merged.is_none();
             charter = merged.unwrap_or(learned);
         }
+        let lacking = charter.federation.features.without(Release::own().features);
+        ensure!(
+            lacking.is_empty(),
+            "the federation has turned on features that release {} lacks ({lacking}); start a release that has them",
+            Release::own()
+        );
         let keys_path = dir.join(&config.keys);
         let signer = KeyFile::load(&keys_path)?.signer(&charter.federation).with_context(|| {
             format!("no key in {} is a relay's current key in {}", keys_path.display(), given_path.display())

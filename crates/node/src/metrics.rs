@@ -55,6 +55,11 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("deliveries_total", "Live records handed to devices.", core.deliveries),
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),
+        (
+            "unknown_messages_total",
+            "Messages of a later release, skipped or handed back.",
+            core.unknown_messages,
+        ),
         ("late_frames_total", "Peers' frames left to repair, for lack of processor time.", core.late_frames),
         ("socket_writes_total", "Writes to devices' sockets.", report.effort.sockets.writes),
         ("device_sent_bytes_total", "Bytes written to devices.", report.effort.sockets.written_bytes),

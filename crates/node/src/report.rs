@@ -7,17 +7,21 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tessellate_relay::Status;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::{NodeId, Release};
 
 use crate::timers::ADMIN_TIMEOUT;
 
+/// Programs of other releases read it too, so a field keeps its name and its meaning, and a new one has a default.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
     pub id: NodeId,
     pub pid: u32,
+    /// `None` for one from before protocol 6.
+    pub release: Option<Release>,
     pub shards: Range<u16>,
     pub edition: Edition,
     /// What the node could prove about its disk when it started: first, current, unproven or lost.
@@ -40,10 +44,14 @@ pub struct Report {
     pub peer_names: Vec<String>,
     /// The open connections to other nodes. Each appears in the reports of both ends.
     pub trunks: Vec<TrunkReport>,
+    /// A fetched report as the node sent it, with any fields that this release does not know.
+    #[serde(skip)]
+    pub as_sent: Value,
 }
 
 /// Counts of the operations that cost a node most, since it started.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Effort {
     pub sockets: SocketCalls,
     /// Of the write-ahead log.
@@ -54,6 +62,7 @@ pub struct Effort {
 
 /// System calls on devices' sockets after their handshakes, and the bytes that those carried.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SocketCalls {
     pub reads: u64,
     pub read_bytes: u64,
@@ -98,9 +107,24 @@ impl Report {
             let mut response = String::new();
             stream.read_to_string(&mut response)?;
             let (_, body) = response.split_once("\r\n\r\n").context("the answer is not HTTP")?;
-            serde_json::from_str(body).with_context(|| body.trim().to_owned())
+            Report::read(serde_json::from_str(body).with_context(|| body.trim().to_owned())?)
         };
         fetch().with_context(|| format!("no status from the node at {admin}"))
+    }
+
+    fn read(as_sent: Value) -> anyhow::Result<Report> {
+        let mut report = Report::deserialize(&as_sent).with_context(|| {
+            format!(
+                "it is of a release that this one, {}, cannot read; use the node's own program",
+                Release::own()
+            )
+        })?;
+        // A release that does not say so knows no more than that it is repaired.
+        if as_sent["core"].get("is_level").is_none() {
+            report.core.is_level = report.core.is_repaired;
+            report.core.peers.iter_mut().for_each(|peer| peer.is_level = peer.is_repaired);
+        }
+        Ok(Report { as_sent, ..report })
     }
 
     /// Whether it is ready and, in a new federation, all five have met. Until then devices may be told to try later.

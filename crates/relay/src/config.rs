@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::charter::Charter;
-use tessellate_wire::{NodeId, RelaySigner, Release};
+use tessellate_wire::{Features, NodeId, RelaySigner, Release};
 
 pub struct NodeConfig {
     pub id: NodeId,
     /// [`Release::own`], except in a simulation.
     pub release: Release,
+    /// The features that a device must have, once the federation has turned them on.
+    pub asked_of_devices: Features,
     pub charter: Arc<Charter>,
     pub signer: RelaySigner,
     pub boot: Boot,

@@ -12,7 +12,7 @@ use tessellate_wire::crypto::KnownKeys;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Release, Rng, Shard, Time};
+use tessellate_wire::{Clock, Features, Federation, NodeId, RelaySigner, Release, Rng, Shard, Time};
 
 use crate::calendar::Calendar;
 use crate::peers::Peers;
@@ -26,6 +26,7 @@ const FULL_FRAME_BYTES: usize = 64 * 1024;
 pub struct Context {
     pub id: NodeId,
     pub release: Release,
+    pub asked_of_devices: Features,
     pub charter: Arc<Charter>,
     /// The charter's, on its own for sharing with jobs.
     pub federation: Arc<Federation>,

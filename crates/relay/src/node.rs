@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
+use tessellate_wire::{Clock, Features, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
@@ -68,6 +68,7 @@ impl<S: Store> Node<S> {
         let cx = Context {
             id: config.id,
             release: config.release,
+            asked_of_devices: config.asked_of_devices,
             charter: config.charter,
             shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
             federation,
@@ -255,6 +256,11 @@ impl<S: Store> Node<S> {
         self.owner.handle_federation_changed();
     }
 
+    /// Those that the federation has on, as far as the core has been told.
+    pub fn features(&self) -> Features {
+        self.owner.shared.cx.federation.features
+    }
+
     /// Shards that this node has given up, and keeps until their new owners have their records and votes.
     pub fn kept_shards(&self) -> Vec<Range<u16>> {
         self.owner.kept_shards()
@@ -355,7 +361,14 @@ impl<S: Store> Node<S> {
     pub fn status(&self) -> Status {
         let cx = &self.owner.shared.cx;
         let (to_devices, to_nodes) = (cx.to_devices.flows(), cx.to_nodes.flows());
-        Status { sessions: self.gateway.sessions.len(), to_devices, to_nodes, ..self.owner.status() }
+        let device_releases = self.gateway.sessions.count_releases();
+        Status {
+            sessions: self.gateway.sessions.len(),
+            device_releases,
+            to_devices,
+            to_nodes,
+            ..self.owner.status()
+        }
     }
 
     pub fn store_mut(&mut self) -> &mut S {

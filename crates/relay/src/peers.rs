@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tessellate_wire::ids::{MAJORITY, RELAYS, common_shards};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong};
-use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Time};
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
@@ -50,6 +50,8 @@ pub struct Peer {
     returned_at: Option<Time>,
     round_trip: Duration,
     pub health: Health,
+    /// That of its last answer.
+    pub release: Option<Release>,
     /// It has asked for no batches.
     pub is_behind: bool,
     /// What it last said of its own batches to this node.
@@ -290,7 +292,7 @@ impl Peers {
         let has_time = |health: Health| health.wait() < Health::LONG_WAIT && health.share >= AMPLE_SHARE;
         let is_queued = peer.is_up && took > QUEUED_ROUND_TRIP && has_time(own) && has_time(health);
         peer.queued_since = is_queued.then(|| peer.queued_since.unwrap_or(now));
-        (peer.health, peer.is_behind) = (health, !takes_batches);
+        (peer.health, peer.is_behind, peer.release) = (health, !takes_batches, Some(pong.release));
         peer.is_catching_up = !health.is_ready() && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));

@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::NodeId;
+use tessellate_wire::{NodeId, Release};
 
 use crate::{Flows, Histogram};
 
+/// Programs of other releases read it too, so a field keeps its name and its meaning, and may be missing.
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
 pub struct Status {
     pub can_vote: bool,
     /// Has made up for whatever its own disk lost or turned away, as far as three other relays can.
@@ -19,6 +21,8 @@ pub struct Status {
     #[serde(default)]
     pub kept_shards: Vec<Range<u16>>,
     pub sessions: usize,
+    /// How many sessions are of each of the commonest releases.
+    pub device_releases: Vec<(Release, usize)>,
     pub cached_topics: usize,
     /// Groups for which the acceptor has work in hand.
     pub busy_groups: usize,
@@ -67,6 +71,7 @@ pub struct PeerStatus {
     pub is_repaired: bool,
     #[serde(default)]
     pub is_level: bool,
+    pub release: Option<Release>,
     pub round_trip: Option<Duration>,
     /// How long ago this node last had everything that the peer held.
     pub lag: Option<Duration>,

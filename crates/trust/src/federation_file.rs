@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tessellate_wire::activation::EndorsedActivation;
 use tessellate_wire::charter::{CharterError, Endorsed};
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::AdmissionToken;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::tenure::Tenure;
-use tessellate_wire::{Charter, Federation, Malformed, PublicKey, RelayId, Signature};
+use tessellate_wire::{Charter, Features, Federation, Malformed, PublicKey, RelayId, Signature};
 use toml::Spanned;
 
 use crate::toml_file::{self, FileError};
@@ -44,7 +45,7 @@ impl FederationFile {
     }
 
     pub fn to_toml(&self) -> String {
-        let Charter { federation, map_signatures, amendments } = self.charter.clone();
+        let Charter { federation, map_signatures, amendments, activations } = self.charter.clone();
         let relays = federation.relays.into_iter().zip(map_signatures).map(|(operator, map_signature)| {
             let Operator { name, keys, map_version, nodes, tenures } = operator;
             Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes, tenures })
@@ -53,8 +54,10 @@ impl FederationFile {
             version: VERSION,
             admission_key: federation.admission_key,
             token: self.token.as_ref().map(|token| Spanned::new(0..0, token_text(token))),
+            features: federation.features,
             relays: relays.collect(),
             amendments,
+            activations,
         };
         toml::to_string(&layout).expect("the layout is plain data")
     }
@@ -63,7 +66,7 @@ impl FederationFile {
         text: &str,
         check: impl FnOnce(&Charter) -> Result<(), CharterError>,
     ) -> Result<FederationFile, FileError> {
-        let Layout { admission_key, token, relays, amendments, .. } =
+        let Layout { admission_key, token, features, relays, amendments, activations, .. } =
             toml_file::parse_versioned(text, VERSION)?;
         let token = token.map(|token| {
             parse_token(token.get_ref()).map_err(|error| FileError::at(text, token.span().start, error.0))
@@ -78,8 +81,8 @@ impl FederationFile {
             let Seat { name, keys, map_version, nodes, tenures, .. } = seat.into_inner();
             Operator { name, keys, map_version, nodes, tenures }
         });
-        let federation = Federation { generation: amendments.len() as u32, admission_key, relays };
-        let charter = Charter { federation, map_signatures, amendments };
+        let federation = Federation { generation: amendments.len() as u32, admission_key, relays, features };
+        let charter = Charter { federation, map_signatures, amendments, activations };
         charter.check_shape().and_then(|()| check(&charter)).map_err(|error| match &error {
             CharterError::Seat { seat, .. } => FileError::at(text, starts[seat.index()], error),
             _ => FileError::at(text, starts[0], error),
@@ -103,9 +106,13 @@ struct Layout {
     version: u32,
     admission_key: PublicKey,
     token: Option<Spanned<String>>,
+    #[serde(default, skip_serializing_if = "Features::is_empty")]
+    features: Features,
     relays: Vec<Spanned<Seat>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     amendments: Vec<Endorsed>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    activations: Vec<EndorsedActivation>,
 }
 
 #[derive(Serialize, Deserialize)]

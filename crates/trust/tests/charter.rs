@@ -3,11 +3,12 @@
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tessellate_trust::FederationFile;
 use tessellate_trust::tls::{self, Identity, Pinned};
+use tessellate_wire::activation::{Activation, EndorsedActivation};
 use tessellate_wire::charter::{Amendment, CharterError, Endorsed};
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{Charter, Federation, RelayId, SecretKey};
+use tessellate_wire::{Charter, Features, Federation, RelayId, SecretKey};
 
 fn key(number: u8) -> SecretKey {
     Seed([number; 32]).into()
@@ -34,8 +35,14 @@ fn founding() -> Charter {
     });
     Charter {
         map_signatures: std::array::from_fn(|seat| key(seat as u8).sign(&Operator::map(&relays[seat]))),
-        federation: Federation { generation: 0, admission_key: key(99).public(), relays },
+        federation: Federation {
+            generation: 0,
+            features: Default::default(),
+            admission_key: key(99).public(),
+            relays,
+        },
         amendments: Vec::new(),
+        activations: Vec::new(),
     }
 }
 
@@ -201,4 +208,61 @@ fn the_key_that_signs_tokens_can_be_changed() {
     let mut later = founding();
     later.federation.admission_key = key(98).public();
     assert_eq!(founding().merge(&later), Ok(Some(later.clone())), "the stolen key stays");
+}
+
+/// The endorsers are pairs of seat and key.
+fn activation(charter: &Charter, feature: u8, endorsers: &[(usize, u8)]) -> EndorsedActivation {
+    let activation = Activation { follows: charter.federation.keys_hash(), features: Features::one(feature) };
+    let endorsements =
+        endorsers.iter().map(|(seat, signer)| (RelayId::ALL[*seat], key(*signer).sign(&activation)));
+    EndorsedActivation { activation, endorsements: endorsements.collect() }
+}
+
+fn activated(charter: &Charter, endorsed: EndorsedActivation) -> Charter {
+    let mut activated = charter.clone();
+    activated.federation.features = activated.federation.features | endorsed.activation.features;
+    activated.activations.push(endorsed);
+    activated
+}
+
+const ALL_FIVE: [(usize, u8); 5] = [(0, 0), (1, 1), (2, 2), (3, 3), (4, 4)];
+
+#[test]
+fn a_feature_is_turned_on_only_by_all_five_keys() {
+    let first = founding();
+    for endorsers in
+        [&ALL_FIVE[..4], &[(0, 0), (1, 1), (2, 2), (3, 3), (3, 3)], &[(0, 0), (1, 1), (2, 2), (3, 3), (4, 3)]]
+    {
+        let offered = activated(&first, activation(&first, 1, endorsers));
+        assert_eq!(first.merge(&offered), Err(CharterError::NotUnanimous(4)));
+    }
+    let mut claimed = first.clone();
+    claimed.federation.features = Features::one(1);
+    assert_eq!(first.merge(&claimed), Ok(None));
+    let mut widened = activation(&first, 1, &ALL_FIVE);
+    widened.activation.features = Features::one(2);
+    assert_eq!(first.merge(&activated(&first, widened)), Err(CharterError::NotUnanimous(0)));
+    let mut stranger = first.clone();
+    stranger.federation.admission_key = key(98).public();
+    assert_eq!(
+        first.merge(&activated(&first, activation(&stranger, 1, &ALL_FIVE))),
+        Err(CharterError::Unrelated)
+    );
+}
+
+#[test]
+fn features_add_up_in_any_order_and_across_a_change_of_keys() {
+    let first = founding();
+    let one = activated(&first, activation(&first, 1, &ALL_FIVE));
+    let rotated = amended(&first, 0, 10, &[(0, 0), (1, 1), (2, 2)]);
+    let other = activated(&rotated, activation(&rotated, 63, &[(0, 10), (1, 1), (2, 2), (3, 3), (4, 4)]));
+    assert!(one.federation.edition().has_news_for(&other.federation.edition()));
+    for both in [one.merge(&other), other.merge(&one)].map(|both| both.unwrap().unwrap()) {
+        assert_eq!(both.federation.features, [1, 63].into_iter().collect());
+        assert_eq!((both.merge(&one), both.merge(&first)), (Ok(None), Ok(None)));
+        let file = FederationFile { charter: both, token: None };
+        assert_eq!(FederationFile::parse_signed(&file.to_toml()).unwrap(), file);
+    }
+    let retired = activated(&rotated, activation(&rotated, 2, &ALL_FIVE));
+    assert_eq!(rotated.merge(&retired), Err(CharterError::NotUnanimous(4)));
 }

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::activation::EndorsedActivation;
 use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
 use crate::tenure::Tenure;
-use crate::{Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
+use crate::{Features, Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
 
 /// In one operator's map. Every node and device holds all five maps.
 pub const MAX_NODES: usize = 1024;
@@ -23,6 +24,8 @@ pub struct Charter {
     pub map_signatures: [Signature; RELAYS],
     /// One for each generation so far, oldest first.
     pub amendments: Vec<Endorsed>,
+    /// Each has turned on at least one of the federation's features.
+    pub activations: Vec<EndorsedActivation>,
 }
 
 /// Tells cheaply whether two federations differ in age.
@@ -30,6 +33,8 @@ pub struct Charter {
 pub struct Edition {
     pub generation: u32,
     pub map_versions: [u64; RELAYS],
+    #[serde(default)]
+    pub features: Features,
 }
 
 /// What an operator signs about its nodes.
@@ -72,12 +77,14 @@ pub struct Endorsed {
 pub enum CharterError {
     #[error("relay {}: {problem}", .seat.index())]
     Seat { seat: RelayId, problem: String },
-    #[error("the keys, the generation and the amendments do not add up")]
+    #[error("the keys, the generation, the features and the amendments do not add up")]
     History,
     #[error("it describes another federation, or another history of this one")]
     Unrelated,
     #[error("an amendment has {0} valid endorsements and needs {MAJORITY}")]
     TooFewEndorsements(usize),
+    #[error("features are turned on by all {RELAYS} operators, and {0} have validly endorsed these")]
+    NotUnanimous(usize),
 }
 
 impl Charter {
@@ -100,7 +107,9 @@ impl Charter {
         let later_keys: usize = relays.iter().map(|operator| operator.keys.len() - 1).sum();
         let adds_up =
             later_keys == self.amendments.len() && later_keys == self.federation.generation as usize;
-        adds_up.then_some(()).ok_or(CharterError::History)
+        let is_on =
+            |endorsed: &EndorsedActivation| self.federation.features.contains(endorsed.activation.features);
+        (adds_up && self.activations.iter().all(is_on)).then_some(()).ok_or(CharterError::History)
     }
 
     pub fn check_map_signature(&self, seat: RelayId) -> Result<(), CharterError> {
@@ -150,6 +159,7 @@ impl Charter {
             }
         }
         merged.check_shape()?;
+        other.activations.iter().try_for_each(|endorsed| merged.activate(endorsed))?;
         Ok((merged != *self).then_some(merged))
     }
 
@@ -168,10 +178,7 @@ impl Charter {
 impl Endorsed {
     /// The seats whose current keys signed.
     pub fn endorsers(&self, federation: &Federation) -> RelaySet {
-        let is_valid = |(seat, signature): &&(RelayId, Signature)| {
-            federation.operator(*seat).current_key().verifies(&self.amendment, signature)
-        };
-        self.endorsements.iter().take(RELAYS).filter(is_valid).map(|(seat, _)| *seat).collect()
+        federation.endorsers(&self.amendment, &self.endorsements)
     }
 }
 
@@ -180,7 +187,7 @@ impl Edition {
     pub fn has_news_for(&self, other: &Edition) -> bool {
         let has_newer_map =
             self.map_versions.iter().zip(other.map_versions).any(|(mine, theirs)| *mine > theirs);
-        self.generation > other.generation || has_newer_map
+        self.generation > other.generation || has_newer_map || !other.features.contains(self.features)
     }
 
     /// Whether the holder of `other` certainly lacks something. A new operator's maps are numbered afresh.
@@ -205,10 +212,23 @@ impl Federation {
         Ok(())
     }
 
+    /// The seats whose current keys signed.
+    pub(crate) fn endorsers(
+        &self,
+        statement: &impl Signable,
+        endorsements: &[(RelayId, Signature)],
+    ) -> RelaySet {
+        let is_valid = |(seat, signature): &&(RelayId, Signature)| {
+            self.operator(*seat).current_key().verifies(statement, signature)
+        };
+        endorsements.iter().take(RELAYS).filter(is_valid).map(|(seat, _)| *seat).collect()
+    }
+
     pub fn edition(&self) -> Edition {
         Edition {
             generation: self.generation,
             map_versions: self.relays.each_ref().map(|operator| operator.map_version),
+            features: self.features,
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
 use crate::tenure::Tenure;
-use crate::{NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Signature};
+use crate::{Features, NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Signature};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Federation {
@@ -16,6 +16,8 @@ pub struct Federation {
     /// The app maker's key, which signs admission tokens.
     pub admission_key: PublicKey,
     pub relays: [Operator; RELAYS],
+    /// Those that it began with, or has [turned on](crate::activation) since. Every node has them.
+    pub features: Features,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
+pub mod activation;
 mod board_id;
 pub mod budget;
 pub mod charter;

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Features;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the relay speaks protocol version {supported}; upgrade the older side")]
@@ -33,6 +35,10 @@ pub enum Refusal {
     Gone,
     #[error("the relay is of an earlier release, and does not know this request")]
     Unsupported,
+    #[error(
+        "the relays need a newer release of this app, with {lacking}; its work is kept, and goes out after an upgrade"
+    )]
+    Outdated { lacking: Features },
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]

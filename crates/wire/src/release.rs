@@ -3,10 +3,10 @@
 use std::fmt;
 use std::ops::BitOr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// A set of features, each of which has a number below 64 for good.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Features(u64);
 
 /// Something that a release can do, and that protocol 6 began without.
@@ -37,6 +37,11 @@ impl Features {
         Features(if number < 64 { 1 << number } else { 0 })
     }
 
+    /// Those of this release that a federation must turn on. A new one starts with them on.
+    pub fn of_federation() -> Features {
+        Features::of(&[Scope::Relays, Scope::Everyone])
+    }
+
     /// This release's features of these scopes.
     pub fn of(scopes: &[Scope]) -> Features {
         let features = FEATURES.iter().filter(|feature| scopes.contains(&feature.scope));
@@ -47,8 +52,8 @@ impl Features {
         other.without(self).is_empty()
     }
 
-    pub fn is_empty(self) -> bool {
-        self == Features::NONE
+    pub fn is_empty(&self) -> bool {
+        *self == Features::NONE
     }
 
     #[must_use]
@@ -77,6 +82,30 @@ impl BitOr for Features {
 impl FromIterator<u8> for Features {
     fn from_iter<I: IntoIterator<Item = u8>>(numbers: I) -> Features {
         numbers.into_iter().map(Features::one).fold(Features::NONE, BitOr::bitor)
+    }
+}
+
+/// A list of numbers in text, and one number's bits on the wire.
+impl Serialize for Features {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_seq(self.numbers())
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Features {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Features, D::Error> {
+        if !deserializer.is_human_readable() {
+            return u64::deserialize(deserializer).map(Features);
+        }
+        let numbers = Vec::<u8>::deserialize(deserializer)?;
+        let are_possible = numbers.iter().all(|number| !Features::one(*number).is_empty());
+        are_possible
+            .then(|| numbers.into_iter().collect())
+            .ok_or_else(|| de::Error::custom("a feature's number is below 64"))
     }
 }
 

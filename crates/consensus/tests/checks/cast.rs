@@ -33,6 +33,7 @@ impl Cast {
             nodes: Vec::new(),
         };
         let federation = Federation {
+            features: Default::default(),
             generation: 0,
             admission_key: key(9).public(),
             relays: relays.each_ref().map(operator),

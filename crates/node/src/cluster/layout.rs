@@ -110,8 +110,14 @@ impl Layout {
         });
         Charter {
             map_signatures: std::array::from_fn(|seat| keys[seat].sign(&relays[seat].map())),
-            federation: Federation { generation: 0, admission_key: maker.public(), relays },
+            federation: Federation {
+                generation: 0,
+                features: tessellate_wire::Features::of_federation(),
+                admission_key: maker.public(),
+                relays,
+            },
             amendments: Vec::new(),
+            activations: Vec::new(),
         }
     }
 

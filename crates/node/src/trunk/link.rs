@@ -73,7 +73,7 @@ pub struct Link {
     bulk_heard_at: Option<Instant>,
     dropped_frames: u64,
     last_used: Instant,
-    /// Set once the peer's key is retired. Nothing more is heard from it.
+    /// Set once the peer is retired. Nothing more is heard from it.
     farewell_ends: Option<Instant>,
     deadline: Option<Instant>,
     has_input: bool,
@@ -130,13 +130,17 @@ impl Link {
         self.peer.is_some()
     }
 
-    /// Tells the holder of a retired key what replaced it, since no node will tell it anything else.
+    pub fn lacks_features_of(&self, charter: &Charter) -> bool {
+        self.release.is_some_and(|release| !release.features.contains(charter.federation.features))
+    }
+
+    /// Tells a node with a retired key or an outdated release what has changed, since no node will tell it anything else.
     pub fn retire(&mut self, now: Instant, charter: &Charter) {
         self.say(&LinkMessage::Charter(Box::new(charter.clone())));
         (self.peer, self.farewell_ends) = (None, Some(now + ANNOUNCEMENT));
     }
 
-    /// Whether the link has ended, or is only seeing off a retired key.
+    /// Whether the link has ended, or is only seeing off a retired peer.
     pub fn is_over(&self) -> bool {
         self.connection.is_closed() || self.farewell_ends.is_some()
     }

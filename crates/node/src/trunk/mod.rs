@@ -195,14 +195,16 @@ impl Trunks {
         links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
     }
 
-    /// Takes a verified charter: ends links made with retired keys, and offers it on the rest.
+    /// Takes a verified charter: ends links to retired keys and outdated releases, and offers it on the rest.
     pub fn set_charter(&mut self, now: Instant, charter: Arc<Charter>) {
         self.config.charter = charter;
         self.endpoint.set_server_config(Some(settings::server(&self.config)));
         let federation = &self.config.charter.federation;
         for link in self.links.values_mut() {
             let Some(peer) = link.peer() else { continue };
-            if link.key() == Some(federation.operator(peer.relay).current_key()) {
+            if link.key() == Some(federation.operator(peer.relay).current_key())
+                && !link.lacks_features_of(&self.config.charter)
+            {
                 link.say(&LinkMessage::Edition(federation.edition()));
             } else {
                 link.retire(now, &self.config.charter);
@@ -312,7 +314,7 @@ impl Trunks {
                 link.release = Some(release);
                 let (key, retired) =
                     charter.federation.operator(from.relay).keys.split_last().expect("a seat has a key");
-                if link.key().is_some_and(|key| retired.contains(&key)) {
+                if link.key().is_some_and(|key| retired.contains(&key)) || link.lacks_features_of(&charter) {
                     return link.retire(now, &charter);
                 }
                 if edition.generation > charter.federation.generation && link.key() != Some(*key) {

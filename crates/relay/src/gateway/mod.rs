@@ -116,7 +116,9 @@ impl Gateway {
         if *count > cx.limits.sessions_per_device {
             return self.dismiss(cx, id, Refusal::Quota("connections of one device".into()));
         }
-        self.share_charter(cx, id);
+        if let Err(refusal) = self.share_charter(cx, id) {
+            return self.dismiss(cx, id, refusal);
+        }
         // A device that asks for nothing yet is served by another relay, and says `Hurry` if it moves here.
         if waiting.iter().any(|message| matches!(message, ToRelay::Request(_) | ToRelay::Part(_))) {
             self.enter_lobby(cx, id, waiting.contains(&ToRelay::Hurry));
@@ -214,18 +216,23 @@ impl Gateway {
 
     pub fn share_charter_with_all(&mut self, cx: &mut Context) {
         let ready = self.sessions.matching(|session| matches!(session.stage, Stage::Ready { .. }));
-        ready.into_iter().for_each(|id| self.share_charter(cx, id));
+        for id in ready {
+            self.share_charter(cx, id).unwrap_or_else(|refusal| self.dismiss(cx, id, refusal));
+        }
     }
 
-    fn share_charter(&mut self, cx: &mut Context, id: SessionId) {
-        let edition = cx.federation.edition();
-        if let Some(session) =
-            self.sessions.get_mut(id).filter(|session| edition.has_news_for(&session.edition))
-        {
+    /// Fails if the device is too old for what the federation has turned on.
+    fn share_charter(&mut self, cx: &mut Context, id: SessionId) -> Result<(), Refusal> {
+        let (edition, Some(session)) = (cx.federation.edition(), self.sessions.get_mut(id)) else {
+            return Ok(());
+        };
+        let lacking = edition.features.shared_with(cx.asked_of_devices).without(session.release.features);
+        if edition.has_news_for(&session.edition) {
             session.edition = edition;
             let charter = ToDevice::Charter(Box::new(cx.charter.as_ref().clone()));
             self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter).into(), usize::MAX);
         }
+        if lacking.is_empty() { Ok(()) } else { Err(Refusal::Outdated { lacking }) }
     }
 
     /// An error ends the connection.

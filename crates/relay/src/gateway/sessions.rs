@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -28,6 +28,7 @@ use crate::context::Context;
 const FULL_FRAME_BYTES: usize = 64 * 1024;
 /// A session with this many messages for one write gets the rest copied as they come, which is cheaper than sharing.
 const SHARED_MESSAGES: usize = 32;
+const LISTED_RELEASES: usize = 32;
 const RESTART_BITS: u32 = 8;
 
 #[derive(Default)]
@@ -192,6 +193,18 @@ impl Sessions {
 
     pub fn iter(&self) -> impl Iterator<Item = (SessionId, &Session)> {
         self.open.iter()
+    }
+
+    /// The commonest first. Devices may name any release, so the list is cut short.
+    pub fn count_releases(&self) -> Vec<(Release, usize)> {
+        let mut counts = BTreeMap::new();
+        for (_, session) in self.iter().filter(|(_, session)| matches!(session.stage, Stage::Ready { .. })) {
+            *counts.entry(session.release).or_default() += 1;
+        }
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| Reverse(*count));
+        counts.truncate(LISTED_RELEASES);
+        counts
     }
 
     pub fn matching(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<SessionId> {

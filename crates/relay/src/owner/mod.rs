@@ -422,6 +422,7 @@ impl<S: Store> Owner<S> {
             can_vote: peer.can_vote,
             is_repaired: peer.is_repaired,
             is_level: peer.is_level,
+            release: peer.release,
             round_trip: peer.round_trip(),
             lag: self.follower.caught_up_at(node).map(|at| self.shared.cx.now() - at),
         });

@@ -54,6 +54,7 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     let signer = RelaySigner { relay: id.relay, key: 0, secret: user_key(0) };
     let (charter, limits) = (rig.charter.clone(), Limits::default());
     let config = NodeConfig {
+        asked_of_devices: Default::default(),
         id,
         release: tessellate_wire::Release::own(),
         charter,

@@ -122,9 +122,14 @@ impl<S: Disk> Rig<S> {
                 })
                 .collect(),
         });
-        let federation = Federation { generation: 0, admission_key: maker.public(), relays };
-        let charter =
-            Arc::new(Charter { federation, map_signatures: [Signature([0; 64]); 5], amendments: vec![] });
+        let federation =
+            Federation { generation: 0, features: Default::default(), admission_key: maker.public(), relays };
+        let charter = Arc::new(Charter {
+            federation,
+            map_signatures: [Signature([0; 64]); 5],
+            amendments: vec![],
+            activations: vec![],
+        });
         let mut rig = Rig {
             rng,
             now: Time(1_000_000),
@@ -161,6 +166,7 @@ impl<S: Disk> Rig<S> {
 
     pub fn start(&mut self, id: NodeId, store: S, boot: Boot) {
         let config = NodeConfig {
+            asked_of_devices: Default::default(),
             release: tessellate_wire::Release::own(),
             id,
             charter: self.charter.clone(),

@@ -89,7 +89,12 @@ impl World {
                 nodes: vec![info],
             }
         });
-        let federation = Arc::new(Federation { generation: 0, admission_key: keys[0].public(), relays });
+        let federation = Arc::new(Federation {
+            generation: 0,
+            features: Default::default(),
+            admission_key: keys[0].public(),
+            relays,
+        });
         let clock = Clock { now: Time(0), unix_s: 1_800_000_000 };
         let mut devices: Vec<Device> = (0..size).map(|_| Device::new(&mut rng)).collect();
         let adds = devices[1..].iter().map(add).collect();

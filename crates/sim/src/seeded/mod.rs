@@ -8,6 +8,7 @@ mod narrowing;
 mod plan;
 mod starving;
 mod theft;
+mod upgrading;
 mod work;
 
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use self::narrowing::has_narrow_lines;
 pub use self::plan::Plan;
 use self::starving::Starving;
 use self::theft::Thief;
+use self::upgrading::Upgrading;
 use self::work::Work;
 use crate::{Setup, Skips, World, ms};
 
@@ -53,6 +55,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let starving = Starving::begin(seed, &plan, &mut world);
     let narrowing = Narrowing::begin(seed, work.founder, &mut world);
     let mut forgery = Forgery::begin(seed);
+    let mut upgrading = Upgrading::begin(seed, &mut world);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
         if plan.absence_from == Some(step) {
@@ -61,6 +64,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
         mischief.step(&mut world);
+        upgrading.iter_mut().for_each(|upgrading| upgrading.step(&mut world));
         thief.iter_mut().for_each(|thief| thief.step(&mut world));
         forgery.iter_mut().for_each(|forgery| forgery.step(&mut world, work.groups[0]));
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
@@ -76,6 +80,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     mischief.check(&world);
     world.check_trunk_bytes();
     let upload = narrowing.check(&plan, work.founder, work.groups[0], &mut world);
+    upgrading.into_iter().for_each(|upgrading| upgrading.end(&mut world, work.founder, work.groups[0]));
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips(), upload }
 }
 

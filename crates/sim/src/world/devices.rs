@@ -227,6 +227,7 @@ impl World {
 
     fn config_of(&mut self, device: Dev) -> Config {
         let preferred_relay = self.handsets[device.0].preferred_relay;
-        Config { preferred_relay, seed: self.rng.random(), ..self.device_config.clone() }
+        let release = self.start_release(device.into());
+        Config { preferred_relay, release, seed: self.rng.random(), ..self.device_config.clone() }
     }
 }

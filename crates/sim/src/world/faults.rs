@@ -224,7 +224,7 @@ impl World {
         }
     }
 
-    fn hosts_of(&self, place: impl Into<Place>) -> Vec<Place> {
+    pub(super) fn hosts_of(&self, place: impl Into<Place>) -> Vec<Place> {
         let place = place.into();
         self.places().into_iter().filter(|host| place.covers(*host)).collect()
     }

@@ -12,6 +12,7 @@ mod node_disk;
 mod nodes;
 mod place;
 mod processor;
+mod releases;
 mod settle;
 mod sockets;
 
@@ -39,6 +40,7 @@ pub use self::network::{Fate, Message, Packet, Weather};
 pub use self::node_disk::Written;
 use self::nodes::Machine;
 pub use self::place::{Dev, Place};
+pub use self::releases::LATER_FEATURE;
 use self::sockets::{Direction, Socket};
 use crate::checks::Checks;
 
@@ -99,6 +101,9 @@ enum Step {
 struct Host {
     life: u64,
     is_powered_off: bool,
+    has_later_release: bool,
+    /// That of its last start.
+    release: tessellate_wire::Release,
     /// While paused, the steps that came due.
     held: Option<Vec<Step>>,
     next_turn: Option<Time>,
@@ -158,8 +163,10 @@ impl World {
         });
         let map_signatures =
             RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
-        let federation = Federation { generation: 0, admission_key: maker.public(), relays };
-        let charter = Arc::new(Charter { federation, map_signatures, amendments: Vec::new() });
+        let federation =
+            Federation { generation: 0, features: Default::default(), admission_key: maker.public(), relays };
+        let charter =
+            Arc::new(Charter { federation, map_signatures, amendments: Vec::new(), activations: Vec::new() });
         let federation = Arc::new(charter.federation.clone());
         let mut device_config = tessellate_device::Config::new(federation.clone(), [0; 32]);
         device_config.idle_check_every = Duration::from_secs(20);

@@ -152,6 +152,7 @@ impl World {
             &mut Interceptor::default(),
             &mut Longhand::default(),
         );
+        let frame = self.in_senders_release(from.into(), to.into(), frame);
         self.carry(from, to, lane, frame, delay);
         forged.into_iter().for_each(|packet| self.inject(packet));
     }
@@ -268,7 +269,7 @@ impl World {
 }
 
 impl Message {
-    fn decode_all(from: Place, to: Place, frame: &[u8]) -> Vec<Message> {
+    pub(super) fn decode_all(from: Place, to: Place, frame: &[u8]) -> Vec<Message> {
         let decoded: Result<_, _> = match (from, to) {
             (Place::Device(_), _) => messages(frame).map(|message| message.map(Message::ToRelay)).collect(),
             (_, Place::Device(_)) => messages(frame).map(|message| message.map(Message::ToDevice)).collect(),
@@ -277,7 +278,7 @@ impl Message {
         decoded.unwrap_or_else(|error| panic!("{from:?} sent {to:?} a {error}"))
     }
 
-    fn encode_into(&self, frame: &mut Vec<u8>) {
+    pub(super) fn encode_into(&self, frame: &mut Vec<u8>) {
         match self {
             Message::ToRelay(message) => encode_into(message, frame),
             Message::ToDevice(message) => encode_into(message, frame),

@@ -106,7 +106,8 @@ impl World {
         self.checks.see_start(node, doubt, store.contents());
         let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
         let config = NodeConfig {
-            release: tessellate_wire::Release::own(),
+            asked_of_devices: super::LATER_FEATURE,
+            release: self.start_release(node.into()),
             id: node,
             charter,
             signer,

@@ -217,6 +217,7 @@ impl World {
         let mut interceptor = std::mem::take(&mut self.sockets[index].interceptors[direction as usize]);
         let mut longhand = std::mem::take(&mut self.sockets[index].longhand);
         let (kept, delay, forged) = self.inspect(from, to, frame, &mut interceptor, &mut longhand);
+        let kept = self.in_senders_release(from, to, kept);
         self.sockets[index].longhand = longhand;
         self.sockets[index].interceptors[direction as usize] = interceptor;
         let mut unreported = if direction == Direction::Down { frame.len() } else { 0 };

@@ -35,6 +35,7 @@ mod presence;
 mod reading;
 mod refused_work;
 mod refusing;
+mod releases;
 mod removal;
 mod restarts;
 mod restored_relays;

@@ -12,6 +12,7 @@ use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Charter, Federation, RelayId};
 
+use super::activating;
 use super::description::{Description, VERSION};
 use super::seat::{Seat, SeatFiles, save_federation};
 
@@ -33,13 +34,23 @@ pub enum Command {
         /// The newcomer's description
         description: PathBuf,
     },
+    /// Print a proposal to turn on features that change what relays store or vote on
+    ProposeFeatures {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+        /// By default, all of this release's that are off
+        features: Vec<String>,
+    },
     /// Add your signature to a proposal
     Endorse {
         #[command(flatten)]
         seat: SeatFiles,
+        #[command(flatten)]
+        evidence: activating::Evidence,
         proposal: PathBuf,
     },
-    /// Apply a proposal that three operators have endorsed to a federation file
+    /// Apply an endorsed proposal to a federation file. Keys take three operators, and features all five
     Amend {
         /// The federation file
         #[arg(long)]
@@ -88,9 +99,18 @@ impl Command {
                 let seat = seat.with_context(|| format!("no relay is called {replace:?}"))?;
                 propose(&federation, seat, Description::load(&description)?)
             }
-            Command::Endorse { seat, proposal } => endorse(&Seat::open(seat)?, &proposal),
-            Command::Amend { federation, proposal } => {
-                update(&federation, |charter| Proposal::load(&proposal, &charter.federation)?.apply(charter))
+            Command::ProposeFeatures { federation, features } => {
+                activating::propose(&FederationFile::load_signed(&federation)?.charter.federation, &features)
+            }
+            Command::Endorse { seat, evidence, proposal: path } => match activating::Proposal::load(&path)? {
+                Some(features) => features.endorse(&Seat::open(seat)?, &evidence, &path),
+                None => endorse(&Seat::open(seat)?, &path),
+            },
+            Command::Amend { federation, proposal: path } => {
+                update(&federation, |charter| match activating::Proposal::load(&path)? {
+                    Some(features) => features.apply(charter),
+                    None => Proposal::load(&path, &charter.federation)?.apply(charter),
+                })
             }
             Command::Merge { federation, other } => {
                 update(&federation, |_| Ok(FederationFile::load(&other)?.charter))

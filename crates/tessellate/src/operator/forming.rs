@@ -152,9 +152,15 @@ fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Chart
         .map_err(|given| anyhow!("a federation has {RELAYS} relays, not {}", given.len()))?;
     let relays = descriptions.each_ref().map(Description::operator);
     let charter = Charter {
-        federation: Federation { generation: 0, admission_key, relays },
+        federation: Federation {
+            generation: 0,
+            features: tessellate_wire::Features::of_federation(),
+            admission_key,
+            relays,
+        },
         map_signatures: descriptions.map(|description| description.map_signature),
         amendments: Vec::new(),
+        activations: Vec::new(),
     };
     charter.check_shape()?;
     Ok(charter)
@@ -162,7 +168,7 @@ fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Chart
 
 fn show(federation: &Federation) {
     println!("fingerprint {}\ngeneration {}", federation.keys_hash(), federation.generation);
-    println!("admission key {}", federation.admission_key);
+    println!("admission key {}\nfeatures on: {}", federation.admission_key, federation.features);
     for operator in &federation.relays {
         println!("{}  key {}  map version {}", operator.name, operator.current_key(), operator.map_version);
         show_nodes(operator);

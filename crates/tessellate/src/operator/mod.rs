@@ -1,5 +1,6 @@
 //! Commands for those who run relays.
 
+mod activating;
 mod amending;
 mod cluster;
 mod description;

@@ -1,12 +1,15 @@
 //! `tessellate operator status`.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
-use tessellate_node::{NodeFile, Report, files};
-use tessellate_trust::FederationFile;
+use serde::Deserialize;
+use tessellate_node::{Report, files};
+use tessellate_trust::{FederationFile, toml_file};
+use tessellate_wire::{Features, Release};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -22,9 +25,21 @@ pub struct Arguments {
     wait: Option<u32>,
 }
 
+/// What is needed of a node.toml, which may have settings of another release.
+#[derive(Deserialize)]
+struct Whereabouts {
+    federation: PathBuf,
+    listen: Listen,
+}
+
+#[derive(Deserialize)]
+struct Listen {
+    admin: SocketAddr,
+}
+
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let config = NodeFile::load(&self.config)?;
+        let config: Whereabouts = toml_file::read(&self.config, toml_file::parse)?;
         let (admin, federation) =
             (config.listen.admin, files::folder_of(&self.config).join(config.federation));
         let report = match self.wait {
@@ -35,7 +50,7 @@ impl Arguments {
             None => Report::fetch(admin).context("is the node running?")?,
         };
         if self.json {
-            let mut json = serde_json::to_value(&report)?;
+            let mut json = report.as_sent;
             json["safe_to_restart"] = report.unready_peers.is_empty().into();
             println!("{json:#}");
         } else {
@@ -112,6 +127,22 @@ fn repair(report: &Report) -> String {
     format!("{left}, {} records fetched", core.records_repaired)
 }
 
+fn release(release: Option<Release>) -> String {
+    release.map_or("0.5.0 or earlier".into(), |release| release.to_string())
+}
+
+fn features(report: &Report) -> String {
+    let on = report.edition.features;
+    let off = Features::of_federation().shared_with(report.release.unwrap_or_default().features).without(on);
+    if off.is_empty() { format!("on: {on}") } else { format!("on: {on}; still off: {off}") }
+}
+
+fn devices(report: &Report) -> String {
+    let releases =
+        report.core.device_releases.iter().map(|(release, count)| format!("; {count} of {release}"));
+    format!("{}{}", report.core.sessions, releases.collect::<String>())
+}
+
 fn print_node(report: &Report) {
     let full = if report.is_disk_nearly_full { ", below the reserve: refusing edits" } else { "" };
     let (stored, free) = (HumanBytes(report.stored_bytes), HumanBytes(report.disk_free_bytes));
@@ -121,6 +152,7 @@ fn print_node(report: &Report) {
     };
     let rows = [
         ("node", format!("{}, shards {:?}", report.name, report.shards)),
+        ("release", release(report.release)),
         ("state", state(report)),
         (
             "running",
@@ -130,7 +162,8 @@ fn print_node(report: &Report) {
             "federation",
             format!("generation {}, maps {:?}", report.edition.generation, report.edition.map_versions),
         ),
-        ("devices", report.core.sessions.to_string()),
+        ("features", features(report)),
+        ("devices", devices(report)),
         ("disk", format!("{stored} stored, {free} free{full}")),
         ("repair", repair(report)),
         ("safe to restart", safe),
@@ -141,7 +174,7 @@ fn print_node(report: &Report) {
 fn print_peers(report: &Report) {
     let width = report.peer_names.iter().map(String::len).fold(15, usize::max);
     let time = |time: Option<Duration>| time.map_or("-".into(), |time| format!("{} ms", time.as_millis()));
-    println!("\n{:width$}  {:10} {:>10} {:>10} {:>8}", "peer", "state", "round trip", "lag", "loss");
+    println!("\n{:width$}  {:10} {:>10} {:>10} {:>8}  release", "peer", "state", "round trip", "lag", "loss");
     for (name, peer) in report.peer_names.iter().zip(&report.core.peers) {
         let state = match (peer.is_up, peer.can_vote, peer.is_level) {
             (false, ..) => "down",
@@ -153,6 +186,7 @@ fn print_peers(report: &Report) {
         let loss = trunk.map(|trunk| 100.0 * trunk.lost_packets as f64 / trunk.sent_packets as f64);
         let (round_trip, lag) = (time(trunk.map(|trunk| trunk.round_trip)), time(peer.lag));
         let loss = loss.map_or("-".into(), |percent| format!("{percent:.2}%"));
-        println!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}");
+        let release = peer.release.map_or("-".into(), |release| release.to_string());
+        println!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}  {release}");
     }
 }

@@ -35,6 +35,7 @@ mod snapshots;
 mod tokens;
 mod trimming;
 mod unsaved_work;
+mod upgrades;
 mod upkeep;
 mod users;
 mod waiting;

@@ -21,8 +21,13 @@ impl Notices {
     pub fn note(&mut self, event: &Event) -> bool {
         match event {
             Event::Dismissed { node, refusal } => {
-                if matches!(refusal, Refusal::Version { .. } | Refusal::BadCredential | Refusal::NotAdmitted)
-                {
+                if matches!(
+                    refusal,
+                    Refusal::Version { .. }
+                        | Refusal::Outdated { .. }
+                        | Refusal::BadCredential
+                        | Refusal::NotAdmitted
+                ) {
                     self.closed_doors.insert(node.relay);
                 }
                 self.latest_refusal = Some(refusal.clone());

@@ -44,7 +44,11 @@ impl RawDevice {
 
     /// Returns once the relay has admitted the device.
     pub async fn admitted(relays: &Relays) -> RawDevice {
-        let mut device = RawDevice::connect(relays).await;
+        RawDevice::connect(relays).await.admit().await
+    }
+
+    pub async fn admit(self) -> RawDevice {
+        let mut device = self;
         let lookup = ToRelay::Request(Request::Lookup {
             user: device.hello.credential.user,
             nonce: 0,

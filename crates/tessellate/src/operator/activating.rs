@@ -1,0 +1,122 @@
+//! Turning on features that change what relays store or vote on: one operator proposes, and all five endorse.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_node::cluster::node_name;
+use tessellate_node::{NodeFile, Report, files};
+use tessellate_trust::toml_file;
+use tessellate_wire::activation::{Activation, EndorsedActivation};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::release::FEATURES;
+use tessellate_wire::{Charter, Features, Federation, NodeId, Release};
+
+use super::description::VERSION;
+use super::seat::Seat;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    version: u32,
+    turn_on: EndorsedActivation,
+}
+
+#[derive(clap::Args)]
+pub struct Evidence {
+    /// For features: the node.toml of a running node. It is asked for its release, and for those of the nodes that it
+    /// is connected to. Repeat it until all your nodes are among them
+    #[arg(long, value_name = "NODE_TOML")]
+    ask: Vec<PathBuf>,
+    /// For features: ask no node. Make sure yourself that all your nodes have them
+    #[arg(long, conflicts_with = "ask")]
+    unchecked: bool,
+}
+
+/// With no names, all of this release's that are off.
+pub fn propose(federation: &Federation, names: &[String]) -> anyhow::Result<()> {
+    let number_of = |name: &String| {
+        let feature = FEATURES.iter().find(|feature| feature.name == name);
+        feature.map(|feature| feature.number).with_context(|| format!("this release has no feature {name:?}"))
+    };
+    let named: Features = names.iter().map(number_of).collect::<anyhow::Result<_>>()?;
+    let off = Features::of_federation().without(federation.features);
+    ensure!(off.contains(named), "already in use: {}", named.without(off));
+    ensure!(!off.is_empty(), "every feature of this release is on");
+    let features = if names.is_empty() { off } else { named };
+    let activation = Activation { follows: federation.keys_hash(), features };
+    let turn_on = EndorsedActivation { activation, endorsements: Vec::new() };
+    print!("{}", toml::to_string(&Proposal { version: VERSION, turn_on })?);
+    Ok(())
+}
+
+impl Proposal {
+    /// `None` if the file proposes something else.
+    pub fn load(path: &Path) -> anyhow::Result<Option<Proposal>> {
+        let keys: toml::Table = toml_file::read(path, toml_file::parse)?;
+        let read = || toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION));
+        Ok(keys.contains_key("turn_on").then(read).transpose()?)
+    }
+
+    pub fn endorse(mut self, seat: &Seat, evidence: &Evidence, path: &Path) -> anyhow::Result<()> {
+        let (federation, own) = (&seat.file.charter.federation, seat.signer.relay);
+        let EndorsedActivation { activation, endorsements } = &mut self.turn_on;
+        ensure!(
+            activation.follows == federation.keys_hash(),
+            "the proposal is for another federation or generation"
+        );
+        let features = activation.features;
+        ensure_has("this program", Release::own(), features)?;
+        if !evidence.unchecked {
+            let releases = evidence.releases(federation)?;
+            for (node, _) in federation.nodes() {
+                let name = node_name(federation, node);
+                match releases.get(&node) {
+                    Some(release) => ensure_has(&name, *release, features)?,
+                    None if node.relay == own => {
+                        bail!(
+                            "the release of {name} is not known: pass its node.toml with --ask, or --unchecked"
+                        )
+                    }
+                    None => {}
+                }
+            }
+        }
+        endorsements.retain(|(relay, _)| *relay != own);
+        endorsements.push((own, seat.signer.secret.sign(activation)));
+        files::replace(path, toml::to_string(&self)?.as_bytes())?;
+        let endorsers = self.turn_on.endorsers(federation).len();
+        println!("turning on {features}: {endorsers} of the {RELAYS} endorsements needed");
+        Ok(())
+    }
+
+    pub fn apply(&self, charter: &Charter) -> anyhow::Result<Charter> {
+        let mut amended = charter.clone();
+        amended.activate(&self.turn_on)?;
+        Ok(amended)
+    }
+}
+
+impl Evidence {
+    fn releases(&self, federation: &Federation) -> anyhow::Result<BTreeMap<NodeId, Release>> {
+        let mut releases = BTreeMap::new();
+        for path in &self.ask {
+            let report = Report::fetch(NodeFile::load(path)?.listen.admin)?;
+            ensure!(
+                report.name == node_name(federation, report.id),
+                "{} is of another federation",
+                report.name
+            );
+            releases.extend(report.release.map(|release| (report.id, release)));
+            releases.extend(report.trunks.iter().filter_map(|trunk| Some((trunk.node, trunk.release?))));
+        }
+        Ok(releases)
+    }
+}
+
+fn ensure_has(who: &str, release: Release, features: Features) -> anyhow::Result<()> {
+    let lacking = features.without(release.features);
+    ensure!(lacking.is_empty(), "{who} is of release {release}, which lacks {lacking}; upgrade it first");
+    Ok(())
+}

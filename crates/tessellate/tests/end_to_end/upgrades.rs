@@ -1,0 +1,104 @@
+//! Operators' commands and nodes beside other releases. `scripts/mixed-releases` plays two real ones.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+use tessellate_node::files::{self, KeyFile};
+use tessellate_trust::FederationFile;
+use tessellate_wire::activation::{Activation, EndorsedActivation};
+use tessellate_wire::{Features, Release};
+
+use crate::federation::seat;
+use crate::harness::{RawDevice, Relays, operator, status_once_safe};
+
+/// No release has it.
+const FEATURE: Features = Features::one(62);
+
+#[tokio::test]
+async fn status_shows_the_releases_of_the_node_its_peers_and_its_devices() {
+    let relays = Relays::start();
+    let later = Release { version: [99, 1, 2], features: FEATURE };
+    let mut device = RawDevice::connect(&relays).await;
+    device.hello.release = later;
+    let _device = device.admit().await;
+    let status = status_once_safe(&relays, 0);
+    let own = json!(Release::own());
+    assert_eq!(
+        [&status["release"], &status["core"]["peers"][0]["release"], &status["trunks"][0]["release"]],
+        [&own; 3]
+    );
+    assert_eq!(status["core"]["device_releases"], json!([[{ "version": [99, 1, 2], "features": [62] }, 1]]));
+    let text = operator(&relays.node(0).dir, "status --config node.toml").expect(0);
+    assert!(text.contains("1 of 99.1.2 with #62"), "{text}");
+    assert_eq!(text.matches(&Release::own().to_string()).count(), 5, "{text}");
+}
+
+#[test]
+fn status_works_against_nodes_of_earlier_and_later_releases() {
+    let relays = Relays::start();
+    let own = status_once_safe(&relays, 0);
+    let (mut earlier, mut later) = (own.clone(), own);
+    earlier.as_object_mut().unwrap().retain(|key, _| !["release", "effort"].contains(&&**key));
+    earlier["core"]
+        .as_object_mut()
+        .unwrap()
+        .retain(|key, _| ["can_vote", "is_repaired", "peers"].contains(&&**key));
+    later["release"] = json!({ "version": [99, 0, 0], "features": [62], "further": true });
+    later["core"]["further"] = json!(7);
+    for (report, release) in [(earlier, "0.5.0 or earlier"), (later, "99.0.0 with #62")] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let admin = listener.local_addr().unwrap();
+        let config =
+            format!("federation = 'federation.toml'\nfurther = 1\n[listen]\nadmin = '{admin}'\nmore = 2\n");
+        fs::write(relays.cluster.dir.join("other.toml"), config).unwrap();
+        let answer = format!("HTTP/1.0 200 OK\r\n\r\n{report}");
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                stream.write_all(answer.as_bytes()).unwrap();
+            }
+        });
+        let status = |options| {
+            operator(&relays.cluster.dir, &format!("status --config other.toml {options}")).expect(0)
+        };
+        assert!(status("--wait 5").contains(release));
+        assert_eq!(serde_json::from_str::<Value>(&status("--json")).unwrap()["core"], report["core"]);
+    }
+}
+
+#[test]
+fn no_operator_endorses_a_feature_that_it_lacks_and_a_node_that_lacks_one_that_is_on_stops() {
+    let mut relays = Relays::start();
+    let (dir, mut file) = (relays.cluster.dir.clone(), relays.cluster.federation.clone());
+    operator(&dir, "propose-features --federation federation.toml")
+        .expect_failure("every feature of this release is on");
+    operator(&dir, "propose-features --federation federation.toml wings")
+        .expect_failure("no feature \"wings\"");
+    let activation = Activation { follows: file.charter.federation.keys_hash(), features: FEATURE };
+    let sign = |node: usize| {
+        let keys = KeyFile::load(&relays.node(node).dir.join("operator.keys")).unwrap();
+        (relays.node(node).id.relay, keys.newest().sign(&activation))
+    };
+    let unanimous = EndorsedActivation { activation, endorsements: (0..5).map(sign).collect() };
+    let mut four = unanimous.clone();
+    four.endorsements.pop();
+    let proposal = toml::toml! { version = 1 };
+    let proposal = toml::Table::from_iter(
+        proposal.into_iter().chain([("turn_on".into(), toml::Value::try_from(four).unwrap())]),
+    );
+    fs::write(dir.join("proposal.toml"), proposal.to_string()).unwrap();
+    operator(&dir, &format!("endorse {} --unchecked proposal.toml", seat("sydney")))
+        .expect_failure("lacks #62");
+    operator(&dir, "amend --federation federation.toml proposal.toml")
+        .expect_failure("4 have validly endorsed");
+
+    file.charter.activate(&unanimous).unwrap();
+    let path = dir.join("federation.toml");
+    files::replace(&path, FederationFile::to_toml(&file).as_bytes()).unwrap();
+    for node in 0..5 {
+        assert_eq!(relays.exit_code(node), Some(1));
+        assert!(fs::read_to_string(relays.log(node)).unwrap().contains("lacks (#62)"));
+    }
+}
