@@ -91,6 +91,52 @@ test('no file holds the recovery key once the user has kept it', async () => {
   }
 });
 
+test('no file holds a board once it is cleared, in a small store or a large one', async () => {
+  for (const megabytes of [0, 30]) {
+    const printed = await output(`
+      import { randomBytes } from 'node:crypto';
+      import { readFileSync, readdirSync } from 'node:fs';
+      const words = Array.from({ length: 5 }, () => randomBytes(24).toString('base64'));
+      // Tables are compressed, so any piece counts. Reading the lock's file would release it.
+      const files = () => readdirSync('cleared-${megabytes}/store').filter((file) => file !== 'LOCK');
+      const read = (file) => { try { return readFileSync('cleared-${megabytes}/store/' + file) } catch { return '' } };
+      const found = () => files().map(read).flatMap((bytes) => words.filter((word) => word.match(/.{8}/g).some((piece) => bytes.includes(piece))));
+      const client = await open('cleared-${megabytes}');
+      const [kept, board] = [client.board(await client.createBoard()), client.board(await client.createBoard(words[0]))];
+      const provider = new TessellateProvider(client, board.id, new Y.Doc());
+      for (const word of [words[1], words[2]]) {
+        provider.doc.getMap().set('plan', word);
+        await provider.whenSaved();
+        for (let count = 0; count < ${megabytes} / 2; count++) await kept.addAttachment(randomBytes(1 << 20));
+      }
+      await board.addAttachment(Buffer.from(words[3]));
+      await board.rename(words[4]);
+      await provider.whenSaved();
+      provider.destroy();
+      await board.delete();
+      console.log(found().length > 0);
+      await board.clear();
+      console.log(found().map((word) => words.indexOf(word)).join());
+      await client.close();`);
+    assert.deepEqual(printed, ['true', '']);
+  }
+});
+
+test('shredding that a kill has cut short is done by the next start', async () => {
+  const secret = 'Qx7Lm2Vr9Kd4Zt8W';
+  await tryOpen('cut');
+  await output(`
+    const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
+    const store = await LevelDb.claim('cut');
+    await store.commit([[Uint8Array.of(1), Buffer.from('${secret}')]]);
+    await store.commit([[Uint8Array.of(1), undefined]], true);
+    await store.close();`);
+  const holders = () => filesOf('cut').filter((file) => readFileSync(file).includes(secret));
+  assert.notDeepEqual(holders(), []);
+  assert.equal(await tryOpen('cut'), 'opened');
+  assert.deepEqual(holders(), []);
+});
+
 test('a key that was replaced after its page had closed is no longer offered', async () => {
   await offline(() =>
     output(`

@@ -183,6 +183,7 @@ pub(crate) type Ticket = u64;
 /// turn leaves it. So callers need no error paths of their own.
 pub struct Rows<S: ?Sized> {
     unwritten: Batch,
+    must_shred: bool,
     written: Ticket,
     wanted: Ticket,
     syncing: Option<Ticket>,
@@ -200,6 +201,7 @@ impl<S: Store> Rows<S> {
         Rows {
             store,
             unwritten,
+            must_shred: false,
             written: 1,
             wanted: 0,
             syncing: None,
@@ -352,6 +354,11 @@ impl<S: Store + ?Sized> Rows<S> {
         }
     }
 
+    /// Has the store leave no trace of what is deleted in this turn. See [`Store::shred`].
+    pub(crate) fn shred(&mut self) {
+        self.must_shred = true;
+    }
+
     /// Asks for everything written so far to be made durable.
     pub fn ticket(&mut self) -> Ticket {
         self.wanted = self.written + u64::from(!self.unwritten.is_empty());
@@ -373,6 +380,10 @@ impl<S: Store + ?Sized> Rows<S> {
             let result = self.store.write(std::mem::take(&mut self.unwritten));
             self.latch(result);
             self.written += 1;
+        }
+        if self.check().is_ok() && std::mem::take(&mut self.must_shred) {
+            let result = self.store.shred();
+            self.latch(result);
         }
         let starts_sync = self.syncing.is_none() && self.wanted > self.durable;
         if starts_sync {

@@ -24,6 +24,12 @@ pub trait Store {
 
     /// Applies the batch atomically. It need not wait for the disk; see [`Output::Sync`](crate::Output::Sync).
     fn write(&mut self, batch: Batch) -> Result<(), StoreError>;
+
+    /// The user has erased something with the last batch. Rids the store's files of all that has been deleted or
+    /// replaced, by the end of the next sync. If a crash comes first, the next start must do it.
+    fn shred(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// A key and its value.

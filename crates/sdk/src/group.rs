@@ -186,7 +186,7 @@ impl Group {
     }
 
     /// Erases a group that was left or deleted from this device: its board, attachments, refused edits and keys.
-    /// Drop its [`Board`] first.
+    /// Drop its [`Board`] first. They leave the store's files moments later, and before the client has closed.
     pub fn clear(&self) -> Result<()> {
         self.client.shared.act(|state| {
             if state.open_boards.contains_key(&self.id) {

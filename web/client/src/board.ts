@@ -67,7 +67,10 @@ export class Board {
     return this.change('delete');
   }
 
-  /** Erases a board that was left or deleted from this device, refused edits included, and from the list. */
+  /**
+   * Erases a board that was left or deleted from this device, refused edits included, and from the list.
+   * In Node.js no file has it afterwards. A browser is made to compact its files, and may still keep some of it.
+   */
   clear(): Promise<void> {
     return this.client.tab.call('clearBoard', this.id);
   }

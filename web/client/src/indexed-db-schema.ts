@@ -1,18 +1,24 @@
 // A device's database in a browser. The worker reads and writes it, and a page erases it.
 
-import { type DBSchema, type IDBPDatabase, openDB } from 'idb';
+import { type DBSchema, type IDBPDatabase, deleteDB, openDB } from 'idb';
 
-import { OTHER_RELEASE, type Term } from './protocol.js';
+import type { Location } from './platform/index.js';
+import { OTHER_RELEASE, type Term, names } from './protocol.js';
 import type { LateEdit } from './worker/disk.js';
 
 const VERSION = 2;
-export const [CURRENT, COMMITS] = ['current', 'commits'] as const;
+/** How long the tabs of an erased device get to let go of its database. Only a frozen one takes longer. */
+const LEAVE_WITHIN_MS = 1000;
+export const [CURRENT, COMMITS, ERASED] = ['current', 'commits', 'erased'] as const;
 
 interface Schema extends DBSchema {
   rows: { key: BufferSource; value: Uint8Array | Blob };
   late: { key: number; value: LateEdit };
-  /** The current host's term, a row for each earlier term, which fences that host out, and the number of commits. */
-  hosts: { key: Term | typeof CURRENT | typeof COMMITS; value: number };
+  /**
+   * The current host's term, a row for each earlier term, which fences that host out, the number of commits, and
+   * that of the last commit for which shredding is owed.
+   */
+  hosts: { key: Term | typeof CURRENT | typeof COMMITS | typeof ERASED; value: number };
 }
 
 export type Connection = IDBPDatabase<Schema>;
@@ -46,7 +52,7 @@ export async function empty(database: Connection): Promise<void> {
   await Promise.all([...clearings, transaction.done]);
 }
 
-export async function erase(store: string): Promise<void> {
+export async function erase({ store, device }: Location): Promise<void> {
   const database = await connect(store);
   try {
     const last = (await database.get('hosts', CURRENT)) ?? 0;
@@ -56,6 +62,52 @@ export async function erase(store: string): Promise<void> {
   } finally {
     database.close();
   }
+  // A deletion would wait for a frozen tab's connection, and every later `open` for the deletion.
+  const signal = AbortSignal.timeout(LEAVE_WITHIN_MS);
+  const leavings = (await tabLocks(device)).map((name) =>
+    navigator.locks.request(name, { signal }, () => true),
+  );
+  const haveLeft = await Promise.all(leavings).catch(() => undefined);
+  // The device is erased, whatever comes of this.
+  await compact(store, haveLeft && store).catch(() => undefined);
+}
+
+/**
+ * Chromium keeps a site's databases in one LevelDB, which it compacts only over a database that has been deleted.
+ * Each such compaction takes in the newest tables, if they reach as far. So scratch databases are made and deleted.
+ */
+export async function compact(store: string, doomed?: string): Promise<void> {
+  const scratches = [0, 1, 2, 3].map((number) => names.scratch(store, number));
+  const scribble = async (name: string) => {
+    const scratch = await openDB(name, 1, {
+      upgrade: (database) => void database.createObjectStore('marks'),
+      blocking: () => scratch.close(),
+    });
+    await scratch.put('marks', 0, 0).finally(() => scratch.close());
+  };
+  // A browser that is out of room still allows the deletion.
+  for (const name of scratches) await scribble(name).catch(ignoreIfFull);
+  if (doomed) await remove(doomed);
+  for (const name of scratches) {
+    await scribble(name).catch(ignoreIfFull);
+    await remove(name);
+  }
+}
+
+/** It does not wait for someone else's connection to close. */
+function remove(name: string): Promise<void> {
+  return new Promise(
+    (resolve, reject) => void deleteDB(name, { blocked: () => resolve() }).then(resolve, reject),
+  );
+}
+
+export async function heldLocks(): Promise<string[]> {
+  const { held = [] } = await navigator.locks.query();
+  return held.map(({ name = '' }) => name);
+}
+
+export async function tabLocks(device: string): Promise<string[]> {
+  return (await heldLocks()).filter((name) => name.startsWith(names.tab(device, '')));
 }
 
 export function isFull(error: unknown): error is DOMException {

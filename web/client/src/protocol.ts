@@ -26,6 +26,8 @@ export const names = {
   tab: (device: string, tab: string) => `tessellate/${device}/tab/${tab}`,
   /** A key of `localStorage`. */
   commits: (store: string) => `tessellate/${store}/commits`,
+  /** A database that is only made to be deleted. */
+  scratch: (store: string, number: number) => `tessellate/${store}/scratch/${String(number)}`,
   /** Where Node.js, which has no locks that a worker can wait for, says that one has come free. */
   freed: (lock: string) => `${lock}/freed`,
 };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use tessellate_device::membership::{ChangeInfo, DeviceStanding, Enrolment, GroupInfo, RecoveryKey};
-use tessellate_device::{Config, ConnectionId, Device};
+use tessellate_device::{Config, ConnectionId, Device, Store};
 use tessellate_trust::{FederationFile, parse_token};
 use tessellate_wire::{Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
@@ -113,8 +113,12 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = forgetRecoveryKey)]
-    pub fn forget_recovery_key(&mut self) {
-        self.device.set_note(UNKEPT_RECOVERY_KEY, None);
+    pub fn forget_recovery_key(&mut self) -> Result<()> {
+        if self.device.note(UNKEPT_RECOVERY_KEY).is_some() {
+            self.device.set_note(UNKEPT_RECOVERY_KEY, None);
+            self.device.store_mut().shred()?;
+        }
+        Ok(())
     }
 
     pub fn note(&self, name: &str) -> Option<String> {

@@ -22,6 +22,7 @@ pub struct MirroredStore {
     /// `None` for a value that is only in the database.
     rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     uncopied: Batch,
+    must_shred: bool,
     /// The chunks in memory, oldest first, with their sizes.
     recent: VecDeque<(Vec<u8>, usize)>,
     /// Keys whose values the core has asked for, and those that are on their way.
@@ -40,7 +41,7 @@ impl MirroredStore {
         let rows: BTreeMap<_, _> = keys.into_iter().map(|key| (key.into_vec(), None)).collect();
         let wanted = RefCell::new(rows.keys().filter(|key| !is_chunk_key(key)).cloned().collect());
         let (uncopied, recent, loading) = Default::default();
-        Ok(MirroredStore { rows, uncopied, recent, wanted, loading })
+        Ok(MirroredStore { rows, uncopied, must_shred: false, recent, wanted, loading })
     }
 
     #[wasm_bindgen(unchecked_return_type = "[Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>][]")]
@@ -89,6 +90,11 @@ impl MirroredStore {
     pub fn take_writes(&mut self) -> Vec<(ByteBuf, Option<ByteBuf>)> {
         let writes = std::mem::take(&mut self.uncopied).into_iter();
         writes.map(|(key, value)| (key.into(), value.map(ByteBuf::from))).collect()
+    }
+
+    /// Whether the database must be shredded once it has those writes.
+    pub fn take_shredding(&mut self) -> bool {
+        std::mem::take(&mut self.must_shred)
     }
 
     /// The ranges to load. There are none while a load is under way. Call it after all that a turn reads.
@@ -163,6 +169,11 @@ impl Store for MirroredStore {
                 None => _ = self.rows.remove(&key),
             }
         }
+        Ok(())
+    }
+
+    fn shred(&mut self) -> Result<(), StoreError> {
+        self.must_shred = true;
         Ok(())
     }
 }

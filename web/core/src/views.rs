@@ -17,6 +17,7 @@ type Core = device::Device<MirroredStore, Pages>;
 #[serde(rename_all = "camelCase")]
 pub struct Turn {
     writes: Vec<(ByteBuf, Option<ByteBuf>)>,
+    shreds: bool,
     outputs: Vec<Output>,
     events: Vec<Event>,
     deadline_ms: Option<f64>,
@@ -145,6 +146,7 @@ impl Turn {
     pub fn drain(core: &mut Core, wants_token: bool) -> Turn {
         let mut turn = Turn {
             writes: core.store_mut().take_writes(),
+            shreds: core.store_mut().take_shredding(),
             outputs: Vec::new(),
             events: Vec::from_iter(wants_token.then_some(Event::TokenWanted)),
             deadline_ms: core.deadline().map(|deadline| deadline.0 as f64 / 1e3),

@@ -28,6 +28,7 @@ impl<S: Store, D: Document> Device<S, D> {
         for table in (b'A'..=b'z').filter(|table| !spared.contains(table)) {
             rows.delete_all(&[&[table][..], &group.0].concat());
         }
+        rows.shred();
         rows.ticket();
         Ok(rows.check()?)
     }

@@ -42,4 +42,8 @@ impl Store for AnyStorage {
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
         self.0.write(batch)
     }
+
+    fn shred(&mut self) -> Result<(), StoreError> {
+        self.0.shred()
+    }
 }

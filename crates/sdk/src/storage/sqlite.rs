@@ -127,6 +127,8 @@ impl SqliteStorage {
             database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
             Err(damage)?
         }
+        // A killed process may have been about to shred. A disk that has no room for that can still be read.
+        _ = empty_log(&database);
         File::open(directory)?.sync_all()?;
         Ok(SqliteStorage {
             database,
@@ -202,6 +204,10 @@ impl Store for SqliteStorage {
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
         self.try_write(batch).map_err(failed)
     }
+
+    fn shred(&mut self) -> Result<(), StoreError> {
+        empty_log(&self.database).map_err(failed)
+    }
 }
 
 impl Storage for SqliteStorage {
@@ -217,6 +223,11 @@ impl Storage for SqliteStorage {
         });
         async { syncing.await.map_err(failed)?.map_err(failed) }.boxed()
     }
+}
+
+/// SQLite writes over what is deleted, but only in the log's copy of a page, and the log has older copies too.
+fn empty_log(database: &Connection) -> rusqlite::Result<()> {
+    database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))
 }
 
 fn private_file(path: &Path) -> std::io::Result<File> {
@@ -322,6 +333,22 @@ mod tests {
             copy_files(&home, &killed);
             assert_eq!(SqliteStorage::open(&killed).unwrap().keys(b"").unwrap().len(), usize::from(key) + 1);
         }
+    }
+
+    #[tokio::test]
+    async fn what_a_killed_process_had_deleted_is_in_no_file_after_the_next_start() {
+        let [home, killed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut store = open_and_add(&home, 7, 50_000).await;
+        store.write(batch(&[(&[7], None)])).unwrap();
+        copy_files(&home, &killed);
+        let has_trace = || {
+            let mut files =
+                std::fs::read_dir(&killed).unwrap().map(|file| std::fs::read(file.unwrap().path()));
+            files.any(|bytes| bytes.unwrap().windows(32).any(|run| run == [7; 32]))
+        };
+        assert!(has_trace());
+        let _open = SqliteStorage::open(&killed).unwrap();
+        assert!(!has_trace());
     }
 
     #[test]

@@ -103,6 +103,23 @@ fn a_former_group_is_cleared_from_the_list_and_the_disk() {
     assert_eq!(bob.board(&kept), json!({ "key": "other words" }));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cleared_group_leaves_the_files_of_a_client_that_stays_open() {
+    use tessellate_sdk::{Client, Enrolment, SqliteStorage, generate_recovery_key};
+
+    let relays = Relays::start();
+    let (home, enrolment) = (relays.path("app"), Enrolment::NewUser(generate_recovery_key()));
+    let client = Client::create(SqliteStorage::open(&home).unwrap(), relays.options(0), enrolment).unwrap();
+    let (group, created) = client.create_group("the title's words").unwrap();
+    created.await.unwrap();
+    group.open_board().unwrap().add_attachment(b"the file's words").unwrap().1.await.unwrap();
+    group.delete().unwrap().await.unwrap();
+    let traces = || ["the title's words", "the file's words"].map(|words| holds(&home, words.as_bytes()));
+    assert_eq!(traces(), [true; 2]);
+    group.clear().unwrap();
+    crate::harness::eventually(|| traces() == [false; 2]);
+}
+
 #[test]
 fn a_viewer_names_itself_with_nobody_online_and_relays_cannot_read_the_name() {
     let relays = Relays::start();

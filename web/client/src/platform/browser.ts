@@ -32,7 +32,7 @@ export const platform: Platform = {
   newLauncher: () => new BrowserLauncher(knownCommits),
 
   // Not in a worker, whose script may have left the server since this page was loaded.
-  erase: ({ store }) => erase(store),
+  erase,
 
   noteCommits(store, commits) {
     try {

@@ -1,12 +1,13 @@
 // A tab's worker in a browser. It loads at once, and is started when the tab gets the host's lock.
 
 import { failureOf } from '../errors.js';
+import { heldLocks } from '../indexed-db-schema.js';
 import type { FromWorker, Start, ToHost, WorkerFiles } from '../protocol.js';
 import { answerProbes } from '../pulse.js';
 import { loadCore } from './core.js';
 import { Superseded } from './disk.js';
 import { Host, type Surroundings } from './host.js';
-import { IndexedDb, heldLocks } from './indexed-db.js';
+import { IndexedDb } from './indexed-db.js';
 import { salvage } from './salvage.js';
 
 let isEnding = false;

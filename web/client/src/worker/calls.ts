@@ -33,6 +33,10 @@ export function makeCalls(
     await driver.durable();
     return result;
   };
+  const erased = async (call: (core: Core) => void) => {
+    await stored(call);
+    await driver.disk.database.shred();
+  };
   const committed = async (started: unknown) => {
     const { change, result } = started as Started;
     await driver.outcome(change);
@@ -51,8 +55,7 @@ export function makeCalls(
       driver.act((core) => core.offerToken(token, federation)),
     hasUnsaved: () => awaitsEdits() || driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
-      await stored((core) => core.forgetRecoveryKey());
-      await driver.disk.database.shredRecoveryKey?.();
+      await erased((core) => core.forgetRecoveryKey());
       tellAll({ type: 'recovery-key-kept' });
     },
     published: async () => {
@@ -98,7 +101,7 @@ export function makeCalls(
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
     dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
     clearBoard: (board: BoardId) =>
-      stored((core) => {
+      erased((core) => {
         core.clearGroup(board);
         dropBoard(board);
       }),

@@ -14,6 +14,8 @@ export type Row = [key: Uint8Array, value: Uint8Array];
 
 export interface Turn {
   writes: Write[];
+  /** The writes erase something that must stay in no file. */
+  shreds: boolean;
   outputs: (LinkOutput | { type: 'sync' })[];
   events: CoreEvent[];
   /** On the clock of `performance.now()`. */

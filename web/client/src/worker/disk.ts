@@ -21,13 +21,13 @@ export interface Database {
   readKeys(): Promise<Uint8Array[]>;
   readRows(ranges: KeyRange[]): Promise<Row[]>;
   readLateEdits(): Promise<LateEdit[]>;
-  /** Writes all or nothing, and resolves once that is durable. */
-  commit(writes: Write[]): Promise<void>;
+  /** Writes all or nothing, and resolves once that is durable. With `shreds`, the store remembers that it owes that. */
+  commit(writes: Write[], shreds?: boolean): Promise<void>;
+  /** If it is owed, rids the store's files of all that has been deleted or replaced, as far as that can be done. */
+  shred(): Promise<void>;
   dropLateEdits(): Promise<void>;
   /** Deletes what can be had again, such as these rows, and says whether there was any. */
   makeRoom?(cached: Uint8Array<ArrayBuffer>[]): Promise<boolean>;
-  /** Call it once the deletion of the key's row is durable. A browser offers no way to remove the old bytes. */
-  shredRecoveryKey?(): Promise<void>;
 }
 
 /** A later host has claimed the store. */
@@ -44,6 +44,7 @@ export class Disk {
   lackOfRoom: Error | undefined;
   private writes: Write[] = [];
   private last: Promise<void> = Promise.resolve();
+  private shreds = false;
   private isNextPlanned = false;
   private readonly onFull = new Set<() => void>();
 
@@ -52,9 +53,10 @@ export class Disk {
     private readonly owner: Owner,
   ) {}
 
-  write(writes: Write[]): void {
+  write(writes: Write[], shreds: boolean): void {
     for (const write of writes) this.writes.push(write);
-    if (writes.length > 0) this.plan();
+    this.shreds ||= shreds;
+    if (writes.length > 0 || shreds) this.plan();
   }
 
   /** Sees every chunk that has been written so far. */
@@ -88,13 +90,15 @@ export class Disk {
   private async commit(): Promise<void> {
     this.isNextPlanned = false;
     for (;;) {
-      const writes = this.writes.splice(0);
+      const [writes, { shreds }] = [this.writes.splice(0), this];
+      this.shreds = false;
       try {
-        await this.database.commit(writes);
+        await this.database.commit(writes, shreds);
         this.lackOfRoom = undefined;
         return;
       } catch (error) {
         if (!isFull(error)) throw error;
+        this.shreds ||= shreds;
         this.writes = latestOf([...writes, ...this.writes]);
         const hasMadeRoom = await this.database.makeRoom?.(this.owner.cachedAttachments());
         // Starting again also drops a download or an attachment that does not fit, which would hold up every edit.

@@ -86,8 +86,8 @@ export class Driver {
   private takeTurn(): void {
     this.isTurnDue = false;
     this.core.setClock();
-    const { writes, outputs, events, deadlineMs } = this.core.endTurn() as Turn;
-    this.disk.write(writes);
+    const { writes, shreds, outputs, events, deadlineMs } = this.core.endTurn() as Turn;
+    this.disk.write(writes, shreds);
     for (const output of outputs) {
       if (output.type !== 'sync') this.links.carryOut(output);
       else void this.disk.synced().then(() => this.act((core) => core.handleSynced()));

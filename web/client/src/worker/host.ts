@@ -64,8 +64,8 @@ export class Host {
       const dropped = host.driver.disk.synced().then(() => database.dropLateEdits());
       if (!lackOfRoom) await dropped;
     }
-    // In case the last start was cut short, or was of an earlier release.
-    if (!core.unkeptRecoveryKey()) await database.shredRecoveryKey?.();
+    // In case the last host was cut short, or was of an earlier release. It stays owed if this fails.
+    database.shred().catch(() => undefined);
     worker.onOnline?.(() => host.driver.act((core) => core.reconnectNow()));
     worker.onMessage((message) => host.receive(message));
     new BroadcastChannel(names.host(start.device)).onmessage = ({ data }: MessageEvent<ToHost>) =>

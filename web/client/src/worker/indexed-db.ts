@@ -7,12 +7,15 @@ import {
   COMMITS,
   CURRENT,
   type Connection,
+  ERASED,
+  compact,
   connect,
   empty,
   ignoreIfFull,
   isFull,
+  tabLocks,
 } from '../indexed-db-schema.js';
-import { type Start, type Term, names } from '../protocol.js';
+import type { Start, Term } from '../protocol.js';
 import { type KeyRange, type Row, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded } from './disk.js';
 
@@ -39,15 +42,13 @@ export class IndexedDb implements Database {
       ]);
       return { hosts, done: transaction.done, last, stored, isEmpty: anyRow === undefined };
     };
-    const countTabs = async () =>
-      (await heldLocks()).filter((name) => name.startsWith(names.tab(device, ''))).length;
-    const [tabs, found] = [await countTabs(), await look()];
+    const [tabs, found] = [(await tabLocks(device)).length, await look()];
     // The clock keeps terms rising when the database is deleted.
     const [term, commits] = [Math.max(found.last + 1, Date.now()), Math.max(found.stored, knownCommits)];
     const claimed = new IndexedDb(database, term, commits);
     const fence = async ({ hosts, done, last }: typeof found, isAlone: boolean) => {
       // With no other tab, no earlier host can wake up.
-      const clearing = isAlone && hosts.clear();
+      const clearing = isAlone && hosts.delete(IDBKeyRange.upperBound(Infinity));
       await Promise.all([
         clearing,
         hosts.put(last, last),
@@ -114,7 +115,7 @@ export class IndexedDb implements Database {
     return this.database.getAll('late');
   }
 
-  async commit(writes: Write[]): Promise<void> {
+  async commit(writes: Write[], shreds = false): Promise<void> {
     const inFiles = new Set(this.takesBlobs ? writes.filter(belongsInFile) : []);
     let anyRow: IDBRequest;
     try {
@@ -126,12 +127,13 @@ export class IndexedDb implements Database {
           else rows.delete(key);
         }
         rows.transaction.objectStore('hosts').put(this.commits + 1, COMMITS);
+        if (shreds) rows.transaction.objectStore('hosts').put(this.commits + 1, ERASED);
         return anyRow;
       });
     } catch (error) {
       if (inFiles.size === 0 || !(error instanceof DOMException) || isFull(error)) throw error;
       this.takesBlobs = false;
-      return this.commit(writes);
+      return this.commit(writes, shreds);
     }
     this.commits++;
     // Emptying an object store, unlike deleting the database, raises no event.
@@ -140,6 +142,15 @@ export class IndexedDb implements Database {
       throw storageCleared();
     }
     this.hasRows = true;
+  }
+
+  async shred(): Promise<void> {
+    const erased = await this.database.get('hosts', ERASED);
+    if (erased === undefined) return;
+    await compact(this.database.name);
+    // If a later commit has asked meanwhile, that stays owed.
+    const { store: hosts, done } = this.database.transaction('hosts', 'readwrite');
+    await Promise.all([(await hosts.get(ERASED)) === erased && hosts.delete(ERASED), done]);
   }
 
   async dropLateEdits(): Promise<void> {
@@ -172,11 +183,6 @@ export class IndexedDb implements Database {
     if (await this.database.getKey('hosts', this.term)) throw new Superseded();
     throw transaction.error ?? new Error('the database refused a write');
   }
-}
-
-export async function heldLocks(): Promise<string[]> {
-  const { held = [] } = await navigator.locks.query();
-  return held.map(({ name = '' }) => name);
 }
 
 function everyKey(): IDBKeyRange {

@@ -16,14 +16,18 @@ type Operation = BatchOperation<Level, Uint8Array, Uint8Array>;
 /** The first byte of a key. */
 const [ROW, LATE, COMMIT, SHREDDED] = [0, 1, 2, 3];
 const NUMBER_BYTES = 6;
-/** The core's table of notes, in which a new user's recovery key waits. No row has either key. */
-const NOTES = [keyOf(ROW, Buffer.from('q')), keyOf(ROW, Buffer.from('r'))] as const;
+/** It is there unless shredding is owed. Release 0.5.0 kept one without the second byte, and shredded less. */
+const IS_CLEAN = keyOf(SHREDDED, Uint8Array.of(1));
+/** No entry has either key, and all lie between them. */
+const ENDS = [keyOf(ROW), keyOf(0xff)] as const;
 /** A file in the store's folder with the number of a commit that was synced. */
 const LAST_COMMIT = 'last-commit';
 
 export class LevelDb implements Database {
   /** Terms are only compared within one process. */
   readonly term = Number(process.hrtime.bigint() / 1000n);
+  /** Reads and shredding take turns, since LevelDB keeps whatever a read that is under way could see. */
+  private lastTurn: Promise<unknown> = Promise.resolve();
 
   /** Fails if the store is damaged, unless it is only to be read. */
   static async claim(folder: string, isForReading = false): Promise<LevelDb> {
@@ -73,8 +77,10 @@ export class LevelDb implements Database {
   }
 
   async readRows(ranges: KeyRange[]): Promise<Row[]> {
-    const reads = ranges.map(([first, last]) => this.read({ gte: keyOf(ROW, first), lte: keyOf(ROW, last) }));
-    return (await Promise.all(reads)).flat().map(([key, value]) => [key.subarray(1), value]);
+    const read = ([first, last]: KeyRange) => this.read({ gte: keyOf(ROW, first), lte: keyOf(ROW, last) });
+    return (await this.inTurn(() => Promise.all(ranges.map(read))))
+      .flat()
+      .map(([key, value]) => [key.subarray(1), value]);
   }
 
   async readLateEdits(): Promise<LateEdit[]> {
@@ -82,12 +88,14 @@ export class LevelDb implements Database {
     return (await this.read(range(LATE))).map(([key, update]) => ({ board: boardOf(key), update }));
   }
 
-  commit(writes: Write[]): Promise<void> {
+  async commit(writes: Write[], shreds = false): Promise<void> {
     const operations = writes.map(([row, value]): Operation => {
       const key = keyOf(ROW, row);
       return value ? { type: 'put', key, value } : { type: 'del', key };
     });
-    return this.write(operations);
+    // Otherwise a shredding that is under way could mark these deletions as done.
+    if (shreds) await this.inTurn(() => this.write([...operations, { type: 'del', key: IS_CLEAN }]));
+    else await this.write(operations);
   }
 
   async dropLateEdits(): Promise<void> {
@@ -95,20 +103,28 @@ export class LevelDb implements Database {
   }
 
   /** A deletion is only appended. Its value goes once a compaction has brought the two together. */
-  async shredRecoveryKey(): Promise<void> {
-    if (await this.level.has(keyOf(SHREDDED))) return;
-    // The first round may only move the log into a table. In the second, the new deletions pull that table in.
-    for (let round = 0; round < 2; round++) {
-      await this.level.batch(NOTES.map((key) => ({ type: 'del', key })));
-      await this.level.compactRange(...NOTES);
-    }
-    await this.level.put(keyOf(SHREDDED), number(0));
+  shred(): Promise<void> {
+    return this.inTurn(async () => {
+      if (await this.level.has(IS_CLEAN)) return;
+      // The first round may only move the log into a table. In the second, the new deletions pull that table in.
+      for (let round = 0; round < 2; round++) {
+        await this.level.batch(ENDS.map((key) => ({ type: 'del', key })));
+        await this.level.compactRange(...ENDS);
+      }
+      await this.level.put(IS_CLEAN, number(0));
+    });
   }
 
   async close(): Promise<void> {
-    await this.level.close();
+    await this.inTurn(() => this.level.close());
     await this.lastCommit.close();
     await this.gate.close();
+  }
+
+  private inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const result = this.lastTurn.then(work);
+    this.lastTurn = result.catch(() => undefined);
+    return result;
   }
 
   private read(range: { gte: Uint8Array; lte?: Uint8Array }): Promise<Row[]> {
