@@ -1,3 +1,4 @@
+import { check } from './arguments.js';
 import type { Tessellate } from './client.js';
 import type { AttachmentId, BoardId, BoardInfo, Invite, Member, Role, UserId } from './types.js';
 import type { Change } from './worker/core.js';
@@ -25,6 +26,8 @@ export class Board {
 
   /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
   async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
+    check.texts({ users });
+    check.role({ role });
     const { leftOut } = await this.client.tab.call('change', this.id, { add: [users, role] });
     return leftOut.map(([user, reason]) => ({ user, reason }));
   }
@@ -34,21 +37,28 @@ export class Board {
    * only those that the user made or joined by. One that it has seen then gives it the board's later keys.
    */
   async remove(user: UserId, options: { keepInvites?: boolean } = {}): Promise<{ endedInvites: string[] }> {
+    check.text({ user });
+    check.options({ options });
+    check.flag({}, { keepInvites: options.keepInvites });
     const change = options.keepInvites ? { removeKeepingInvites: user } : { remove: user };
     const { endedInvites } = await this.ask(change, user);
     return { endedInvites };
   }
 
-  setRole(user: UserId, role: Role): Promise<void> {
+  async setRole(user: UserId, role: Role): Promise<void> {
+    check.text({ user });
+    check.role({ role });
     return this.change({ setRole: [user, role] }, user);
   }
 
-  rename(title: string): Promise<void> {
+  async rename(title: string): Promise<void> {
+    check.text({ title });
     return this.change({ rename: title });
   }
 
   /** Gives this user a name in {@link members}, of at most 160 bytes. Viewers may too. Relays cannot read it. */
-  setName(name: string): Promise<void> {
+  async setName(name: string): Promise<void> {
+    check.text({ name });
     return this.change({ setName: name });
   }
 
@@ -76,7 +86,9 @@ export class Board {
   }
 
   /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
-  createInvite(role: Role, validForSeconds = WEEK_S): Promise<string> {
+  async createInvite(role: Role, validForSeconds = WEEK_S): Promise<string> {
+    check.role({ role });
+    check.seconds({ validForSeconds });
     return this.client.tab.call('createInvite', this.id, role, validForSeconds);
   }
 
@@ -85,29 +97,31 @@ export class Board {
   }
 
   /** The secret of an invite that this device made, while the invite is open or waiting to be. */
-  inviteSecret(id: string): Promise<string | undefined> {
+  async inviteSecret(id: string): Promise<string | undefined> {
+    check.text({ id });
     return this.client.tab.call('inviteSecret', this.id, id);
   }
 
   /** Those who have joined by it stay. */
-  revokeInvite(id: string): Promise<void> {
+  async revokeInvite(id: string): Promise<void> {
+    check.text({ id });
     return this.change({ revokeInvite: id });
   }
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
   async addAttachment(content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
-    const given: unknown = content;
-    if (!(ArrayBuffer.isView(given) || given instanceof ArrayBuffer || given instanceof Blob))
-      throw new TypeError('an attachment must be a Uint8Array or other view, an ArrayBuffer or a Blob');
+    check.bytes({ content });
     return this.client.tab.addAttachment(this.id, content);
   }
 
   /** Downloads it if need be, and waits while its author is still uploading. Rejects if it has been removed. */
-  attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
+  async attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
+    check.text({ id });
     return this.client.tab.call('attachment', this.id, id);
   }
 
-  removeAttachment(id: AttachmentId): Promise<void> {
+  async removeAttachment(id: AttachmentId): Promise<void> {
+    check.text({ id });
     return this.client.tab.call('removeAttachment', this.id, id);
   }
 

@@ -1,12 +1,13 @@
 import { ObservableV2 } from 'lib0/observable';
 
+import { check } from './arguments.js';
 import { Board } from './board.js';
 import { erase } from './erase.js';
 import { TessellateError, errorOf, messageOf } from './errors.js';
 import { runJob } from './job.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
-import { DEFAULT_NAME, Tab } from './tab.js';
+import { Tab, locate } from './tab.js';
 import type {
   BoardId,
   BoardInfo,
@@ -66,6 +67,12 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** Resumes the device in this browser or folder, or sets one up. It does not wait for the network. */
   static open(options: Options): Promise<Tessellate> {
     return new Promise((resolve, reject) => {
+      check.options({ options });
+      check.text(
+        { federation: options.federation },
+        { linkCode: options.linkCode, recoveryKey: options.recoveryKey },
+      );
+      check.token({}, { token: options.token });
       let client: Tessellate | undefined;
       const receive = (news: News) => {
         if (client) {
@@ -81,16 +88,16 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /** Erases a device, with whatever it has not saved, and stops it in every tab. It need not open. */
-  static async erase({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<void> {
-    await erase(platform.locate(name));
+  static async erase(options: Pick<Options, 'name'> = {}): Promise<void> {
+    await erase(locate(options));
   }
 
   /**
    * Reads what is left of the boards and unsent attachments of a device that does not open, as when its store is
    * damaged. It needs no relay and changes nothing. Close the device's clients first.
    */
-  static async salvage({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<SalvagedBoard[]> {
-    return (await runJob(platform, 'salvage', platform.locate(name))).salvaged ?? [];
+  static async salvage(options: Pick<Options, 'name'> = {}): Promise<SalvagedBoard[]> {
+    return (await runJob(platform, 'salvage', locate(options))).salvaged ?? [];
   }
 
   private constructor(
@@ -109,22 +116,26 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /** Makes a board with this user as its admin. It can be edited at once, even offline. */
-  createBoard(title = ''): Promise<BoardId> {
+  async createBoard(title = ''): Promise<BoardId> {
+    check.text({ title });
     return this.tab.call('createBoard', title);
   }
 
   /** Joins by an invite from {@link Board.createInvite}. No other member need be online. */
-  join(invite: string): Promise<BoardId> {
+  async join(invite: string): Promise<BoardId> {
+    check.text({ invite });
     return this.tab.call('join', invite);
   }
 
   board(id: BoardId): Board {
+    check.text({ id });
     // The core reads an id in this way too, and names the board so in all that it reports.
     return new Board(this, id.trim().toLowerCase());
   }
 
   /** Drops a change that has ended from {@link changes}, as when the user has seen its refusal. */
-  dismissChange(id: number): Promise<void> {
+  async dismissChange(id: number): Promise<void> {
+    check.id({ id });
     return this.tab.call('dismissChange', id);
   }
 
@@ -153,27 +164,32 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /** Names this device, in at most 100 bytes. The user's other devices and the relays see the name. */
-  renameDevice(name: string): Promise<void> {
+  async renameDevice(name: string): Promise<void> {
+    check.text({ name });
     return this.tab.call('renameDevice', name);
   }
 
   /** Removes another of the user's devices and all that it linked from every board, for good, and lists them. */
-  revokeDevice(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+  async revokeDevice(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+    checkRevoking(device, how);
     return this.tab.call('revokeDevice', device, how);
   }
 
   /** What {@link revokeDevice} would revoke. */
-  revokedWith(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+  async revokedWith(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+    checkRevoking(device, how);
     return this.tab.call('revokedWith', device, how);
   }
 
   /** A key for {@link replaceRecoveryKey}. Show it to the user first: the device does not keep it. */
-  nextRecoveryKey(current: string): Promise<string> {
+  async nextRecoveryKey(current: string): Promise<string> {
+    check.text({ current });
     return this.tab.call('nextRecoveryKey', current);
   }
 
   /** Resolves once `next` works and `current` is of no use. */
   async replaceRecoveryKey(current: string, next: string): Promise<void> {
+    check.text({ current, next });
     await this.tab.call('replaceRecoveryKey', current, next);
     await this.confirmRecoveryKeyKept();
   }
@@ -184,7 +200,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /** The key of a recovery is never stored. Pass it again, here or to `open`, if the page closed before the boards were joined. */
-  resumeRecovery(key: string): Promise<void> {
+  async resumeRecovery(key: string): Promise<void> {
+    check.text({ key });
     return this.tab.call('resumeRecovery', key);
   }
 
@@ -198,8 +215,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    * is unsaved or refused, a change is waiting, or a device that this one links still needs it, unless told to
    * discard those. The device stays on the user's list until it is revoked.
    */
-  async signOut({ discardUnsaved = false } = {}): Promise<void> {
-    if (!discardUnsaved) {
+  async signOut(options: { discardUnsaved?: boolean } = {}): Promise<void> {
+    check.options({ options });
+    check.flag({}, { discardUnsaved: options.discardUnsaved });
+    if (!options.discardUnsaved) {
       // Work that a full disk has refused may be saved all the same.
       await this.tab.flush().catch(() => undefined);
       if ((await this.tab.call('hasUnsaved')) || !this.tab.isStored)
@@ -294,13 +313,21 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   private stop(error: TessellateError): void {
     this.stopped = error;
+    this.recoveryKey = undefined;
     this.goOffline();
     this.emit('stopped', [error]);
     if (error.code !== 'signed-out') this.emit('error', [error]);
+    this.destroy();
   }
 
   private goOffline(): void {
     const relays = this.connectivity.relays.map(({ name }) => ({ name, reachable: false, current: false }));
     this.receive({ type: 'connectivity', connectivity: { state: 'offline', relays } });
   }
+}
+
+function checkRevoking(device: DeviceId, how: Revoking): void {
+  check.options({ how });
+  check.text({ device }, { recoveryKey: how.recoveryKey });
+  check.texts({}, { keep: how.keep });
 }

@@ -19,6 +19,7 @@ export class Presence {
   private readonly localIds = new Map<string, number>();
   private readonly takenIds = new Set<number>();
   private spareId = Number.MAX_SAFE_INTEGER;
+  private isDestroyed = false;
   private sender: UserId | undefined;
   private repeats: ReturnType<typeof setTimeout>[] = [];
 
@@ -32,6 +33,7 @@ export class Presence {
   }
 
   announce(): void {
+    if (this.isDestroyed) return;
     // The state is set again, since others ignore one whose clock has not risen.
     const renew = () => this.awareness.setLocalState(this.awareness.getLocalState());
     renew();
@@ -41,6 +43,7 @@ export class Presence {
 
   /** Tells the others that this client has gone, and forgets them. Its own state is kept for its return. */
   leave(): void {
+    if (this.isDestroyed) return;
     this.repeats.forEach(clearTimeout);
     const { awareness } = this;
     const state = awareness.getLocalState();
@@ -64,6 +67,9 @@ export class Presence {
   }
 
   destroy(): void {
+    if (this.users.size > 0) this.leave();
+    this.isDestroyed = true;
+    this.repeats.forEach(clearTimeout);
     this.awareness.off('change', this.noteUsers);
     this.awareness.off('update', this.handleUpdate);
   }

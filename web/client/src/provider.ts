@@ -2,6 +2,7 @@ import { ObservableV2 } from 'lib0/observable';
 import { Awareness } from 'y-protocols/awareness';
 import type * as Y from 'yjs';
 
+import { check } from './arguments.js';
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
 import { Courier } from './courier.js';
@@ -68,9 +69,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     private readonly client: Tessellate,
     board: BoardId,
     readonly doc: Y.Doc,
-    { awareness, connect = true }: { awareness?: Awareness; connect?: boolean } = {},
+    options: { awareness?: Awareness; connect?: boolean } = {},
   ) {
     super();
+    check.options({ options });
+    const { awareness, connect = true } = options;
+    check.doc({ doc });
+    check.awareness({}, { awareness });
+    check.flag({}, { connect });
     this.board = client.board(board);
     giveOwnClientId(doc);
     this.ownsAwareness = !awareness;
@@ -89,11 +95,15 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     });
     this.subdocuments = new Subdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
     doc.on('destroy', this.handleDestroy);
-    client.on('boards', this.handleBoards);
-    client.on('connectivity', this.refresh);
-    client.tab.onClose.add(this.stopTimers);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     this.courier.attach(connect);
+    if (client.tab.closedBy) {
+      this.endPresence();
+      return;
+    }
+    client.on('boards', this.handleBoards);
+    client.on('connectivity', this.refresh);
+    client.tab.onClose.add(this.endPresence);
   }
 
   /** `saved` covers all that the document holds, and the work of all this device's tabs on the board. */
@@ -143,15 +153,13 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.isDestroyed = true;
     this.courier.leaveDocument();
     this.endWaits();
-    this.presence.destroy();
-    if (this.ownsAwareness) this.awareness.destroy();
+    this.endPresence();
     this.subdocuments.destroy();
     this.undoneOrder.destroy();
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
-    this.client.tab.onClose.delete(this.stopTimers);
-    this.stopWatchingPage();
+    this.client.tab.onClose.delete(this.endPresence);
     super.destroy();
   }
 
@@ -194,10 +202,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleDestroy = () => this.destroy();
 
-  /** They would keep Node.js running after the client has closed. */
-  private readonly stopTimers = () => {
-    this.presence.leave();
+  /** Its timers and listeners would keep Node.js running, and the document in memory, after the client has closed. */
+  private readonly endPresence = () => {
+    this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
+    this.stopWatchingPage();
   };
 
   /** Brings every public property up to date before telling listeners of any. */

@@ -4,8 +4,8 @@ import { uint32 } from 'lib0/random';
 import type * as Y from 'yjs';
 
 const providers = new WeakMap<Y.Doc, number>();
-/** Lets the provider of a subdocument tell those of the documents around it. */
-const watchers = new Set<Subdocuments>();
+/** By subdocument. It lets that one's provider tell those of the documents around it. */
+const watchers = new WeakMap<Y.Doc, Set<Subdocuments>>();
 
 const ownIds = new WeakMap<Y.Doc, number>();
 
@@ -28,8 +28,7 @@ export class Subdocuments {
     private readonly onError: (error: Error) => void,
   ) {
     providers.set(doc, (providers.get(doc) ?? 0) + 1);
-    for (const outer of watchers) outer.forget(doc);
-    watchers.add(this);
+    for (const outer of watchers.get(doc) ?? []) outer.forget(doc);
     doc.on('subdocs', this.handleSubdocs);
     doc.subdocs.forEach(this.watch);
   }
@@ -40,7 +39,6 @@ export class Subdocuments {
 
   destroy(): void {
     providers.set(this.doc, (providers.get(this.doc) ?? 1) - 1);
-    watchers.delete(this);
     this.doc.off('subdocs', this.handleSubdocs);
     this.stranded.clear();
     this.watched.forEach(this.unwatch);
@@ -54,6 +52,7 @@ export class Subdocuments {
   private readonly watch = (subdoc: Y.Doc) => {
     if (this.watched.has(subdoc)) return;
     this.watched.add(subdoc);
+    watchers.set(subdoc, (watchers.get(subdoc) ?? new Set()).add(this));
     giveOwnClientId(subdoc);
     subdoc.on('subdocs', this.handleSubdocs);
     subdoc.on('afterTransaction', this.handleTransaction);
@@ -63,6 +62,7 @@ export class Subdocuments {
 
   private readonly unwatch = (subdoc: Y.Doc) => {
     this.watched.delete(subdoc);
+    watchers.get(subdoc)?.delete(this);
     subdoc.off('subdocs', this.handleSubdocs);
     subdoc.off('afterTransaction', this.handleTransaction);
     subdoc.subdocs.forEach(this.unwatch);

@@ -1,5 +1,6 @@
 // A tab's line to the host.
 
+import { check } from './arguments.js';
 import { Candidate } from './candidate.js';
 import { type Failure, TessellateError, errorOf, failureOf, storageCleared } from './errors.js';
 import { type Location, platform, whenAborted } from './platform/index.js';
@@ -8,7 +9,14 @@ import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from '
 import type { AttachmentId, BoardId, DeviceId, Options } from './types.js';
 import type { Calls } from './worker/calls.js';
 
-export const DEFAULT_NAME = 'tessellate';
+const DEFAULT_NAME = 'tessellate';
+
+/** A name that is passed in the place of the options must not stand for the default device, which could be erased. */
+export function locate(options: Pick<Options, 'name'>): Location {
+  check.options({ options });
+  check.name({}, { name: options.name });
+  return platform.locate(options.name ?? DEFAULT_NAME);
+}
 
 /** These hand the device work for the board that they name first. */
 const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
@@ -61,7 +69,7 @@ export class Tab {
     private readonly onNews: (news: News) => void,
     private readonly onStop: (error: TessellateError) => void,
   ) {
-    const { store, device } = (this.location = platform.locate(options.name ?? DEFAULT_NAME));
+    const { store, device } = (this.location = locate(options));
     this.toHost = new BroadcastChannel(names.host(device));
     this.inbox = new BroadcastChannel(names.tab(device, this.id));
     this.everyone = new BroadcastChannel(names.everyone(device));
@@ -120,7 +128,7 @@ export class Tab {
   }
 
   attach(id: string, view: View): void {
-    this.views.set(id, view);
+    if (!this.closedBy) this.views.set(id, view);
     view.open();
   }
 
@@ -160,7 +168,10 @@ export class Tab {
     this.calls.clear();
     for (const listener of this.onClose) listener();
     this.onClose.clear();
-    queueMicrotask(() => this.refreshViews());
+    queueMicrotask(() => {
+      this.refreshViews();
+      this.views.clear();
+    });
     return this.candidate.withdraw();
   }
 

@@ -33,9 +33,9 @@ function newestSecret(keys: string): string {
 
 export async function signToken({ keys, user, validForSeconds }: TokenTerms): Promise<string> {
   const newest = newestSecret(keys);
-  if (!/^[0-9a-f]{64}$/i.test(user)) throw new Error("`user` is not a user's id");
+  if (typeof user !== 'string' || !/^[0-9a-f]{64}$/i.test(user)) throw new Error("`user` is not a user's id");
   const expiry = Math.ceil(Date.now() / 1000) + validForSeconds;
-  if (!Number.isSafeInteger(expiry) || validForSeconds <= 0)
+  if (![validForSeconds, expiry].every(Number.isSafeInteger) || validForSeconds <= 0)
     throw new Error('`validForSeconds` must be a whole number above zero');
 
   const grant = encoding.encode((encoder) => {

@@ -44,7 +44,7 @@ export function makeCalls(
   };
   /** Attachments on their way in. A `Blob` takes a while to read. */
   const reading = new Set<Promise<unknown>>();
-  return (once: Once) => ({
+  return (once: Once, callerGone: AbortSignal) => ({
     flush: async () => {
       await Promise.allSettled(reading);
       driver.act((core) => core.checkpoint());
@@ -123,7 +123,7 @@ export function makeCalls(
     },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
       openBoard(board).store(once((core) => core.removeAttachment(board, id))),
-    attachment: (board: BoardId, id: AttachmentId) => openBoard(board).attachment(id),
+    attachment: (board: BoardId, id: AttachmentId) => openBoard(board).attachment(id, callerGone),
   });
 }
 

@@ -30,6 +30,8 @@ export interface Surroundings {
 interface Guest {
   tell(message: ToTab): void;
   views: Map<string, OpenBoard>;
+  /** Aborted once the tab has gone. */
+  life: AbortController;
 }
 
 export class Host {
@@ -148,13 +150,18 @@ export class Host {
       if (this.tabs.get(id) === tab)
         (channel ?? this.worker).postMessage({ ...message, host: this.term, commits });
     };
-    const tab: Guest = { tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post, views: new Map() };
+    const tab: Guest = {
+      tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post,
+      views: new Map(),
+      life: new AbortController(),
+    };
     this.tabs.set(id, tab);
     // The lock comes free when the tab has gone. Its last messages may still be on their way.
     this.worker.onLockFree(name, () => {
       setTimeout(() => {
         for (const view of tab.views.keys()) this.closeView(tab, view);
         this.tabs.delete(id);
+        tab.life.abort();
         this.started.forgetTab(id);
         channel?.close();
       }, LINGER_MS);
@@ -178,7 +185,7 @@ export class Host {
 
   private async answer(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
     const { id, method, args, mayStart } = call;
-    const calls = this.calls(this.started.once(call.tab, id, mayStart));
+    const calls = this.calls(this.started.once(call.tab, id, mayStart), tab.life.signal);
     const reply = () => ({ type: 'reply', id, isListed: this.started.has(call.tab, id) }) as const;
     try {
       const result = await (calls[method] as (...args: unknown[]) => unknown)(...args);

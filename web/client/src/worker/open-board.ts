@@ -174,9 +174,13 @@ export class OpenBoard {
   }
 
   /** Only the board knows which attachments have been removed. A provider has it read already, or is about to. */
-  async attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
+  async attachment(id: AttachmentId, callerGone: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
     if (!this.hasLiveViews) await this.read();
-    const read = (core: Core) => core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
+    const read = (core: Core) => {
+      // The attachment may never come.
+      callerGone.throwIfAborted();
+      return core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
+    };
     return this.driver.act(read) ?? (await this.driver.until(read));
   }
 

@@ -1,0 +1,50 @@
+// Checks what plain JavaScript passes to the public calls. WebAssembly would make something of almost any value:
+// the id 0 of `NaN`, or a trap of a number in the place of text. The core checks what the values mean.
+
+function expect(isRight: boolean, name: string, kind: string): void {
+  // The value is left out, since it may be a secret.
+  if (!isRight) throw new TypeError(`\`${name}\` must be ${kind}`);
+}
+
+/** Each takes the arguments by their names. */
+type Named = Record<string, unknown>;
+
+function checker(kind: string, isRight: (value: unknown) => boolean) {
+  return (required: Named, optional: Named = {}): void => {
+    for (const [name, value] of Object.entries(required)) expect(isRight(value), name, kind);
+    // `localStorage` and `URLSearchParams` give `null` for what is missing.
+    for (const [name, value] of Object.entries(optional))
+      expect(value === undefined || value === null || isRight(value), name, kind);
+  };
+}
+
+const isText = (value: unknown) => typeof value === 'string';
+const isObject = (value: unknown): value is Named =>
+  typeof value === 'object' && value !== null && !Array.isArray(value);
+
+export const check = {
+  text: checker('a string', isText),
+  name: checker('a string that is not empty', (value) => isText(value) && value !== ''),
+  texts: checker(
+    'an array of strings',
+    (value) => Array.isArray(value) && [...(value as unknown[])].every(isText),
+  ),
+  role: checker("'viewer', 'editor' or 'admin'", (value) =>
+    ['viewer', 'editor', 'admin'].includes(value as string),
+  ),
+  flag: checker('true or false', (value) => typeof value === 'boolean'),
+  id: checker('a whole number', (value) => Number.isSafeInteger(value) && (value as number) >= 0),
+  seconds: checker(
+    'a finite number of at least 1',
+    (value) => Number.isFinite(value) && (value as number) >= 1,
+  ),
+  options: checker('an object', isObject),
+  token: checker('a string or a function', (value) => isText(value) || typeof value === 'function'),
+  bytes: checker(
+    'a Uint8Array or other view, an ArrayBuffer or a Blob',
+    (value) => ArrayBuffer.isView(value) || value instanceof ArrayBuffer || value instanceof Blob,
+  ),
+  // Not by their classes, since an app may have two copies of Yjs.
+  doc: checker('a Y.Doc', (value) => isObject(value) && 'clientID' in value && 'store' in value),
+  awareness: checker('an Awareness', (value) => isObject(value) && 'setLocalState' in value),
+};
