@@ -10,11 +10,18 @@ groups:
           summary: The node does not answer. Other relays are serving its shards.
 
       - alert: TessellateCannotVote
-        expr: tessellate_ready == 0
+        expr: tessellate_can_vote == 0
         for: 5m
         labels: { severity: page }
         annotations:
           summary: The relay has no vote for this node's shards.
+
+      - alert: TessellateCutOff
+        expr: tessellate_ready == 0 and tessellate_can_vote == 1 and tessellate_disk_nearly_full == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The node is in touch with too few relays to decide changes. Check its links.
 
       - alert: TessellateDiskNearlyFull
         expr: tessellate_disk_nearly_full == 1

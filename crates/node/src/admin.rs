@@ -1,4 +1,4 @@
-//! The HTTP listeners for `/status`, `/ready` and `/metrics`.
+//! The HTTP listeners for `/status`, `/alive`, `/ready` and `/metrics`.
 
 use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -45,9 +45,15 @@ async fn answer(mut socket: TcpStream, reach: Reach, mailbox: Mailbox) -> anyhow
             ("200 OK", "application/json", serde_json::to_string(&report)?)
         }
         Some("/metrics") => ("200 OK", TEXT, metrics::render(&report)),
+        Some("/alive") if report.is_alive() => ("200 OK", TEXT, "alive\n".into()),
+        Some("/alive") => ("503 Service Unavailable", TEXT, "stopping\n".into()),
         Some("/ready") if report.is_ready() => ("200 OK", TEXT, "ready\n".into()),
         Some("/ready") => ("503 Service Unavailable", TEXT, "not ready\n".into()),
-        _ => ("404 Not Found", TEXT, "try /ready or /metrics, or /status on the admin listener\n".into()),
+        _ => (
+            "404 Not Found",
+            TEXT,
+            "try /alive, /ready or /metrics, or /status on the admin listener\n".into(),
+        ),
     };
     let head = format!("HTTP/1.0 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}", body.len());
     Ok(socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await?)

@@ -10,6 +10,7 @@ use mio::{Events, Poll, Token};
 use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::ids::common_shards;
 use tessellate_wire::release::Scope;
 use tessellate_wire::{Charter, Clock, Features, NodeId, Release, Time};
@@ -337,6 +338,7 @@ impl Driver {
             uptime: now - self.started,
             is_draining: self.leaving.is_some() || home.info.is_none() || home.has_new_shards(),
             unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
+            lacks_majority: lacks_majority(home, &core),
             stored_bytes: self.core.store_mut().table_bytes(),
             disk_free_bytes: self.space.free_bytes,
             is_disk_nearly_full: self.space.is_nearly_full,
@@ -354,6 +356,13 @@ impl Driver {
             as_sent: Default::default(),
         }
     }
+}
+
+fn lacks_majority(home: &Home, status: &Status) -> bool {
+    let voters = status.peers.iter().filter(|peer| peer.is_up && peer.can_vote);
+    let shares: Vec<_> = voters.filter_map(|peer| home.charter.federation.node(peer.node)).collect();
+    home.shards()
+        .any(|shard| 1 + shares.iter().filter(|node| node.shards.contains(&shard)).count() < MAJORITY)
 }
 
 fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {

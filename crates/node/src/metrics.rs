@@ -20,7 +20,9 @@ fn describe_node(page: &mut Page, report: &Report) {
     let is_repaired =
         core.is_repaired && has_met_one && core.peers.iter().all(|peer| !peer.is_up || peer.lag.is_some());
     let states = [
-        ("ready", "The node can vote and is not draining.", report.is_ready()),
+        ("alive", "The node takes devices, as it does until it drains.", report.is_alive()),
+        ("can_vote", "The node can vote and is not draining.", report.is_voting()),
+        ("ready", "The node can vote and store, and is in touch with a majority.", report.is_ready()),
         ("repaired", "The node has all that its peers in reach held when it started.", is_repaired),
         (
             "safe_to_restart",

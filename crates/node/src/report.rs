@@ -31,6 +31,9 @@ pub struct Report {
     /// Other relays' owners of this node's shards that are down, cannot vote, or are still repairing.
     /// With none, it is safe to restart this node.
     pub unready_peers: Vec<String>,
+    /// For some of this node's shards, fewer than two other relays are in touch and can vote.
+    #[serde(default)]
+    pub lacks_majority: bool,
     pub stored_bytes: u64,
     pub disk_free_bytes: u64,
     pub is_disk_nearly_full: bool,
@@ -127,12 +130,22 @@ impl Report {
         Ok(Report { as_sent, ..report })
     }
 
-    /// Whether it is ready and, in a new federation, all five have met. Until then devices may be told to try later.
+    /// Whether it votes and, in a new federation, all five have met. Until then devices may be told to try later.
     pub fn has_started(&self) -> bool {
-        self.is_ready() && (self.boot != "first" || self.core.is_level && self.unready_peers.is_empty())
+        self.is_voting() && (self.boot != "first" || self.core.is_level && self.unready_peers.is_empty())
     }
 
+    /// Whether devices may be sent here. Even a node that hears no other relay passes edits on between them.
+    pub fn is_alive(&self) -> bool {
+        !self.is_draining
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.is_alive() && self.core.can_vote
+    }
+
+    /// Whether edits are saved and changes decided through it.
     pub fn is_ready(&self) -> bool {
-        self.core.can_vote && !self.is_draining
+        self.is_voting() && !self.lacks_majority && !self.is_disk_nearly_full
     }
 }

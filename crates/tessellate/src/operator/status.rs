@@ -99,7 +99,7 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
 }
 
 fn obstacle(report: &Report) -> Option<String> {
-    if !report.is_ready() || !report.core.kept_shards.is_empty() {
+    if !report.is_voting() || !report.core.kept_shards.is_empty() {
         Some(state(report))
     } else if !report.unready_peers.is_empty() {
         Some(format!("waiting for {}", report.unready_peers.join(", ")))
@@ -112,6 +112,10 @@ fn state(report: &Report) -> String {
     match (&report.core.kept_shards[..], report.is_draining, report.core.can_vote) {
         ([], true, _) => "stopping".into(),
         (_, false, false) => "cannot vote until three other relays have answered".into(),
+        ([], false, true) if report.lacks_majority => {
+            "not ready: in touch with too few relays that vote".into()
+        }
+        ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
         ([], false, true) => "ready".into(),
         (kept, ..) => format!("keeping shards {kept:?} until their new owner has them"),
     }

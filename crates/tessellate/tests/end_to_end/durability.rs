@@ -230,7 +230,7 @@ fn relays_that_all_know_their_disks_are_old_save_edits_and_commit_nothing() {
     assert_eq!(bob.board(&group), json!({ "early": "yes", "after": "yes" }));
     bob.unconfirmed(&["group", "rotate", &group]);
     assert_eq!(
-        relays.node(0).report().map(|report| (report.is_ready(), report.boot)).unwrap(),
+        relays.node(0).report().map(|report| (report.is_voting(), report.boot)).unwrap(),
         (false, "lost".into())
     );
 }

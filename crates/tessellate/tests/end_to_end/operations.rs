@@ -71,6 +71,26 @@ fn status_shows_what_repair_has_fetched_and_each_peers_lag() {
 }
 
 #[test]
+fn a_node_without_a_majority_is_alive_and_not_ready() {
+    let mut relays = Relays::start();
+    let admin = relays.node(0).config.listen.admin;
+    let probes = || ["/alive", "/ready"].map(|path| get(admin, path)[9..12].to_owned());
+    for (victim, left, expected) in [(4, 3, "200"), (3, 2, "200"), (2, 1, "503"), (1, 0, "503")] {
+        relays.kill([victim]);
+        relays.wait_until(|report| report.core.peers.iter().filter(|peer| peer.is_up).count() == left);
+        assert_eq!(probes(), ["200", expected], "with {left} peers");
+    }
+    let metrics = get(admin, "/metrics");
+    assert!(
+        ["ready 0", "alive 1", "can_vote 1"]
+            .iter()
+            .all(|line| metrics.contains(&format!("\ntessellate_{line}\n")))
+    );
+    relays.restart([1, 2]);
+    eventually(|| probes() == ["200", "200"]);
+}
+
+#[test]
 fn readiness_and_metrics_follow_the_node() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");

@@ -45,7 +45,7 @@ fn a_device_follows_from_a_file_whose_keys_are_all_retired() {
     let alice = relays.user("alice");
     let (group, old) = (alice.group_with(&[]), detach(&mut relays, 0..0));
     REGIONS.into_iter().for_each(|name| rotate(&relays, name));
-    relays.wait_until(|report| report.edition.generation == 5 && report.is_ready());
+    relays.wait_until(|report| report.edition.generation == 5 && report.is_voting());
     alice.set(&group, "a", "1");
     Home::init(relays.path("bob"), &old);
 }
@@ -74,7 +74,7 @@ fn a_node_does_not_linger_with_a_retired_key() {
     eventually(|| {
         let report = relays.node(0).report().ok().filter(|report| report.edition.generation == 1);
         lingering += usize::from(report.as_ref().is_some_and(|report| report.is_draining));
-        report.is_some_and(|report| report.is_ready())
+        report.is_some_and(|report| report.is_voting())
     });
     assert!(lingering <= 1, "it answered {lingering} times, and not only in the turn that brought the news");
 }
@@ -120,7 +120,7 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
     let mut relays = Relays::start();
     detach(&mut relays, 0..0);
     rotate(&relays, "tokyo");
-    relays.wait_until(|report| report.edition.generation == 1 && report.is_ready());
+    relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
     let add = |file: &str, check: &str| {
         let line = format!(
             "add-node --federation {file} --keys nodes/tokyo-0/operator.keys --node {} {check}",

@@ -121,13 +121,13 @@ impl Relays {
     /// Until every running node can vote.
     #[track_caller]
     pub fn wait_until_ready(&mut self) {
-        self.wait_until(Report::is_ready);
+        self.wait_until(Report::is_voting);
     }
 
     /// Until every running node has also copied what its peers hold.
     #[track_caller]
     pub fn wait_until_repaired(&mut self) {
-        self.wait_until(|report| report.is_ready() && report.core.is_repaired);
+        self.wait_until(|report| report.is_voting() && report.core.is_repaired);
     }
 
     #[track_caller]
