@@ -30,7 +30,9 @@ for (const ending of ['close', 'signOut'] as const) {
       };
       for (const [index, client] of clients.entries()) await provide(client, `client ${index}'s`).whenSaved();
       await Promise.all(
-        ending === 'close' ? clients.map((client) => client.close()) : [clients[0].signOut()],
+        ending === 'close'
+          ? clients.map((client) => client.close())
+          : [clients[0].signOut({ discardUnsaved: true })],
       );
       provide(clients[0], 'a late');
       references.set('the second client', new WeakRef(clients[1]));
@@ -62,7 +64,7 @@ for (const ending of ['close', 'signOut'] as const) {
       clearInterval(awareness._checkInterval);
       const provider = new TessellateProvider(client, board, awareness.doc, { awareness });
       await provider.whenSaved();
-      await client.${ending}();
+      await client.${ending}({ discardUnsaved: true });
       awareness.emit('update', [{ added: [7], updated: [], removed: [] }]);
       provider.disconnect();
       provider.connect();
