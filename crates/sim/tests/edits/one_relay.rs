@@ -174,9 +174,7 @@ fn an_author_hands_in_no_copy_of_its_edit_that_a_relay_has_spoiled() {
     world.run_for(Duration::from_secs(10));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it was stored again")]
 fn one_relay_stores_a_directorys_record_once() {
     let (mut world, [ann, bob], group) = with_one_relay(false);
     world.kill(bob);

@@ -112,10 +112,11 @@ fn a_directory_that_has_taken_all_the_records_that_it_may_takes_more_later() {
     (1..5).for_each(|seat| world.cut(ann, relay(seat)));
     world.run_for(seconds(10));
     let identity = world.device(ann).membership().identity().clone();
-    let (topic, record) =
-        keys_mail(&identity, &Mail::Invitation(GroupId([0; 32])), &mut Rng::seed_from_u64(1));
+    let (topic, mut rng) = (Topic::Keys(world.user(ann)), Rng::seed_from_u64(1));
     let owner = world.federation().owner(relay(0), topic.shard());
-    let takes = |world: &mut World, count: usize| {
+    let mut takes = |world: &mut World, count: usize| {
+        // One that the relay holds already would not be stored again.
+        let (_, record) = keys_mail(&identity, &Mail::Invitation(GroupId([0; 32])), &mut rng);
         let held = |world: &mut World| -> u64 {
             world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum()
         };

@@ -82,7 +82,8 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn take_again(&mut self, caller: Caller, topic: Topic, records: &Records) {
         let (mut new, mut has_new_own) = (Vec::new(), false);
         for record in records.iter() {
-            let header = Header::of(record).filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk));
+            let header = Header::of(record)
+                .filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Mail));
             let is_own = header.is_some_and(|header| header.author == caller.device);
             match header.and_then(|_| self.find_stored(&topic, record, record.len())) {
                 Some(run) if is_own => {

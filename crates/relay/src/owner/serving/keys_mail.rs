@@ -84,7 +84,7 @@ impl<S: Store> Owner<S> {
         let past_quota = match room.and_then(|()| self.charge(caller, topic, &records, count)) {
             Ok(()) if mail().any(is_judged) => None,
             Ok(()) => {
-                self.take_all(topic, records, Some(caller.session));
+                self.take_again(caller, topic, &records);
                 return Ok(());
             }
             // A thief can use up its user's quotas, and must not stay in by that.
@@ -103,7 +103,9 @@ impl<S: Store> Owner<S> {
     pub(super) fn finish_keys_mail(&mut self, mail: KeysMail, verdict: Result<(), Refusal>) {
         let (topic, session) = (Topic::Keys(mail.caller.user), mail.caller.session);
         match verdict {
-            Ok(()) if self.shared.cx.owns(topic.shard()) => self.take_all(topic, mail.records, Some(session)),
+            Ok(()) if self.shared.cx.owns(topic.shard()) => {
+                self.take_again(mail.caller, topic, &mail.records)
+            }
             Ok(()) => self.shared.refuse(session, topic, Operation::Submit, Refusal::Later { retry_ms: 500 }),
             Err(refusal) => self.shared.refuse(session, topic, Operation::Submit, refusal),
         }
