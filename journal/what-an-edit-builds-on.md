@@ -27,7 +27,7 @@ The first three are argued here, after the fact. The last two were built.
   may build on others.
 - The edit leaves at once. Only the word "saved" waits, behind the gate in `outbox/gate.rs`. So the question to two witnesses
   runs beside the receipts and not after them.
-- That a relay holds a record stays true. So answers need not be fresh, and questions can overlap (`board/inquiry.rs`).
+- That a relay holds a record stays true. So answers need not be fresh, and questions can overlap (now [in the tracker](one-tracker-for-witnesses.md)).
 - The gate is stored. The ids are not, so after a restart, or for a closed board, an edit is taken to build on every kept record.
 
 ## The price

@@ -31,5 +31,5 @@ Counting a relay as silent whose last write took most of the 4 s was not tried. 
 
 **Tests.** `crates/sim/tests/membership/slow_voters.rs`. Five slow disks are a known issue, and `a_committer_keeps_its_turn_while_all_five_disks_are_slow` is expected to fail.
 
-**Syncs are only partly mended.** Their test passes for its own world, and fails in 13 of 31 others. Over 16 worlds, 11 of 64 syncs took 13.6 to 21.6 s, and the rest at most 5.8 s. All ended.
-We guessed that the device leaves its relay for the late answer. Without that report, as many syncs were slow, and the slowest took 23.6 s. The cause is untraced. `every_sync_beside_a_slow_fourth_witness_takes_two_writes` is expected to fail.
+**Syncs were only partly mended at first.** Their test passed for its own world, and failed in 13 of 31 others. Over 16 worlds, 11 of 64 syncs took 13.6 to 21.6 s, and the rest at most 5.8 s. All ended.
+We guessed that the device leaves its relay for the late answer. Without that report, as many syncs were slow, and the slowest took 23.6 s. The witness took a third write. It [now overtakes the disk](../one-tracker-for-witnesses.md#a-slow-fourth-witness), and `every_sync_beside_a_slow_fourth_witness_takes_two_writes` passes.

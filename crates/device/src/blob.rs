@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Head, Heads, Run, head_of};
-use tessellate_wire::receipt::Witness;
+use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
@@ -20,6 +18,7 @@ use crate::link::Trouble;
 use crate::membership::{Authority, Host};
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
+use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::timers::ABSENT_FOR;
@@ -67,19 +66,18 @@ pub(crate) fn name_of<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<(u64, Na
 }
 
 /// Whether a witness names as many records as the stored blob has chunks. Some may be repeats.
-pub(crate) fn may_be_held<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
-    let held = witness.statement.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
-    name_of(rows, witness.statement.topic).is_none_or(|(chunks, _)| held >= chunks)
+pub(crate) fn may_be_held<S: Store>(rows: &Rows<S>, holds: &Holds) -> bool {
+    let held = holds.heads.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
+    name_of(rows, holds.topic).is_none_or(|(chunks, _)| held >= chunks)
 }
 
 /// Whether a witness names all the records from which the stored blob was downloaded. An own one has no such records.
-pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, witness: &Witness) -> bool {
-    let Some(stored): Option<StoredDownload> = rows.get(&Table::Cursor.of_topic(witness.statement.topic))
-    else {
+pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, holds: &Holds) -> bool {
+    let Some(stored): Option<StoredDownload> = rows.get(&Table::Cursor.of_topic(holds.topic)) else {
         return false;
     };
     stored.sources().iter().all(|(log, source)| {
-        let held = head_of(&witness.statement.heads, *log);
+        let held = head_of(&holds.heads, *log);
         held == *source || held.position > source.position
     })
 }
@@ -210,14 +208,8 @@ pub(crate) struct Download {
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
-    /// Of the questions to witnesses.
-    nonce: Option<u64>,
-    /// The relays that hold nothing which the device has not read.
-    lacking: RelaySet,
-    /// Those whose last answer named something else.
-    differing: RelaySet,
-    /// The board's owner has said that no fourth can answer.
-    are_few: bool,
+    /// To witnesses, since the last chunk came.
+    question: Option<Question>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -270,10 +262,7 @@ impl Download {
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
-            nonce: None,
-            lacking: RelaySet::default(),
-            differing: RelaySet::default(),
-            are_few: false,
+            question: None,
         }
     }
 
@@ -309,23 +298,6 @@ impl Download {
         }
     }
 
-    pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) {
-        // By its hash, since the own relay may have led the cursor past it under the same name.
-        let is_read = |(_, head): &_| self.feed.cursor.logs_with(*head).next().is_some();
-        if Some(witness.statement.nonce) == self.nonce && witness.is_current(context.federation()) {
-            let (is, is_not) = match witness.statement.heads.iter().all(is_read) {
-                true => (&mut self.lacking, &mut self.differing),
-                false => (&mut self.differing, &mut self.lacking),
-            };
-            is.insert(witness.relay);
-            is_not.remove(witness.relay);
-        }
-    }
-
-    pub fn handle_few_witnesses(&mut self, nonce: u64) {
-        self.are_few |= Some(nonce) == self.nonce;
-    }
-
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.is_denied = matches!(refusal, Refusal::NotMember { .. } | Refusal::Gone);
         self.failures += u32::from(self.is_denied);
@@ -352,10 +324,10 @@ impl Download {
         } else if self.count == Some(self.held.len() as u64) {
             context.rows.put(Table::Chunk.of_topic(topic), &(self.held.len(), self.name));
             Progress::Stored
-        } else if (self.is_overdue() || self.is_denied_by_all()) && !self.is_awaited() {
-            let witnesses = if self.is_witnessed() { self.lacking } else { RelaySet::default() };
+        } else if (self.is_overdue() || self.is_denied_by_all(context)) && !self.is_awaited() {
+            let witnesses = self.witnesses_to_absence(context);
             // Otherwise the cursor may be astray. The next try need not fetch the same part again.
-            if !self.is_denied_by_all() || self.held.is_empty() {
+            if !self.is_denied_by_all(context) || self.held.is_empty() {
                 delete(&mut context.rows, topic);
             }
             let (until, reachable) = (context.clock.now + ABSENT_FOR, context.link.reachable());
@@ -395,8 +367,8 @@ impl Download {
         }
         self.is_denied = false;
         if self.failures == 0 {
-            (self.nonce, self.lacking, self.differing, self.are_few) = Default::default();
-        } else if !self.is_attachment && !self.is_denied_by_all() {
+            self.question = None;
+        } else if !self.is_attachment && !self.is_denied_by_all(&core.context) {
             self.ask_witnesses(&mut core.context);
         }
         let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
@@ -414,18 +386,29 @@ impl Download {
 
     /// An answer that names more also makes the own relay fetch it.
     fn ask_witnesses<S: Store>(&mut self, context: &mut Context<S>) {
-        let nonce = *self.nonce.get_or_insert_with(|| context.rng.random());
-        let relays = RelayId::ALL.into_iter().collect();
-        context.send(Request::AskWitnesses { topic: self.feed.topic, nonce, relays, is_routine: false });
+        let question = *self.question.get_or_insert_with(|| context.new_question());
+        context.ask(self.feed.topic, question, RelayId::ALL.into_iter().collect(), false);
     }
 
-    /// A chunk is saved at two relays, so this takes as many witnesses as a sync.
-    fn is_witnessed(&self) -> bool {
-        self.lacking.len() >= if self.are_few { MAJORITY } else { WITH_ONE_SIGNER }
+    /// The relays that hold nothing which the device has not read. A chunk is saved at two relays, so there are none
+    /// until there are as many as a sync takes.
+    fn witnesses_to_absence<S>(&self, context: &Context<S>) -> RelaySet {
+        let (topic, Some(question)) = (self.feed.topic, self.question) else { return RelaySet::default() };
+        let lacking = context.holdings.relays(topic, question, |holds| self.has_read(holds));
+        let needed = if context.holdings.were_few(topic, question) { MAJORITY } else { WITH_ONE_SIGNER };
+        if lacking.len() >= needed { lacking } else { RelaySet::default() }
     }
 
-    fn is_denied_by_all(&self) -> bool {
-        self.is_witnessed() && self.differing.is_empty() && self.failures >= PATIENCE_WITH_WITNESSES
+    fn is_denied_by_all<S>(&self, context: &Context<S>) -> bool {
+        let differing = |it| context.holdings.relays(self.feed.topic, it, |holds| !self.has_read(holds));
+        self.failures >= PATIENCE_WITH_WITNESSES
+            && !self.witnesses_to_absence(context).is_empty()
+            && self.question.is_some_and(|question| differing(question).is_empty())
+    }
+
+    /// By their hashes, since the own relay may have led the cursor past a head under the same name.
+    fn has_read(&self, holds: &Holds) -> bool {
+        holds.heads.iter().all(|(_, head)| self.feed.cursor.logs_with(*head).next().is_some())
     }
 
     /// Whether two relays have had their chance to supply more of it.

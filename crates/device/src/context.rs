@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
     BoardId, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set,
@@ -21,6 +20,7 @@ use crate::calendar::Calendar;
 use crate::carrier::Carrier;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
+use crate::reading::holdings::{Holdings, Question};
 use crate::rows::{Rows, Ticket};
 use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
 use crate::{Config, Event, Store, learned_charter};
@@ -35,6 +35,7 @@ pub struct Context<S> {
     pub(crate) link: Link,
     pub(crate) carrier: Carrier,
     pub(crate) agenda: Agenda,
+    pub(crate) holdings: Holdings,
     pub(crate) events: VecDeque<Event>,
     pub(crate) errands: VecDeque<Errand>,
     /// Requests that wait for the disk.
@@ -205,6 +206,19 @@ impl<S: Store> Host for Context<S> {
         self.carrier.send(&mut self.link, request, self.clock.now);
     }
 
+    fn holdings(&self) -> &Holdings {
+        &self.holdings
+    }
+
+    fn new_question(&mut self) -> Question {
+        self.holdings.new_question(&mut self.rng)
+    }
+
+    fn ask(&mut self, topic: Topic, question: Question, relays: RelaySet, is_routine: bool) {
+        let request = self.holdings.ask(topic, question, relays, is_routine, self.clock.now);
+        self.send(request);
+    }
+
     fn send_when_durable(&mut self, request: Request) {
         if self.relay().is_some() {
             self.held.push_back((self.rows.ticket(), request));
@@ -292,15 +306,5 @@ impl<S: Store> Core<S> {
 
     pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64, from: Option<RelayId>) {
         self.membership.handle_epoch_heard(&mut self.context, group, epoch, from);
-    }
-
-    /// Hears of a witness's epoch. Returns false unless it is the genuine word of another relay than the own one.
-    pub fn heed_second_relay(&mut self, group: GroupId, witness: &Witness) -> bool {
-        let counts =
-            Some(witness.relay) != self.context.relay() && witness.is_current(self.context.federation());
-        if let Some(epoch) = witness.statement.epoch.filter(|_| counts) {
-            self.hear_of_epoch(group, epoch, Some(witness.relay));
-        }
-        counts
     }
 }

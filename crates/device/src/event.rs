@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, BoardId, DeviceId, NodeId, Refusal, RelaySet, StreamId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, NodeId, Refusal, RelayId, RelaySet, StreamId};
 
 use crate::{StoreError, membership};
 
@@ -71,8 +71,8 @@ pub enum Event {
     Rebuilt {
         board: BoardId,
     },
-    /// The document holds all that a majority of relays held when the board was opened, or at the
-    /// last [`Device::sync_board`](crate::Device::sync_board) or reconnection.
+    /// The document holds all that four relays, or the only three in reach, held when the board was opened, or at the
+    /// last [`Device::sync_board`](crate::Device::sync_board) or reconnection. See also [`BoardStatus::claimed_by`].
     Synced {
         board: BoardId,
     },
@@ -181,6 +181,9 @@ pub struct BoardStatus {
     pub has_all_in_reach: bool,
     /// See [`Event::Synced`].
     pub is_synced: bool,
+    /// A relay that alone says it holds more, and has yet to supply it. It may be lying, or be the only honest one with a
+    /// saved edit. The device goes on asking, and this ends once it has read all that the relay names.
+    pub claimed_by: Option<RelayId>,
     /// Own edits that are on their way to being saved.
     pub unsaved: usize,
     /// Own edits that are in the outbox, saved or not. An edit leaves it on a third receipt.

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(200);
 /// What has gone idle is freed.
 pub const SWEEP: Duration = Duration::from_secs(5);
+/// A sync is still under way: a board's witnesses are also sent ahead of the disk, and say so.
+pub const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// A sync that nobody waits for starts, if it has found none to share.
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 /// A batch is sealed, however long the node's work waits.

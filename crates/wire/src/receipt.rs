@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Heads;
+use crate::log::{Heads, LogId};
 use crate::{
     Federation, Hash, RelayId, RelaySet, RelaySigned, RelaySigner, Signable, Signature, Topic, merkle,
 };
@@ -99,6 +99,11 @@ pub struct Holds {
     pub heads: Heads,
     /// The digests of a trimmed board's confirmed snapshots. Routine answers leave them out.
     pub snapshots: Vec<Hash>,
+    /// On a board with branches, the logs that are trimmed to their ends. One may be the start of a story that goes on
+    /// under another name, which nobody can tell any more.
+    pub emptied: Vec<LogId>,
+    /// If not, it says only that the signer holds no more. A slow disk has yet to take the rest.
+    pub is_durable: bool,
 }
 
 impl Holds {

@@ -101,6 +101,7 @@ export type ToView = { view: string } &
 export interface ViewState {
   synced: boolean;
   caughtUp: boolean;
+  claimed: boolean;
   writable: boolean;
   outsider: boolean;
   saveState: SaveState;

@@ -29,6 +29,7 @@ export interface ProviderEvents {
   /** The same as `synced`, under its other usual name. */
   sync: (synced: boolean) => void;
   'caught-up': (caughtUp: boolean) => void;
+  claimed: (claimed: boolean) => void;
   'save-state': (state: SaveState) => void;
   'cut-off': (cutOff: boolean) => void;
   access: (access: Access) => void;
@@ -47,6 +48,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   synced = false;
   /** The document has everything that the device's own relay held. Unlike `synced`, it needs no majority. */
   caughtUp = false;
+  /** One relay alone says that it holds more, and has yet to supply it. The document may then lack a saved edit. */
+  claimed = false;
   /** No relay in reach has a majority. Edits go on, but a removal could go unheard. */
   cutOff = false;
   access: Access = 'joining';
@@ -211,13 +214,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Brings every public property up to date before telling listeners of any. */
   private readonly refresh = () => {
-    const { status, synced, caughtUp, toldSaveState, cutOff, access, writable } = this;
+    const { status, synced, caughtUp, claimed, toldSaveState, cutOff, access, writable } = this;
     const link = this.client.connectivity.state;
     const { isConnected } = this.courier;
     const state = isConnected ? this.courier.state : undefined;
     this.status = !isConnected ? 'disconnected' : state && link !== 'offline' ? 'connected' : 'connecting';
     this.synced = this.status === 'connected' && state?.synced === true;
     this.caughtUp = this.status === 'connected' && state?.caughtUp === true;
+    this.claimed = state?.claimed === true;
     this.cutOff = link === 'cut-off';
     this.access = this.board.info?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
     this.toldSaveState = this.saveState;
@@ -232,6 +236,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.writable !== writable) this.emit('writable', [this.writable]);
     if (this.toldSaveState !== toldSaveState) this.emit('save-state', [this.toldSaveState]);
     if (this.caughtUp !== caughtUp) this.emit('caught-up', [this.caughtUp]);
+    if (this.claimed !== claimed) this.emit('claimed', [this.claimed]);
     if (this.synced !== synced) {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);

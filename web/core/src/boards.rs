@@ -53,6 +53,7 @@ impl Core {
         };
         to_js(&views::BoardStatus {
             synced: status.is_synced,
+            claimed: status.claimed_by.is_some(),
             caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
             refused: status.refused + status.refused_attachments,

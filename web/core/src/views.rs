@@ -88,6 +88,7 @@ struct Relay {
 pub struct BoardStatus {
     pub synced: bool,
     pub caught_up: bool,
+    pub claimed: bool,
     pub unsaved: usize,
     pub refused: usize,
     pub creating: bool,

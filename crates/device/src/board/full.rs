@@ -162,7 +162,8 @@ impl<D: Document> Full<D> {
     /// An unsaved edit may build on one that a single relay keeps from its peers, and no snapshot can be taken
     /// without that. A writer that reads it there passes it on.
     fn search_for_dependency<S: Store>(&mut self, core: &mut Core<S>, witnesses: &Witnesses) {
-        let Some(relay) = witnesses.ahead.filter(|_| self.content.state.is_missing_dependencies()) else {
+        let Some(relay) = witnesses.claimant().filter(|_| self.content.state.is_missing_dependencies())
+        else {
             self.search = None;
             return;
         };

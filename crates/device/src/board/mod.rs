@@ -8,7 +8,6 @@ mod fold;
 mod folding;
 mod full;
 mod history;
-mod inquiry;
 mod journal;
 mod kept;
 #[cfg(feature = "light")]
@@ -17,7 +16,6 @@ mod notices;
 mod offers;
 mod premises;
 mod presence;
-mod quickest;
 mod replica;
 mod restoring;
 mod signatures;
@@ -28,8 +26,7 @@ mod undecided;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BlobId, BoardId, Refusal, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, Time, Topic};
 
 use self::content::Content;
 use self::full::Full;
@@ -123,6 +120,10 @@ impl<D: Document> Board<D> {
 
     pub fn is_synced(&self) -> bool {
         self.is_synced
+    }
+
+    pub fn claimant(&self) -> Option<RelayId> {
+        self.witnesses.claimant()
     }
 
     pub fn is_busy_with_snapshot(&self) -> bool {
@@ -281,20 +282,6 @@ impl<D: Document> Board<D> {
 
     pub fn handle_fetch_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.feed.end_fetch(context, false, Some(refusal));
-    }
-
-    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness) {
-        if !self
-            .full
-            .as_mut()
-            .is_some_and(|full| full.content.premises.handle_witness(&core.context, &witness))
-        {
-            self.witnesses.handle_witness(core, witness, self.full.is_none());
-        }
-    }
-
-    pub fn handle_few_witnesses(&mut self, nonce: u64) {
-        self.witnesses.handle_few(nonce);
     }
 
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {

@@ -7,17 +7,19 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BoardId, Map, Time, Topic};
+use tessellate_wire::receipt::Holds;
+use tessellate_wire::{BoardId, Map, RelaySet, Time, Topic};
 
-use super::inquiry::Inquiry;
 use super::kept::Kept;
-use super::timers::SHOWN_WITHIN;
+use super::timers::{ANSWER_SLACK, FIRST_ANSWER_WITHIN, LEAST_SPACING, SHOWN_WITHIN};
+use crate::agenda::doubled;
 use crate::context::Context;
 use crate::document::outline::{Ids, Part, outline};
+use crate::membership::Host;
 use crate::outbox::Outbox;
-use crate::reading::cursor::{Cursor, Place};
+use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
+use crate::reading::holdings::{Holdings, Question};
 use crate::{EditId, Store};
 
 /// Of an update that still waits for a dependency.
@@ -33,7 +35,7 @@ pub(super) struct Premises {
     held: u64,
     waiting: VecDeque<(EditId, u64)>,
     republished: Option<EditId>,
-    inquiry: Option<Box<Inquiry>>,
+    asked_at: Option<Time>,
     /// Relays have been asked about the records under this mark.
     asked: u64,
     /// Since the first waiting edit came to be that.
@@ -48,9 +50,9 @@ struct Delay {
 
 impl Premises {
     pub fn new(kept: &Kept, waiting: Option<EditId>) -> Premises {
-        let (recent, held, republished, inquiry, asked, delay) = Default::default();
+        let (recent, held, republished, asked_at, asked, delay) = Default::default();
         let waiting = waiting.map(|edit| (edit, kept.mark())).into_iter().collect();
-        Premises { recent, loaded: kept.mark(), held, waiting, republished, inquiry, asked, delay }
+        Premises { recent, loaded: kept.mark(), held, waiting, republished, asked_at, asked, delay }
     }
 
     pub fn note_merged(&mut self, update: &[u8]) {
@@ -96,12 +98,6 @@ impl Premises {
         self.recent.shrink_to(2 * self.recent.len() + 8);
     }
 
-    /// Returns whether the witness answers a question from here.
-    pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) -> bool {
-        let is_wanted = !self.waiting.is_empty();
-        self.inquiry.as_mut().is_some_and(|inquiry| inquiry.handle_witness(context, witness, is_wanted))
-    }
-
     /// Tells the outbox from which edit on nothing is saved yet. Returns the kept records to republish, if any.
     pub fn advance<S: Store>(
         &mut self,
@@ -111,7 +107,7 @@ impl Premises {
         kept: &Kept,
         feed: &Feed,
     ) -> Option<Range<u64>> {
-        self.note_held(self.first_unheld(kept, &feed.cursor));
+        self.note_held(self.first_unheld(&context.holdings, kept, feed));
         self.republished.take_if(|edit| outbox.has_receipts_through(board, *edit));
         while self
             .waiting
@@ -122,43 +118,63 @@ impl Premises {
         }
         outbox.hold_back(context, board, self.waiting.front().map(|(edit, _)| *edit));
 
-        let Some(&(_, mark)) = self.waiting.back().filter(|(_, mark)| *mark > self.held) else {
-            self.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_answers());
-            return None;
-        };
+        let &(_, mark) = self.waiting.back().filter(|(_, mark)| *mark > self.held)?;
         // Witnesses would name records that the device has yet to read. Earlier questions may have gone with a session.
-        let has_overtaken = |inquiry: &Inquiry| inquiry.has_overtaken_records(context, feed);
-        if !feed.is_caught_up() || self.inquiry.as_deref().is_some_and(has_overtaken) {
+        if !feed.is_caught_up() || self.has_overtaken_records(context, feed) {
             (self.delay, self.asked) = (None, self.held);
             return None;
         }
         self.ask(context, feed.topic, mark).then_some(self.held..mark)
     }
 
-    fn first_unheld(&self, kept: &Kept, cursor: &Cursor) -> u64 {
-        let mut held = Map::default();
+    fn first_unheld(&self, holdings: &Holdings, kept: &Kept, feed: &Feed) -> u64 {
+        let (mut held, cursor) = (Map::default(), &feed.cursor);
         kept.first_unless(self.held, |(log, position): Place| {
-            let shown = || self.inquiry.as_ref().map_or(0, |inquiry| inquiry.held(cursor, log));
-            cursor.is_confirmed((log, position)) || position <= *held.entry(log).or_insert_with(shown)
+            let shown =
+                || holdings.held_by(feed.topic, cursor, log, SAVED_RELAYS).map_or(0, |it| it.position);
+            cursor.is_confirmed((log, position))
+                || (!self.waiting.is_empty() && position <= *held.entry(log).or_insert_with(shown))
         })
     }
 
-    /// Returns whether it is time to give up on witnesses.
+    /// Whether the own relay's last answer names records that still wait for room on the line.
+    fn has_overtaken_records<S: Store>(&self, context: &mut Context<S>, feed: &Feed) -> bool {
+        let is_unread = |holds: &Holds| feed.cursor.distance_to(&holds.heads) > 0;
+        let ahead = context.holdings.relays(feed.topic, Question::EARLIEST, is_unread);
+        self.asked_at.zip(context.relay()).is_some_and(|(asked_at, own)| {
+            ahead.contains(own) && !context.is_due(feed.topic, context.allowing_for_bulk(asked_at))
+        })
+    }
+
+    /// Asks the own relay and its quickest peer, which answer as soon as they would give receipts. If they are late, it
+    /// asks all. Returns whether it is time to give up on witnesses.
     fn ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, mark: u64) -> bool {
-        let (now, inquiry) =
-            (context.now(), self.inquiry.get_or_insert_with(|| Inquiry::new(context).into()));
-        let delay =
-            self.delay.get_or_insert(Delay { since: now, repeats: 0, repeat_at: now + inquiry.wait(0) });
+        let (now, reachable, Some(own)) = (context.now(), context.link.reachable(), context.relay()) else {
+            return false;
+        };
+        let peers: RelaySet = reachable.iter().filter(|relay| *relay != own).collect();
+        let quickest = context.holdings.quickest(topic, peers);
+        let usual = quickest.map_or(FIRST_ANSWER_WITHIN, |(_, took)| took.min(8 * FIRST_ANSWER_WITHIN));
+        let repeat_at = |repeats| now + usual + doubled(ANSWER_SLACK, repeats);
+        let delay = self.delay.get_or_insert(Delay { since: now, repeats: 0, repeat_at: repeat_at(0) });
         let is_late = context.is_overdue(topic, delay.repeat_at);
-        if (is_late || self.asked < mark) && inquiry.ask(context, topic, is_late) {
-            self.asked = mark;
+        if (is_late || self.asked < mark)
+            && self.asked_at.is_none_or(|at| context.is_due(topic, at + LEAST_SPACING))
+        {
+            let peer = quickest.filter(|_| !is_late && context.holdings.have_raced(topic, reachable, now));
+            let relays = peer.map_or(reachable, |(peer, _)| [own, peer].into_iter().collect());
+            if !peers.is_empty() {
+                let question = context.new_question();
+                context.ask(topic, question, relays, false);
+            }
+            (self.asked, self.asked_at) = (mark, Some(now));
             if is_late {
                 delay.repeats += 1;
-                delay.repeat_at = now + inquiry.wait(delay.repeats);
+                delay.repeat_at = repeat_at(delay.repeats);
                 context.agenda.wake(topic, delay.repeat_at);
             }
         }
-        if context.link.reachable().len() < SAVED_RELAYS {
+        if reachable.len() < SAVED_RELAYS {
             delay.since = now;
         }
         is_late && now - delay.since >= context.patience(SHOWN_WITHIN)

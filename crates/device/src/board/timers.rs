@@ -21,13 +21,6 @@ pub const LEAST_SPACING: Duration = Duration::from_millis(20);
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(150);
 /// After it was due: the question is repeated. It doubles each time.
 pub const ANSWER_SLACK: Duration = Duration::from_millis(50);
-/// The first race for the quickest relay is repeated. It is seldom wrong, and each costs three more relays a
-/// signature.
-pub const FIRST_TERM: Duration = Duration::from_secs(16);
-/// A race that had a new winner is repeated.
-pub const SHORTEST_TERM: Duration = Duration::from_secs(1);
-/// One is repeated, however often the same relay has won.
-pub const LONGEST_TERM: Duration = Duration::from_secs(256);
 /// A merged record that is in doubt is judged. The fences of the relays that are up have arrived.
 pub const FENCES_WITHIN: Duration = Duration::from_secs(3);
 /// A merged record that the relay lacks is lost. It would have been copied or handed in by then.

@@ -79,6 +79,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut status = BoardStatus {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
+            claimed_by: board.and_then(Board::claimant),
             has_all_in_reach: board.is_some_and(Board::has_all_in_reach),
             is_synced: board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)

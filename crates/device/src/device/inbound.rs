@@ -7,6 +7,7 @@ use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
@@ -85,7 +86,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Witness(witness)
                     if !context.link.is_session(connection) && witness.relay == node.relay =>
                 {
-                    self.outbox.handle_witness(&mut self.core, &witness, true)
+                    self.outbox.handle_direct_witness(&mut self.core, &witness)
                 }
                 _ if !context.link.is_session(connection) => {}
                 ToDevice::Restart => {
@@ -140,6 +141,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         context.carrier.begin_session(&context.link);
         context.held.clear();
+        context.holdings.begin_session();
         self.closed_boards.restart();
         (self.shorthand, self.checks) = Default::default();
         self.scarce_blobs = ScarceBlobs::load(context);
@@ -184,29 +186,9 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
-            ToDevice::Witness(witness) => {
-                self.handle_attachment_witness(&witness);
-                self.scarce_blobs.handle_witness(&mut self.core.context, &witness);
-                let (core, topic) = (&mut self.core, witness.statement.topic);
-                let is_open = topic.board().is_some_and(|id| self.boards.contains_key(&id));
-                self.outbox.handle_witness(core, &witness, false);
-                self.closed_boards.handle_witness(core, &witness, is_open);
-                core.membership.handle_witness(&mut core.context, &witness);
-                if let Topic::Board(id) = topic
-                    && let Some(board) = self.boards.get_mut(&id)
-                {
-                    board.handle_witness(core, witness);
-                } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
-                    mailbox.witnesses.handle_witness(core, witness, false);
-                } else if let Some(download) = self.downloads.get_mut(&topic) {
-                    download.handle_witness(&core.context, &witness);
-                }
-                core.context.agenda.touch(topic);
-            }
+            ToDevice::Witness(witness) => self.handle_witness(witness),
             ToDevice::FewWitnesses { topic, nonce } => {
-                let board = topic.board().and_then(|id| self.boards.get_mut(&id));
-                board.into_iter().for_each(|board| board.handle_few_witnesses(nonce));
-                self.downloads.get_mut(&topic).into_iter().for_each(|blob| blob.handle_few_witnesses(nonce));
+                core.context.holdings.handle_few(topic, nonce);
                 core.context.agenda.touch(topic);
             }
             ToDevice::Presence { board, records } => {
@@ -256,6 +238,22 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Unheard
             | ToDevice::Restart => {}
         }
+    }
+
+    fn handle_witness(&mut self, witness: Witness) {
+        let (core, topic) = (&mut self.core, witness.statement.topic);
+        let board = topic.board().and_then(|id| self.boards.get(&id));
+        let is_light = matches!(topic, Topic::Board(_)) && board.is_some_and(|board| board.state().is_none());
+        let Context { holdings, config, clock, agenda, .. } = &mut core.context;
+        let federation = (!is_light).then_some(&*config.federation);
+        let Some(answer) = holdings.handle_witness(witness, federation, clock.now) else { return };
+        agenda.touch(topic);
+        if let (Some(group), Some(epoch)) = (topic.group(), answer.holds.epoch) {
+            core.hear_of_epoch(group, epoch, Some(answer.relay));
+        }
+        self.outbox.handle_answer(core, &answer);
+        self.closed_boards.handle_answer(&mut core.context, &answer, board.is_some());
+        core.membership.handle_answer(&mut core.context, &answer);
     }
 
     fn handle_heads(

@@ -5,18 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::RngExt;
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BoardId, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::receipt::Holds;
+use tessellate_wire::{BoardId, RelayId, Topic};
 
 use super::Device;
-use crate::agenda::doubled;
 use crate::blob::{self, Availability};
 use crate::context::Standing;
 use crate::membership::Host;
-use crate::timers::FIRST_RETRY;
+use crate::reading::holdings::Poll;
 use crate::{Document, Store};
 
 const CHECKS_AT_ONCE: usize = 32;
@@ -26,7 +23,7 @@ const QUESTIONS: u32 = 6;
 #[derive(Default)]
 pub(super) struct Checks {
     queued: BTreeSet<Topic>,
-    running: BTreeMap<Topic, Check>,
+    running: BTreeMap<Topic, Poll>,
     /// Those of either kind that are in doubt.
     doubted: BTreeSet<Topic>,
 }
@@ -36,14 +33,6 @@ impl Checks {
     pub fn count_doubted(&self, id: BoardId) -> usize {
         self.doubted.iter().filter(|topic| topic.board() == Some(id)).count()
     }
-}
-
-struct Check {
-    nonce: u64,
-    questions: u32,
-    ask_at: Time,
-    lacking: RelaySet,
-    is_held: bool,
 }
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -62,37 +51,32 @@ impl<S: Store, D: Document> Device<S, D> {
         self.check_attachments(id);
     }
 
-    pub(super) fn handle_attachment_witness(&mut self, witness: &Witness) {
-        let (context, topic) = (&self.core.context, witness.statement.topic);
-        let Some(check) = self.checks.running.get_mut(&topic) else { return };
-        if check.nonce != witness.statement.nonce || !witness.is_current(context.federation()) {
-            return;
-        }
+    fn is_held(&self, holds: &Holds) -> bool {
+        let rows = &self.core.context.rows;
         // Logs that an interrupted upload has left may repeat each other, so after a loss they are not added up.
-        let is_held =
-            match blob::name_of(&context.rows, topic).filter(|_| self.checks.doubted.contains(&topic)) {
-                Some((chunks, _)) => {
-                    witness.statement.heads.iter().any(|(_, head)| head.position >= chunks)
-                        || blob::has_sources(&context.rows, witness)
-                }
-                None => blob::may_be_held(&context.rows, witness),
-            };
-        if is_held {
-            check.is_held = true;
-        } else if check.lacking.insert(witness.relay) && check.questions == 1 {
-            check.ask_at = context.now();
+        match blob::name_of(rows, holds.topic).filter(|_| self.checks.doubted.contains(&holds.topic)) {
+            Some((chunks, _)) => {
+                holds.heads.iter().any(|(_, head)| head.position >= chunks) || blob::has_sources(rows, holds)
+            }
+            None => blob::may_be_held(rows, holds),
         }
     }
 
     pub(super) fn advance_check(&mut self, topic: Topic) {
-        let (Topic::Blob(id, blob), Some(check)) = (topic, self.checks.running.get_mut(&topic)) else {
+        let (Topic::Blob(id, blob), Some(poll)) = (topic, self.checks.running.get(&topic)) else { return };
+        let is_removed = self.boards.get(&id).is_some_and(|board| board.has_released(blob));
+        let holdings = &self.core.context.holdings;
+        let is_held = !holdings.relays(topic, poll.question, |holds| self.is_held(holds)).is_empty();
+        let lacking = holdings.relays(topic, poll.question, |holds| !self.is_held(holds));
+        let (context, Some(poll)) = (&mut self.core.context, self.checks.running.get_mut(&topic)) else {
             return;
         };
-        let is_removed = self.boards.get(&id).is_some_and(|board| board.has_released(blob));
-        let context = &mut self.core.context;
-        let name = blob::name_of(&context.rows, topic).filter(|_| !check.is_held && !is_removed);
-        let has_all_answers = context.reachable().iter().all(|relay| check.lacking.contains(relay));
-        let is_lost = check.lacking.len() >= MAJORITY && (has_all_answers || check.ask_at <= context.now());
+        if !lacking.is_empty() && poll.times_asked == 1 {
+            poll.due = context.now();
+        }
+        let name = blob::name_of(&context.rows, topic).filter(|_| !is_held && !is_removed);
+        let has_all_answers = context.reachable().iter().all(|relay| lacking.contains(relay));
+        let is_lost = lacking.len() >= MAJORITY && (has_all_answers || poll.due <= context.now());
         match name {
             None => _ = self.core.set_doubted(topic, false),
             Some((_, name)) if is_lost => {
@@ -107,15 +91,11 @@ impl<S: Store, D: Document> Device<S, D> {
                     self.doubt_attachments(id);
                 }
             }
-            Some(_) if !context.is_due(topic, check.ask_at) => return,
-            Some(_) if check.questions < QUESTIONS => {
+            Some(_) if poll.times_asked < QUESTIONS || !context.is_due(topic, poll.due) => {
                 // The own relay nearly always has it, and asking that costs the others nothing.
-                let is_asked = |relay: &RelayId| check.questions > 0 || context.relay() == Some(*relay);
+                let is_asked = |relay: &RelayId| poll.times_asked > 0 || context.relay() == Some(*relay);
                 let relays = RelayId::ALL.into_iter().filter(is_asked).collect();
-                context.send(Request::AskWitnesses { topic, nonce: check.nonce, relays, is_routine: false });
-                check.ask_at = context.now() + doubled(context.patience(FIRST_RETRY), check.questions);
-                check.questions += 1;
-                return context.agenda.wake(topic, check.ask_at);
+                return poll.ask_if_due(context, topic, relays);
             }
             Some(_) => {}
         }
@@ -129,13 +109,7 @@ impl<S: Store, D: Document> Device<S, D> {
         while running.len() < CHECKS_AT_ONCE
             && let Some(topic) = queued.pop_first()
         {
-            running.entry(topic).or_insert_with(|| Check {
-                nonce: context.rng.random(),
-                questions: 0,
-                ask_at: Time(0),
-                lacking: RelaySet::default(),
-                is_held: false,
-            });
+            running.entry(topic).or_insert_with(|| Poll::new(context));
             context.agenda.touch(topic);
         }
     }

@@ -196,6 +196,7 @@ impl<S: Store, D: Document> Device<S, D> {
             sending: Default::default(),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
+            holdings: Default::default(),
             events: Default::default(),
             errands: Default::default(),
             held: Default::default(),

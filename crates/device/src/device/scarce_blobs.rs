@@ -3,33 +3,28 @@
 //! Own edits may build on one. Relays copy its record and its blob apart, so witnesses of the board say nothing of
 //! the blob. Own edits therefore wait until two relays have shown that they hold it, or the device has uploaded it.
 
-use rand::RngExt;
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BoardId, Map, RelayId, RelaySet, Time, Topic};
 
 use super::Device;
-use crate::agenda::doubled;
 use crate::blob::{self, Availability};
 use crate::context::{Context, Standing};
 use crate::membership::Host;
+use crate::reading::holdings::Poll;
 use crate::rows::Table;
-use crate::timers::{BLOB_SHOWN_WITHIN, FIRST_RETRY};
+use crate::timers::BLOB_SHOWN_WITHIN;
 use crate::{Document, Store};
 
 /// What has been asked in this session.
 #[derive(Default)]
-pub(super) struct ScarceBlobs(Map<Topic, Question>);
+pub(super) struct ScarceBlobs(Map<Topic, Scarce>);
 
-struct Question {
-    nonce: u64,
-    repeats: u32,
-    ask_at: Time,
+struct Scarce {
+    poll: Poll,
     /// When to upload it, whatever has kept witnesses from showing it.
     shown_by: Option<Time>,
-    answered: RelaySet,
+    /// As of the last look at the blob's topic.
     holders: RelaySet,
 }
 
@@ -41,23 +36,13 @@ impl ScarceBlobs {
     }
 
     pub fn add<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
-        let (nonce, (repeats, ask_at, shown_by, answered, holders)) =
-            (context.rng.random(), Default::default());
-        self.0.entry(topic).or_insert(Question { nonce, repeats, ask_at, shown_by, answered, holders });
+        let new = || Scarce { poll: Poll::new(context), shown_by: None, holders: RelaySet::default() };
+        self.0.entry(topic).or_insert_with(new);
         context.agenda.touch(topic);
     }
 
-    pub fn handle_witness<S: Store>(&mut self, context: &mut Context<S>, witness: &Witness) {
-        let topic = witness.statement.topic;
-        if let Some(question) = self.0.get_mut(&topic).filter(|it| it.nonce == witness.statement.nonce)
-            && witness.is_current(context.federation())
-        {
-            question.answered.insert(witness.relay);
-            if blob::has_sources(&context.rows, witness) {
-                question.holders.insert(witness.relay);
-                topic.board().into_iter().for_each(|board| context.agenda.touch(Topic::Board(board)));
-            }
-        }
+    pub fn contains(&self, topic: &Topic) -> bool {
+        self.0.contains_key(topic)
     }
 }
 
@@ -69,16 +54,16 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let mut is_awaited = false;
-        for (topic, question) in
+        for (topic, scarce) in
             self.scarce_blobs.0.iter_mut().filter(|(topic, _)| topic.board() == Some(board))
         {
             if self.outbox.has_entries(*topic) {
                 is_awaited |= self.outbox.awaits_upload(&self.core.context.link, *topic);
-            } else if question.holders.len() < SAVED_RELAYS {
+            } else if scarce.holders.len() < SAVED_RELAYS {
                 is_awaited = true;
-                if question.shown_by.is_none() && can_save {
+                if scarce.shown_by.is_none() && can_save {
                     let context = &mut self.core.context;
-                    (question.shown_by, question.ask_at) =
+                    (scarce.shown_by, scarce.poll.due) =
                         (Some(context.now() + context.patience(BLOB_SHOWN_WITHIN)), Time(0));
                     context.agenda.touch(*topic);
                 }
@@ -88,12 +73,19 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn advance_scarce_blob(&mut self, topic: Topic) {
-        let (Topic::Blob(board, _), Some(question)) = (topic, self.scarce_blobs.0.get_mut(&topic)) else {
+        let (Topic::Blob(board, _), Some(scarce)) = (topic, self.scarce_blobs.0.get_mut(&topic)) else {
             return;
         };
         let is_writer = self.core.standing(board.group) == Standing::Writer;
         let (context, is_uploading) = (&mut self.core.context, self.outbox.has_entries(topic));
-        let name = blob::name_of(&context.rows, topic).filter(|_| question.holders.len() < MAJORITY);
+        let question = scarce.poll.question;
+        let holders =
+            context.holdings.relays(topic, question, |holds| blob::has_sources(&context.rows, holds));
+        if holders != std::mem::replace(&mut scarce.holders, holders) {
+            context.agenda.touch(Topic::Board(board));
+        }
+        let answered = context.holdings.relays(topic, question, |_| true);
+        let name = blob::name_of(&context.rows, topic).filter(|_| scarce.holders.len() < MAJORITY);
         if is_uploading || context.relay().is_none() {
             return;
         }
@@ -102,10 +94,10 @@ impl<S: Store, D: Document> Device<S, D> {
             self.scarce_blobs.0.remove(&topic);
             return context.agenda.touch(Topic::Board(board));
         };
-        let is_denied = question.holders.is_empty()
-            && context.link.storing_relays().iter().all(|it| question.answered.contains(it));
-        let is_wanted = question.holders.len() < SAVED_RELAYS && is_writer;
-        if is_wanted && question.shown_by.is_some_and(|at| is_denied || context.is_overdue(topic, at)) {
+        let is_denied =
+            scarce.holders.is_empty() && context.link.storing_relays().iter().all(|it| answered.contains(it));
+        let is_wanted = scarce.holders.len() < SAVED_RELAYS && is_writer;
+        if is_wanted && scarce.shown_by.is_some_and(|at| is_denied || context.is_overdue(topic, at)) {
             // The store may have to load it first.
             let Availability::Stored(content) = blob::request(context, topic) else {
                 context.awaiting_rows.insert(topic);
@@ -115,14 +107,9 @@ impl<S: Store, D: Document> Device<S, D> {
             context.rows.put(Table::Scarce.of_topic(topic), &());
             self.outbox.push_large_edit_again(&mut self.core, topic, name, &content.into());
             self.core.context.agenda.touch(topic);
-        } else if self.core.epoch(board.group).is_some() && self.core.context.is_due(topic, question.ask_at) {
-            let context = &mut self.core.context;
-            let relays =
-                RelayId::ALL.into_iter().filter(|relay| !question.holders.contains(*relay)).collect();
-            context.send(Request::AskWitnesses { topic, nonce: question.nonce, relays, is_routine: false });
-            question.ask_at = context.now() + doubled(context.patience(FIRST_RETRY), question.repeats);
-            question.repeats += 1;
-            context.agenda.wake(topic, question.ask_at);
+        } else if self.core.epoch(board.group).is_some() {
+            let relays = RelayId::ALL.into_iter().filter(|relay| !holders.contains(*relay)).collect();
+            scarce.poll.ask_if_due(&mut self.core.context, topic, relays);
         }
     }
 }

@@ -55,6 +55,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let release_at = self.withheld_deadline();
 
         let context = &mut self.core.context;
+        context.holdings.sweep(now, |topic| match topic {
+            Topic::Board(id) => self.boards.contains_key(id),
+            _ => self.scarce_blobs.contains(topic),
+        });
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
         context.carrier.end_turn(&mut context.link, now);
         let may_dial = !self.renewal.awaits_first;

@@ -7,6 +7,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Time, Topic};
 
 use crate::Store;
+use crate::reading::holdings::{Holdings, Question};
 use crate::rows::Rows;
 
 /// No method calls back into [`super::Membership`].
@@ -41,6 +42,11 @@ pub trait Host {
     fn send(&mut self, request: Request);
     /// Leaves once every row written so far is durable. Dropped if the session has ended by then.
     fn send_when_durable(&mut self, request: Request);
+
+    fn holdings(&self) -> &Holdings;
+    fn new_question(&mut self) -> Question;
+    /// Asks witnesses, for the first time or again. Answers go to [`super::Membership::handle_answer`].
+    fn ask(&mut self, topic: Topic, question: Question, relays: RelaySet, is_routine: bool);
 
     /// Puts a signed record in the durable outbox. It leaves verbatim, once every row written so far is
     /// durable. [`super::Membership::handle_posted`] reports the result under the record's digest.

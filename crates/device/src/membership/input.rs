@@ -4,12 +4,12 @@ use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Topic};
 
 use super::group::Group;
 use super::{Event, Host, Membership, Shared, Status};
+use crate::reading::holdings::Answer;
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
@@ -147,12 +147,12 @@ impl Membership {
         }
     }
 
-    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
-        if let Topic::Board(BoardId { group, .. }) = witness.statement.topic
-            && self.groups.get(group).is_some_and(|group| group.has_asked_for(witness))
+    pub fn handle_answer(&mut self, host: &mut impl Host, answer: &Answer) {
+        if let Topic::Board(BoardId { group, .. }) = answer.holds.topic
+            && self.groups.get(group).is_some_and(|group| group.awaits_witnesses())
             && let Some(group) = self.groups.touch(group)
         {
-            group.handle_witness(host, witness);
+            group.count_witnesses(host);
         }
     }
 

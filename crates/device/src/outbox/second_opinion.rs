@@ -6,11 +6,9 @@
 //! Load can explain either, and a liar can feign load. So signs of it only put off the dialling of a second relay. The
 //! queue seals nothing meanwhile, unless the own relay brings another's signed word.
 
-use rand::RngExt;
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BoardId, Time, Topic};
+use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Outbox;
 use super::queue::Queue;
@@ -21,6 +19,7 @@ use super::timers::{
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::membership::Host;
+use crate::reading::holdings::{self, Answer};
 use crate::{Connectivity, Store};
 
 /// Of one queue.
@@ -39,7 +38,7 @@ pub(super) struct Opinion {
 
 /// To other relays, through the own one.
 struct Question {
-    nonce: u64,
+    asked: holdings::Question,
     repeat_at: Time,
     /// Since when nothing has come from them.
     since: Time,
@@ -73,11 +72,10 @@ impl Queue {
         }
         let is_queued = self.is_queued(context);
         let is_first = self.opinion.question.is_none();
-        let question = self.opinion.question.get_or_insert_with(|| Question::new(context.rng.random(), now));
+        let question =
+            self.opinion.question.get_or_insert_with(|| Question::new(context.new_question(), now));
         if is_first || !is_queued && context.is_due(self.topic, question.repeat_at) {
-            let (topic, nonce, relays) =
-                (Topic::Intents(board.group), question.nonce, own.others().collect());
-            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
+            context.ask(Topic::Intents(board.group), question.asked, own.others().collect(), false);
             question.repeat_at = now + CONSULT_AFTER;
             context.agenda.wake(self.topic, question.repeat_at);
         }
@@ -154,9 +152,9 @@ impl Queue {
 }
 
 impl Question {
-    fn new(nonce: u64, now: Time) -> Question {
+    fn new(asked: holdings::Question, now: Time) -> Question {
         Question {
-            nonce,
+            asked,
             repeat_at: now,
             since: now,
             insist_at: now + SECOND_OPINION_WITHIN,
@@ -185,7 +183,7 @@ impl Opinion {
         self.backlog_at = self.backlog_at.map(|_| now + BACKLOG_AFTER);
         let anew = |earlier: Question| Question {
             repeat_at: now + CONSULT_AFTER,
-            ..Question::new(earlier.nonce, now)
+            ..Question::new(earlier.asked, now)
         };
         self.question = self.question.take().map(anew);
     }
@@ -198,23 +196,39 @@ impl Opinion {
 }
 
 impl Outbox {
-    /// `is_direct` says that it came over its signer's own connection, and so is no old one that the own relay has kept.
     /// The questions are about the group's intents, since a relay that is full or catching up bears no witness to a board.
-    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness, is_direct: bool) {
+    pub fn handle_answer<S: Store>(&mut self, core: &mut Core<S>, answer: &Answer) {
+        if let Topic::Intents(group) = answer.holds.topic
+            && Some(answer.relay) != core.context.relay()
+        {
+            self.renew_opinions(core, group, |it| it.is_some_and(|it| it.asked <= answer.question));
+        }
+    }
+
+    /// It came over its signer's own connection, and so is no old one that the own relay has kept.
+    pub fn handle_direct_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness) {
         let Topic::Intents(group) = witness.statement.topic else { return };
-        let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
-        let is_answered = |topic: &Topic| {
-            let question = self.queues.get(topic).and_then(|queue| queue.opinion.question.as_ref());
-            is_direct || question.is_some_and(|question| question.nonce == witness.statement.nonce)
-        };
-        let answered: Vec<Topic> = blobs.chain([Topic::of_group(group)]).filter(is_answered).collect();
-        if answered.is_empty() || !core.heed_second_relay(group, witness) {
+        if Some(witness.relay) == core.context.relay() || !witness.is_current(core.context.federation()) {
             return;
         }
-        if is_direct && witness.statement.epoch > core.epoch(group) {
+        witness.statement.epoch.into_iter().for_each(|it| core.hear_of_epoch(group, it, Some(witness.relay)));
+        if witness.statement.epoch > core.epoch(group) {
             // The own relay has brought neither that epoch nor anyone's word.
             core.context.report(Trouble::Stuck);
         }
+        self.renew_opinions(core, group, |_| true);
+    }
+
+    fn renew_opinions<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        is_answered: impl Fn(Option<&Question>) -> bool,
+    ) {
+        let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
+        let question = |topic: &Topic| self.queues.get(topic)?.opinion.question.as_ref();
+        let answered: Vec<Topic> =
+            blobs.chain([Topic::of_group(group)]).filter(|topic| is_answered(question(topic))).collect();
         for topic in answered {
             self.queues.get_mut(&topic).into_iter().for_each(|queue| queue.opinion.renew(core.context.now()));
             core.context.agenda.touch(topic);

@@ -2,15 +2,13 @@
 //!
 //! Nothing else would show that the own relay hides their edits or their epochs, the device's removal among them.
 
-use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Heads;
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BoardId, Set, Time, Topic};
 
 use super::cursor::Cursor;
+use super::holdings::{Answer, Question};
 use super::timers::DELIVERY_WITHIN;
 use crate::context::{Context, Core};
 use crate::membership::Host;
@@ -23,8 +21,8 @@ pub(crate) struct ClosedBoards {
     /// Those that have yet to be asked about in this round, and how many it began with.
     round: Vec<BoardId>,
     round_size: u32,
-    /// The board and the nonce of the last question.
-    question: Option<(BoardId, u64)>,
+    /// The last question, and its board.
+    question: Option<(BoardId, Question)>,
     /// Until when another relay may answer it, if none has.
     awaited_until: Option<Time>,
     next_question: Option<Time>,
@@ -55,13 +53,14 @@ impl ClosedBoards {
         }
     }
 
-    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: &Witness, is_open: bool) {
-        if let Some((board, nonce)) = self.question
-            && (witness.statement.topic, witness.statement.nonce) == (Topic::Board(board), nonce)
-            && core.heed_second_relay(board.group, witness)
+    pub fn handle_answer<S: Store>(&mut self, context: &mut Context<S>, answer: &Answer, is_open: bool) {
+        if let Some((board, question)) = self.question
+            && answer.holds.topic == Topic::Board(board)
+            && answer.question >= question
+            && Some(answer.relay) != context.relay()
         {
             if !is_open && !self.changed.contains(&board) {
-                self.handle_heads(&mut core.context, board, &witness.statement.heads);
+                self.handle_heads(context, board, &answer.holds.heads);
             }
             self.awaited_until = None;
         }
@@ -94,9 +93,9 @@ impl ClosedBoards {
             // One answer will do, but one relay may be the liar.
             let others = own.others().filter(|relay| reachable.contains(*relay));
             let relays = others.sample(&mut context.rng, MAJORITY - 1).into_iter().collect();
-            let (topic, nonce) = (Topic::Board(board), context.rng.random());
-            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: true });
-            self.question = Some((board, nonce));
+            let question = context.new_question();
+            context.ask(Topic::Board(board), question, relays, true);
+            self.question = Some((board, question));
             self.awaited_until = Some(now + context.patience(2 * DELIVERY_WITHIN));
         }
         self.awaited_until.or(self.next_question)

@@ -21,3 +21,11 @@ pub const FOURTH_WITHIN: Duration = Duration::from_secs(8);
 /// The own relay is checked again, after time to learn an epoch that the device has told it of or to pass on its
 /// records.
 pub const IN_STEP_WITHIN: Duration = Duration::from_secs(5);
+/// An answer is dropped when the same relay's next one comes.
+pub const OUTDATED_AFTER: Duration = Duration::from_secs(2);
+/// All relays are asked again to see which is quickest, if edits still wait for witnesses.
+pub const RACE_STANDS: Duration = Duration::from_secs(16);
+/// The same, if they were last asked before that time was up.
+pub const EARLY_RACE_STANDS: Duration = Duration::from_secs(2);
+/// Answers to a question are no longer taken, and those about a topic that is not in use are dropped.
+pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);

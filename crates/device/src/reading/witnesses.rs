@@ -1,21 +1,22 @@
-//! Asking other relays what they hold, so that the own relay cannot withhold records unnoticed.
+//! Rounds of questions about a topic that the device follows, so that the own relay cannot withhold records unnoticed.
+//!
+//! This decides when to ask whom, and whom to blame. `holdings` keeps the answers, and `synced` judges them.
 
-use rand::RngExt;
 use rand::seq::SliceRandom;
-use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::{Head, Heads, LogId};
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 
+use super::holdings::{Answer, Holdings, Question};
+use super::synced::{Quorum, Reader, Reading, Tally, Verdict, Word};
 use super::timers::{ASK_EVERY, DELIVERY_WITHIN, FOURTH_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::membership::Host;
-use crate::reading::cursor::Place;
+use crate::reading::cursor::{Place, WITH_ONE_HONEST};
 use crate::reading::feed::Feed;
 use crate::refusals::PutOff;
 
@@ -33,8 +34,10 @@ pub(crate) struct Witnesses {
     pub heard: RelaySet,
     /// No witness of a sync holds some record that a majority once did.
     pub have_lost_records: bool,
-    /// The last relay that alone claimed to hold more than the device could get.
-    pub ahead: Option<RelayId>,
+    /// Those whose claims an unfinished sync has heard. They outlast its rounds and sessions.
+    claimants: RelaySet,
+    /// The relay whose claim a round has succeeded without, and since when. It stands until the device has read it.
+    claim: Option<(RelayId, Time)>,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
     pub is_in_use: bool,
@@ -51,28 +54,26 @@ pub(crate) struct Witnesses {
 }
 
 struct Round {
-    nonce: u64,
+    question: Question,
     asked: RelaySet,
-    /// It is for a board's sync, and the board's owner has not said that fewer than four can answer.
-    needs_four: bool,
+    is_for_board_sync: bool,
     /// How many relays were storing when it last asked.
     storing: usize,
     /// The device's, when it asked.
     epoch: Option<u64>,
     /// What was confirmed then, if the round is for a sync and has yet to be compared with that.
     confirmed: Heads,
-    answers: Vec<Witness>,
+    /// Of each relay's first answer, since a liar could renew its claim for ever.
+    came_at: [Option<Time>; RELAYS],
     began: Time,
-    /// When as many relays had answered as save an edit.
-    signers_at: Option<Time>,
-    majority_at: Option<Time>,
     expiry: Time,
 }
 
 impl Witnesses {
     /// Starts over, with every relay, as soon as there is a subscription.
     pub fn resync(&mut self) {
-        *self = Witnesses { next_round: Some(Time(0)), ..Witnesses::default() };
+        let (claimants, claim) = (self.claimants, self.claim);
+        *self = Witnesses { next_round: Some(Time(0)), claimants, claim, ..Witnesses::default() };
     }
 
     /// Makes sure that a round starts by then, and that its answers are not held back.
@@ -106,6 +107,11 @@ impl Witnesses {
         self.round.is_some()
     }
 
+    /// The relay that alone says it holds more than the device has been able to get.
+    pub fn claimant(&self) -> Option<RelayId> {
+        self.claim.map(|(relay, _)| relay)
+    }
+
     /// Whether two relays, and so an honest one, call the snapshot confirmed. `None` while they may yet say so.
     pub fn vouch_for<S: Store>(
         &mut self,
@@ -117,37 +123,12 @@ impl Witnesses {
             self.ask_by(context.now());
             return None;
         };
-        let vouchers = round.answers.iter().filter(|witness| witness.statement.snapshots.contains(&snapshot));
-        let is_vouched = vouchers.count() >= 2;
-        let is_over = round.answers.len() == round.asked.len()
+        let vouchers = context.holdings.relays(topic, round.question, |it| it.snapshots.contains(&snapshot));
+        let answered = context.holdings.relays(topic, round.question, |_| true);
+        let is_vouched = vouchers.len() >= WITH_ONE_HONEST;
+        let is_over = round.asked.iter().all(|relay| answered.contains(relay))
             || context.is_due(topic, round.began + context.patience(DELIVERY_WITHIN));
         (is_vouched || is_over).then_some(is_vouched)
-    }
-
-    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness, is_light: bool) {
-        let Some(round) = self.round.as_mut().filter(|round| round.nonce == witness.statement.nonce) else {
-            return;
-        };
-        if round.answers.iter().any(|known| known.relay == witness.relay)
-            || !(is_light || witness.is_current(core.context.federation()))
-        {
-            return;
-        }
-        if let (Some(group), Some(epoch)) = (witness.statement.topic.group(), witness.statement.epoch) {
-            core.hear_of_epoch(group, epoch, Some(witness.relay));
-        }
-        round.answers.push(witness);
-        if round.answers.len() == SAVED_RELAYS {
-            round.signers_at = Some(core.context.now());
-        }
-        if round.answers.len() == MAJORITY {
-            round.majority_at = Some(core.context.now());
-        }
-    }
-
-    /// A relay that turns records away bears no witness to them, and one that is out of reach cannot.
-    pub fn handle_few(&mut self, nonce: u64) {
-        self.round.iter_mut().for_each(|round| round.needs_four &= round.nonce != nonce);
     }
 
     /// The own relay will not ask for now.
@@ -163,65 +144,178 @@ impl Witnesses {
         if epoch == Some(None) || !feed.is_subscribed() {
             return false;
         }
-        let has_succeeded = self.conclude(core, epoch.flatten(), feed, is_complete);
-        if has_succeeded {
-            self.put_off = PutOff::default();
-            let context = &mut core.context;
-            self.plan(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
-        }
+        let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
+        let (context, epoch) = (&mut core.context, epoch.flatten());
+        let has_succeeded = self.advance_round(context, feed, epoch, is_complete, awaits_epoch);
+        self.claim
+            .take_if(|(relay, _)| is_complete && has_read_newest(&context.holdings, feed, epoch, *relay));
         // The key that a record waits for may come in an epoch which only fresh answers would show.
         let is_stuck = !is_complete && !feed.is_behind();
-        if self
-            .round
-            .as_ref()
-            .is_some_and(|round| is_stuck && core.context.is_due(feed.topic, round.began + ASK_EVERY))
-        {
-            self.ask(core, feed);
-        }
-        if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
-            self.ask(core, feed);
+        let due = match &self.round {
+            Some(round) => is_stuck.then_some(round.began + ASK_EVERY),
+            None => self.next_round,
+        };
+        if due.is_some_and(|at| context.is_due(feed.topic, at)) {
+            self.ask(context, feed, epoch);
         }
         has_succeeded
     }
 
-    fn ask<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed) {
-        let (topic, confirmed) =
-            (feed.topic, if self.is_synced { Vec::new() } else { feed.cursor.confirmed() });
-        let epoch = topic.group().and_then(|group| core.epoch(group));
-        let context = &mut core.context;
-        let Some(own) = context.relay() else { return };
+    fn ask<S: Store>(&mut self, context: &mut Context<S>, feed: &Feed, epoch: Option<u64>) {
+        let (topic, Some(own)) = (feed.topic, context.relay()) else { return };
         let mut others: Vec<RelayId> = own.others().collect();
         let reachable = context.link.reachable();
-        // Mail is in its sender's outbox until three relays have it, so any three will do for that.
-        let will_any_do = self.is_synced || topic.group().is_none();
+        let is_for_board_sync = !self.is_synced && topic.group().is_some();
         // The own relay must not be blamed for the silence of one that it asks.
         let may_be_blamed =
             self.failures > 0 || self.suspicions > 0 || context.link.has_strikes(context.now());
-        if will_any_do && !may_be_blamed && !self.wants_everyone && reachable.len() >= MAJORITY {
+        let asks_all = is_for_board_sync || may_be_blamed || self.wants_everyone || self.claim.is_some();
+        if !asks_all && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
         }
-        let (nonce, asked) = (context.rng.random(), others.into_iter().chain([own]).collect());
+        let (question, asked) = (context.new_question(), others.into_iter().chain([own]).collect());
         let expiry = context.now() + context.patience(DELIVERY_WITHIN);
         let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
-        context.send(Request::AskWitnesses { topic, nonce, relays: asked, is_routine });
+        context.ask(topic, question, asked, is_routine);
         context.agenda.wake(topic, expiry);
-        let (began, answers) = (context.now(), Vec::new());
         self.round = Some(Box::new(Round {
-            nonce,
+            question,
             asked,
-            needs_four: !will_any_do,
+            is_for_board_sync,
             storing: context.link.storing_relays().len(),
             epoch,
-            confirmed,
-            answers,
-            began,
-            signers_at: None,
-            majority_at: None,
+            confirmed: if self.is_synced { Vec::new() } else { feed.cursor.confirmed() },
+            came_at: Default::default(),
+            began: context.now(),
             expiry,
         }));
         (self.next_round, self.is_in_use) = (None, false);
+    }
+
+    /// Returns whether it has succeeded.
+    fn advance_round<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        feed: &mut Feed,
+        epoch: Option<u64>,
+        is_complete: bool,
+        awaits_epoch: bool,
+    ) -> bool {
+        let (topic, Some(mut round)) = (feed.topic, self.round.take()) else { return false };
+        let (tally, read) = round.tally(context, feed, epoch, self.claimants);
+        if round.is_for_board_sync {
+            self.claimants = tally.claimants();
+        }
+        if tally.answered().len() >= tally.quorum.size() {
+            let witnessed = heads_since(&context.holdings, topic, round.question);
+            let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));
+            self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);
+        }
+        let has_unread = !tally.unread().is_empty();
+        if !awaits_epoch && (!is_complete || (feed.is_behind() && has_unread)) {
+            round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
+        }
+        // What the witnesses name may be on its way.
+        let expiry = match has_unread {
+            true => context.allowing_for_bulk(round.expiry),
+            false => context.allowing_for_link(round.expiry),
+        };
+        let (is_expired, storing) = (context.is_due(topic, expiry), context.link.storing_relays());
+        if tally.quorum == Quorum::Four && storing.len() < round.storing.min(WITH_ONE_SIGNER) {
+            // The board's owner may no longer expect a fourth answer.
+            round.storing = storing.len();
+            context.ask(topic, round.question, round.asked, false);
+        }
+        if !self.has_all_in_reach && !has_unread && is_complete && !awaits_epoch && feed.is_caught_up() {
+            self.has_all_in_reach = is_expired
+                || tally.answered_at(SAVED_RELAYS).is_some_and(|at| {
+                    storing.iter().all(|relay| tally.answered().contains(relay))
+                        || context.is_due(topic, at + STRAGGLERS_WITHIN)
+                });
+        }
+        match if is_complete { tally.verdict(context.now()) } else { Verdict::Short } {
+            Verdict::Synced { claimant } => {
+                self.succeed(context, feed, &round, &read, claimant);
+                self.heard = tally.answered();
+                return true;
+            }
+            Verdict::DueAt(due) => context.agenda.wake(topic, due),
+            Verdict::Short if !is_expired => {}
+            Verdict::Short if round.may_yet_hear_a_fourth(&tally, context.now()) => {
+                // A new question would void an answer that waits for a slow disk.
+                context.ask(topic, round.question, round.asked, false);
+                context.report(Trouble::Late);
+                round.expiry = (round.began + FOURTH_WITHIN).min(context.now() + DELIVERY_WITHIN);
+                context.agenda.wake(topic, round.expiry);
+                self.failures = self.failures.max(1);
+            }
+            Verdict::Short => {
+                self.fail(context, feed, &round, &tally);
+                return false;
+            }
+        }
+        self.round = Some(round);
+        false
+    }
+
+    fn succeed<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        feed: &mut Feed,
+        round: &Round,
+        read: &[Answer],
+        claimant: Option<RelayId>,
+    ) {
+        let (now, heads) = (context.now(), read.iter().map(|answer| &answer.holds.heads));
+        feed.cursor.confirm(&heads.collect::<Vec<_>>(), MAJORITY);
+        for Answer { relay, holds, .. } in read {
+            self.epochs[relay.index()] = self.epochs[relay.index()].max(holds.epoch);
+        }
+        let stale = context.holdings.relays(feed.topic, round.question, |holds| holds.epoch < round.epoch);
+        let earlier = std::mem::replace(&mut self.unconfirmed, feed.cursor.unconfirmed().collect());
+        let is_suspect = context.relay().is_some_and(|own| stale.contains(own))
+            || earlier.iter().any(|place| self.unconfirmed.contains(place));
+        self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
+        self.wants_everyone &= round.asked.len() < RELAYS;
+        (self.failures, self.claimants, self.put_off) = Default::default();
+        self.is_synced = true;
+        self.press_suspect_relay(context);
+        self.plan(now + jittered(context.config.idle_check_every, &mut context.rng));
+        if let Some(relay) =
+            claimant.filter(|it| feed.topic.group().is_some() && Some(*it) != self.claimant())
+        {
+            self.claim = Some((relay, now));
+        }
+        // Each question makes the own relay fetch what is claimed, or else shows that it will not. The waits double.
+        if let Some((_, since)) = self.claim {
+            self.plan(now + (now - since).max(DELIVERY_WITHIN));
+        }
+    }
+
+    fn fail<S: Store>(&mut self, context: &mut Context<S>, feed: &mut Feed, round: &Round, tally: &Tally) {
+        let is_short = tally.read().len() < MAJORITY || tally.denials().len() < tally.quorum.size();
+        let is_quorum_unproven =
+            round.asked.len() == RELAYS && tally.answered().len() >= MAJORITY && is_short;
+        let own =
+            context.holdings.newest(feed.topic, round.question).find(|it| Some(it.relay) == context.relay());
+        // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
+        if let Some(own) = own.filter(|_| is_quorum_unproven && round.confirmed.is_empty()) {
+            feed.reread_unproven(
+                &own.holds.heads,
+                &heads_since(&context.holdings, feed.topic, round.question),
+            );
+        }
+        let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
+        context.report(match round.asked.len() {
+            _ if tally.unread().len() > 1 || self.failures > borne => Trouble::Stuck,
+            RELAYS => Trouble::Late,
+            _ => Trouble::Slow,
+        });
+        let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
+        self.failures = self.failures.saturating_add(1);
+        self.plan(context.now() + jittered(wait, &mut context.rng));
     }
 
     /// A relay that stays behind in epochs enforces no removal, and never prompts this device to commit.
@@ -237,115 +331,65 @@ impl Witnesses {
             self.plan(context.now() + doubled(context.patience(IN_STEP_WITHIN), self.suspicions - 1));
         }
     }
+}
 
-    fn conclude<S: Store>(
+impl Round {
+    /// Also returns the newest answer of each relay that is read in full.
+    fn tally<S: Store>(
         &mut self,
-        core: &mut Core<S>,
-        epoch: Option<u64>,
+        context: &Context<S>,
         feed: &mut Feed,
-        is_complete: bool,
-    ) -> bool {
-        let Some(round) = &mut self.round else { return false };
-        let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
-        let (context, topic) = (&mut core.context, feed.topic);
-        for &(log, head) in round.answers.iter().flat_map(|witness| &witness.statement.heads) {
+        epoch: Option<u64>,
+        claimants: RelaySet,
+    ) -> (Tally, Vec<Answer>) {
+        let (topic, holdings) = (feed.topic, &context.holdings);
+        let witnessed = &heads_since(holdings, topic, self.question);
+        for &(log, head) in witnessed.iter().copied().flatten() {
             if !feed.cursor.relation(log, head).is_covered() {
                 feed.reread_if_misnamed(head);
             }
         }
-        let witnessed: Vec<_> = round.answers.iter().map(|witness| &witness.statement.heads).collect();
-        let (covered, uncovered) = sort_out(&round.answers, feed, epoch, &witnessed);
-        if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
-            round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
+        let reader = Reader { cursor: &feed.cursor, epoch, is_behind: feed.is_behind(), witnessed };
+        let (mut words, mut read) = ([None::<Word>; RELAYS], Vec::new());
+        for answer in holdings.since(topic, self.question) {
+            let (seat, before) = (answer.relay.index(), words[answer.relay.index()].map(|word| word.reading));
+            if before != Some(Reading::Read) {
+                let reading = reader.reading(&answer.holds).max(before.unwrap_or(Reading::Unread));
+                let came_at = *self.came_at[seat].get_or_insert(answer.came_at);
+                words[seat] = Some(Word { reading, came_at, is_fresh: true });
+                read.extend((reading == Reading::Read).then(|| answer.clone()));
+            }
         }
-        // What the witnesses name may be on its way.
-        let expiry = if uncovered > 0 {
-            context.allowing_for_bulk(round.expiry)
-        } else {
-            context.allowing_for_link(round.expiry)
+        for answer in holdings.newest(topic, Question::EARLIEST).filter(|it| claimants.contains(it.relay)) {
+            let word =
+                || Word { reading: reader.reading(&answer.holds), came_at: answer.came_at, is_fresh: false };
+            words[answer.relay.index()].get_or_insert_with(word);
+        }
+        let quorum = match holdings.were_few(topic, self.question) {
+            _ if !self.is_for_board_sync => Quorum::AnyThree,
+            true => Quorum::ThreeOfFew,
+            false => Quorum::Four,
         };
-        let is_expired = context.is_due(topic, expiry);
-        let reachable = context.link.reachable();
-        let storing = context.link.storing_relays().len();
-        if round.needs_four && storing < round.storing.min(WITH_ONE_SIGNER) {
-            // The board's owner may no longer expect a fourth answer.
-            round.storing = storing;
-            let (nonce, relays) = (round.nonce, round.asked);
-            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
-        }
-        let needed = if round.needs_four { WITH_ONE_SIGNER } else { MAJORITY };
-        if round.answers.len() >= needed {
-            let is_lost = |(log, head)| !witnessed.iter().any(|heads| may_hold(heads, log, head));
-            self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);
-        }
-        let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);
-        if !self.has_all_in_reach && uncovered == 0 && is_complete && !awaits_epoch && feed.is_caught_up() {
-            let storing = context.link.storing_relays();
-            self.has_all_in_reach = is_expired
-                || round.signers_at.is_some_and(|at| {
-                    storing.iter().all(has_answered) || context.is_due(topic, at + STRAGGLERS_WITHIN)
-                });
-        }
-        if covered.len() >= MAJORITY && round.answers.len() - uncovered >= needed && is_complete {
-            let has_all = round.asked.iter().all(|relay| has_answered(relay) || !reachable.contains(relay));
-            let has_waited =
-                has_all || round.majority_at.is_some_and(|at| context.is_due(topic, at + STRAGGLERS_WITHIN));
-            // One relay alone may be lying about what it holds, so it can delay a sync but not prevent it.
-            let may_be_lying = uncovered == 1
-                && !feed.is_behind()
-                && round.majority_at.is_some_and(|at| context.is_due(topic, at + DELIVERY_WITHIN));
-            if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) || may_be_lying {
-                let is_ahead = |witness: &&Witness| uncovered > 0 && !covered.contains(witness);
-                self.ahead = round.answers.iter().find(is_ahead).map(|witness| witness.relay).or(self.ahead);
-                let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
-                feed.cursor.confirm(&heads, MAJORITY);
-                for Witness { relay, statement, .. } in &covered {
-                    self.epochs[relay.index()] = self.epochs[relay.index()].max(statement.epoch);
-                }
-                let is_stale = |witness: &Witness| {
-                    Some(witness.relay) == context.relay() && witness.statement.epoch < round.epoch
-                };
-                let earlier = std::mem::replace(&mut self.unconfirmed, feed.cursor.unconfirmed().collect());
-                let is_suspect = round.answers.iter().any(is_stale)
-                    || earlier.iter().any(|place| self.unconfirmed.contains(place));
-                self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
-                self.heard = round.answers.iter().map(|witness| witness.relay).collect();
-                self.wants_everyone &= round.asked.len() < RELAYS;
-                (self.round, self.failures, self.is_synced) = (None, 0, true);
-                self.press_suspect_relay(context);
-                return true;
-            }
-        }
-        let fourth_due = round.began + FOURTH_WITHIN;
-        let lacks_only_fourth = round.needs_four && covered.len() == MAJORITY && witnessed.len() == MAJORITY;
-        if is_expired && lacks_only_fourth && !context.is_due(topic, fourth_due) {
-            // A new nonce would void an answer that waits for a slow disk.
-            let (nonce, relays) = (round.nonce, round.asked);
-            context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
-            context.report(Trouble::Late);
-            round.expiry = fourth_due.min(context.now() + DELIVERY_WITHIN);
-            context.agenda.wake(topic, round.expiry);
-            self.failures = self.failures.max(1);
-        } else if is_expired {
-            let is_majority_unproven =
-                round.asked.len() == RELAYS && witnessed.len() >= MAJORITY && covered.len() < MAJORITY;
-            let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());
-            // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
-            if let Some(own) = own.filter(|_| is_majority_unproven && round.confirmed.is_empty()) {
-                feed.reread_unproven(&own.statement.heads, &witnessed);
-            }
-            let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
-            context.report(match round.asked.len() {
-                _ if uncovered > 1 || self.failures > borne => Trouble::Stuck,
-                RELAYS => Trouble::Late,
-                _ => Trouble::Slow,
-            });
-            let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
-            (self.round, self.failures) = (None, self.failures.saturating_add(1));
-            self.plan(context.now() + jittered(wait, &mut context.rng));
-        }
-        false
+        let expected = self.asked.iter().filter(|relay| context.link.reachable().contains(*relay)).collect();
+        (Tally { words, quorum, expected, is_behind: reader.is_behind }, read)
     }
+
+    fn may_yet_hear_a_fourth(&self, tally: &Tally, now: Time) -> bool {
+        (tally.quorum, tally.read().len(), tally.answered().len()) == (Quorum::Four, MAJORITY, MAJORITY)
+            && now < self.began + FOURTH_WITHIN
+    }
+}
+
+fn heads_since(holdings: &Holdings, topic: Topic, question: Question) -> Vec<&Heads> {
+    holdings.newest(topic, question).map(|answer| &answer.holds.heads).collect()
+}
+
+fn has_read_newest(holdings: &Holdings, feed: &Feed, epoch: Option<u64>, relay: RelayId) -> bool {
+    let witnessed = &heads_since(holdings, feed.topic, Question::EARLIEST);
+    let reader = Reader { cursor: &feed.cursor, epoch, is_behind: feed.is_behind(), witnessed };
+    holdings
+        .relays(feed.topic, Question::EARLIEST, |it| reader.reading(it) >= Reading::NothingNew)
+        .contains(relay)
 }
 
 /// Once an origin has told two stories, relays may hold one under any of its names.
@@ -354,21 +398,4 @@ fn may_hold(heads: &Heads, log: LogId, head: Head) -> bool {
     heads.iter().any(|(other, held)| {
         (*other == log || has_stories && other.relay == log.relay) && held.position >= head.position
     })
-}
-
-/// The witnesses that hold nothing unread, and how many do. One whose heads can be neither matched nor
-/// refuted is in neither: it does not count, and is not waited for.
-fn sort_out<'a>(
-    answers: &'a [Witness],
-    feed: &Feed,
-    epoch: Option<u64>,
-    witnessed: &[&Heads],
-) -> (Vec<&'a Witness>, usize) {
-    let is_read = |&(log, head): &(LogId, Head)| feed.cursor.covers(log, head, witnessed);
-    let may_be_read =
-        |held: &(LogId, Head)| is_read(held) || (!feed.is_behind() && feed.cursor.may_cover(held.0, held.1));
-    let in_step = answers.iter().filter(|witness| witness.statement.epoch <= epoch);
-    let plausible = in_step.filter(|witness| witness.statement.heads.iter().all(may_be_read));
-    let uncovered = answers.len() - plausible.clone().count();
-    (plausible.filter(|witness| witness.statement.heads.iter().all(is_read)).collect(), uncovered)
 }

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use tessellate_storage::Ticket;
-use tessellate_wire::NodeId;
 use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{NodeId, Time};
 
 use crate::beats::Haste;
+use crate::timers::SLOW_SYNC;
 
 type Held = (NodeId, Lane, PeerMessage, Haste);
 
@@ -17,6 +18,8 @@ pub struct WhenSynced {
     uncommitted: Vec<Held>,
     committed: VecDeque<(Ticket, Held)>,
     synced: Ticket,
+    /// A commit that is not synced yet, and when it was made.
+    timed: Option<(Ticket, Time)>,
 }
 
 impl WhenSynced {
@@ -38,13 +41,19 @@ impl WhenSynced {
         self.haste = self.haste.max(Some(haste));
     }
 
-    pub fn handle_committed(&mut self, ticket: Ticket) {
+    pub fn handle_committed(&mut self, ticket: Ticket, now: Time) {
         self.haste = None;
+        self.timed = self.timed.or((ticket > self.synced).then_some((ticket, now)));
         self.committed.extend(self.uncommitted.drain(..).map(|held| (ticket, held)));
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket) {
         self.synced = self.synced.max(ticket);
+        self.timed.take_if(|(timed, _)| *timed <= ticket);
+    }
+
+    pub fn is_slow(&self, now: Time) -> bool {
+        self.timed.is_some_and(|(_, at)| at + SLOW_SYNC <= now)
     }
 
     pub fn poll(&mut self) -> Option<Held> {

@@ -320,7 +320,7 @@ impl<S: Store> Owner<S> {
             }
             self.pledges.tell_covered(&self.shared.cx, &mut self.shared.when_synced);
             self.feed.write(&mut self.shared.store);
-            self.shared.when_synced.handle_committed(self.shared.store.commit());
+            self.shared.when_synced.handle_committed(self.shared.store.commit(), self.shared.cx.now());
             self.release_synced();
         }
         if beat.links {

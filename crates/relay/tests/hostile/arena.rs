@@ -189,7 +189,15 @@ impl Arena {
     }
 
     pub fn witness(&self, topic: Topic, heads: Heads) -> PeerMessage {
-        let holds = Holds { topic, nonce: 0, epoch: None, heads, snapshots: vec![] };
+        let holds = Holds {
+            topic,
+            nonce: 0,
+            epoch: None,
+            heads,
+            snapshots: vec![],
+            emptied: vec![],
+            is_durable: true,
+        };
         let asker = peer::Asker { session: 0, pace: link::Pace::Now };
         PeerMessage::Witness { asker, witness: Witness::sign(&self.rig.signer(LIAR), holds) }
     }

@@ -151,6 +151,7 @@ impl Synced {
         let Some(text) = core.document(group.first_board()).map(read_text) else { return };
         let Some(sync) = self.syncs.remove(&(device, group)) else { return };
         let witnessed = self.witnessed.get(&(device, group));
+        let claimant = core.board_status(group.first_board()).claimed_by;
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
@@ -169,7 +170,7 @@ impl Synced {
                     && other.id.sequence <= made.id.sequence
                     && other.state == Some(EditState::Saved)
             };
-            let is_excused = !self.is_owed(&sync, made)
+            let is_excused = !self.is_owed(&sync, made, claimant)
                 || self.lacks_chunks(&sync, made)
                 || all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
             assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
@@ -177,16 +178,18 @@ impl Synced {
     }
 
     /// Whether a majority held the edit, or a sound relay that held it has answered, or had to.
-    fn is_owed(&self, sync: &Sync, made: &Made) -> bool {
+    fn is_owed(&self, sync: &Sync, made: &Made, claimant: Option<RelayId>) -> bool {
         let Some(Saved { holders, .. }) = sync.saved.iter().find(|saved| saved.made.id == made.id) else {
             return false;
         };
         let keepers = self.keepers.get(&(made.group, made.id)).copied().unwrap_or_default();
         let sound: RelaySet = holders.iter().filter(|relay| keepers.contains(*relay)).collect();
         let needed = if sync.were_few { MAJORITY } else { WITH_ONE_SIGNER };
-        // One that has passed the edit on to nobody, and that the sync can do without, looks like a liar.
+        // One that has passed the edit on to nobody, and that the sync can do without, looks like a liar. The app must
+        // then be told of its claim.
+        let is_told = keepers.len() <= 1 && claimant.is_some_and(|relay| keepers.contains(relay));
         let has_answered = |relays: &RelaySet| {
-            (relays.len() == needed || relays.len() > needed && keepers.len() > 1)
+            (relays.len() == needed || relays.len() > needed && !is_told)
                 && sound.iter().any(|relay| relays.contains(relay))
         };
         holders.len() >= MAJORITY || sound.len() + needed > RELAYS || sync.answers.values().any(has_answered)

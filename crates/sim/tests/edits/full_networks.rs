@@ -15,8 +15,8 @@ fn type_for(world: &mut World, editors: &[(Dev, GroupId)], seconds: u32) {
 
 /// Forty editors need so many times what the relays' lines carry, for ten seconds. Returns how long it then takes to
 /// save their last edits, and how often they dial in all.
-fn overload(times: u64) -> (Duration, usize) {
-    let mut world = World::new(1);
+fn overload(seed: u64, times: u64) -> (Duration, usize) {
+    let mut world = World::new(seed);
     let devices: [Dev; 40] = world.add_users();
     let mut editors = Vec::new();
     for team in devices.chunks(4) {
@@ -41,7 +41,7 @@ fn overload(times: u64) -> (Duration, usize) {
 #[test]
 fn devices_recover_from_full_networks_when_the_load_ends() {
     for times in [2, 5] {
-        let (took, dials) = overload(times);
+        let (took, dials) = overload(1, times);
         println!("{times} times: {took:?} and {dials} dials");
         let backlog = Duration::from_secs(10 * times);
         assert!(took < 5 * backlog / 2 && dials < 120 * times as usize, "{took:?} and {dials} dials");
@@ -52,6 +52,8 @@ fn devices_recover_from_full_networks_when_the_load_ends() {
 #[test]
 #[should_panic(expected = "the backlog took")]
 fn a_tenfold_overload_clears_as_quickly_for_its_size() {
-    let (took, _) = overload(10);
-    assert!(took < Duration::from_secs(250), "the backlog took {took:?}");
+    for seed in 1..=8 {
+        let (took, _) = overload(seed, 10);
+        assert!(took < Duration::from_secs(250), "the backlog took {took:?}");
+    }
 }

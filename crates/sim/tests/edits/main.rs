@@ -3,6 +3,7 @@
 mod at_scale;
 mod at_the_limits;
 mod blobs;
+mod claims;
 mod connection;
 mod crowds;
 mod evidence;

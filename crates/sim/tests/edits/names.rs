@@ -273,6 +273,7 @@ fn two_witnesses_with_a_head_that_cannot_be_matched_hold_up_no_sync() {
             && let Some(&(log, head)) = witness.statement.heads.first()
         {
             witness.statement.heads.push((log.branch(&head.hash), Head { position: 1, ..head }));
+            witness.statement.emptied.push(log.branch(&head.hash));
             *witness = Witness::sign(signer, witness.statement.clone());
         }
         Fate::Deliver

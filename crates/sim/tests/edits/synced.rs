@@ -15,19 +15,19 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::{add_member, await_key, count_events, meter, move_to, pin, request_from, team};
 
-fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
+pub fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
     world.device(device).board_status(group.first_board()).is_synced
 }
 
 /// Syncs afresh. `None` if that takes longer, and otherwise whether the board then has the key.
-fn has_when_synced(world: &mut World, device: Dev, group: GroupId, within_s: u64) -> Option<bool> {
+pub fn has_when_synced(world: &mut World, device: Dev, group: GroupId, within_s: u64) -> Option<bool> {
     world.act(device, |core| core.sync_board(group.first_board()));
     let is_synced = world.run_within(Duration::from_secs(within_s), |world| is_synced(world, device, group));
     is_synced.then(|| world.board(device, group).contains_key("key"))
 }
 
 /// Relays 0 and 1 sign for Bob's edit and go down. The other three have never seen it.
-fn save_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
+pub fn save_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
     let mut world = World::new(seed);
     let (devices @ [ann, bob, cat], group) = team(&mut world);
     [ann, cat].into_iter().for_each(|device| move_to(&mut world, device, relay(2)));

@@ -62,9 +62,8 @@ fn a_board_is_synced_although_that_relay_is_its_fourth_witness() {
     assert_syncs_take_two_writes(40);
 }
 
-/// A known issue: the test above holds in only about half of all worlds.
+/// In some of these worlds a witness that waits for the disk takes a third write.
 #[test]
-#[should_panic(expected = "the board is not synced")]
 fn every_sync_beside_a_slow_fourth_witness_takes_two_writes() {
     (0..16).for_each(assert_syncs_take_two_writes);
 }

@@ -55,6 +55,7 @@ export type CoreEvent =
 export interface BoardStatus {
   synced: boolean;
   caughtUp: boolean;
+  claimed: boolean;
   unsaved: number;
   refused: number;
   /** The relays have yet to confirm the board itself. */

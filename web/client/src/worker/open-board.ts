@@ -383,12 +383,13 @@ export class OpenBoard {
 
   private stateOf(
     view: View,
-    { synced, caughtUp, standing, creating, unsaved, refused }: BoardStatus,
+    { synced, caughtUp, claimed, standing, creating, unsaved, refused }: BoardStatus,
   ): ViewState {
     const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
       synced: synced || this.isSyncingAgain,
       caughtUp: caughtUp || this.isSyncingAgain,
+      claimed,
       writable: standing === 'writer',
       outsider: standing === 'outsider',
       saveState,

@@ -4,14 +4,11 @@
 //! source may stop it for long: a relay that does not deliver is left, and a rumour is given up. Edits go on
 //! sooner if a majority denies the rumour. A sync does not, since a saved edit may be sealed in that epoch.
 
-use rand::RngExt;
 use tessellate_consensus::Offers;
 use tessellate_wire::codec::size_of;
-use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::MAX_CARRIED_EPOCHS;
-use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
 use super::kept_epochs::{LATEST_EPOCHS, kept_epoch};
@@ -20,6 +17,7 @@ use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
 use crate::membership::timers::GAP_CLOSED_WITHIN;
 use crate::membership::{Host, Status};
+use crate::reading::holdings::Question;
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 /// A relay that names an epoch has no need to fetch it first.
@@ -35,8 +33,8 @@ pub(super) struct CatchUp {
     offer: Option<u64>,
     /// Newer epochs that records, receipts, witnesses or earlier relays have named.
     rumours: Rumours,
-    /// With which relays were last asked about the rumour.
-    nonce: Option<u64>,
+    /// The last one about the rumour.
+    question: Option<Question>,
     denials: RelaySet,
     pub retry: Retry,
     pub fetched_at: Option<Time>,
@@ -91,7 +89,7 @@ impl CatchUp {
         self.checkpoints.forget_through(epoch);
         self.removals.forget_through(epoch);
         self.rumours.handle_entered(epoch);
-        (self.retry, self.nonce, self.denials) = Default::default();
+        (self.retry, self.question, self.denials) = Default::default();
     }
 }
 
@@ -100,22 +98,19 @@ impl Group {
         self.catch_up.rumours.forgive(now);
         if self.if_newer(epoch).is_some_and(|epoch| self.catch_up.rumours.add(source, epoch)) {
             // What relays denied before may have come true since.
-            (self.catch_up.nonce, self.catch_up.denials) = Default::default();
+            (self.catch_up.question, self.catch_up.denials) = Default::default();
         }
     }
 
-    pub fn has_asked_for(&self, witness: &Witness) -> bool {
-        self.catch_up.nonce == Some(witness.statement.nonce)
-            || self.old_epochs.as_ref().is_some_and(|question| question.is_answered_by(witness))
+    pub fn awaits_witnesses(&self) -> bool {
+        self.catch_up.question.is_some() || self.old_epochs.as_ref().is_some_and(|old| old.is_open())
     }
 
-    pub fn handle_witness(&mut self, host: &mut dyn Host, witness: &Witness) {
-        self.drop_old_epochs(host, witness);
-        if self.catch_up.nonce == Some(witness.statement.nonce)
-            && witness.statement.epoch <= Some(self.info().epoch)
-            && witness.is_current(host.federation())
-        {
-            self.catch_up.denials.insert(witness.relay);
+    pub fn count_witnesses(&mut self, host: &mut dyn Host) {
+        self.drop_old_epochs(host);
+        if let Some(question) = self.catch_up.question {
+            let (topic, epoch) = (Topic::of_group(self.id()), Some(self.info().epoch));
+            self.catch_up.denials = host.holdings().relays(topic, question, |holds| holds.epoch <= epoch);
         }
     }
 
@@ -200,10 +195,9 @@ impl Group {
             }
             // By now a real epoch has reached every relay that is in touch with its source.
             if catch_up.offer.is_none() && fruitless >= FETCHES_PER_OFFER && !catch_up.may_seal() {
-                let (nonce, relays) = (context.host.rng().random(), RelayId::ALL.into_iter().collect());
-                (catch_up.nonce, catch_up.denials) = (Some(nonce), RelaySet::default());
-                let topic = Topic::of_group(group);
-                context.host.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
+                let question = context.host.new_question();
+                (catch_up.question, catch_up.denials) = (Some(question), RelaySet::default());
+                context.host.ask(Topic::of_group(group), question, RelayId::ALL.into_iter().collect(), false);
             }
             catch_up.fetched_at = Some(context.host.clock().now);
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });

@@ -4,15 +4,13 @@
 //! Two relays can save edits together, but only devices can bring them the epochs that both have missed. So an epoch
 //! is kept until four relays have signed that they hold it, which leaves no such pair.
 
-use rand::RngExt;
-use tessellate_wire::device::Request;
 use tessellate_wire::epoch::Epoch;
 use tessellate_wire::limits::WITH_ONE_SIGNER;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, RelayId, RelaySet, Topic};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::Group;
 use crate::membership::Host;
+use crate::reading::holdings::Question;
 use crate::rows::Table;
 
 /// These are kept whoever holds them.
@@ -21,22 +19,22 @@ pub(super) const LATEST_EPOCHS: u64 = 16;
 const EPOCHS_PER_QUESTION: u64 = 32;
 
 /// Whether the epochs through `last` may be dropped.
-pub(super) struct Question {
-    nonce: u64,
+pub(super) struct OldEpochs {
     last: u64,
-    holders: RelaySet,
+    /// `None` once they have been.
+    question: Option<Question>,
 }
 
-impl Question {
-    pub fn is_answered_by(&self, witness: &Witness) -> bool {
-        self.nonce == witness.statement.nonce && self.holders.len() < WITH_ONE_SIGNER
+impl OldEpochs {
+    pub fn is_open(&self) -> bool {
+        self.question.is_some()
     }
 }
 
 impl Group {
     pub(super) fn ask_about_old_epochs(&mut self, host: &mut dyn Host) {
         let last = self.info().epoch.saturating_sub(LATEST_EPOCHS);
-        let asked = self.old_epochs.as_ref().map_or(0, |question| question.last);
+        let asked = self.old_epochs.as_ref().map_or(0, |old| old.last);
         if last >= asked + EPOCHS_PER_QUESTION
             && host.relay().is_some()
             && host
@@ -44,23 +42,22 @@ impl Group {
                 .get_bytes(&Table::Epochs.of(&(self.id(), last + 1 - EPOCHS_PER_QUESTION)))
                 .is_some()
         {
-            let (topic, nonce) = (Topic::of_group(self.id()), host.rng().random());
-            let relays = RelayId::ALL.into_iter().collect();
-            host.send(Request::AskWitnesses { topic, nonce, relays, is_routine: true });
-            self.old_epochs = Some(Box::new(Question { nonce, last, holders: RelaySet::default() }));
+            let question = host.new_question();
+            host.ask(Topic::of_group(self.id()), question, RelayId::ALL.into_iter().collect(), true);
+            self.old_epochs = Some(Box::new(OldEpochs { last, question: Some(question) }));
         }
     }
 
-    pub(super) fn drop_old_epochs(&mut self, host: &mut dyn Host, witness: &Witness) {
-        let group = self.id();
-        if let Some(question) = self.old_epochs.as_mut().filter(|question| question.is_answered_by(witness))
-            && witness.statement.epoch >= Some(question.last)
-            && witness.is_current(host.federation())
-        {
-            question.holders.insert(witness.relay);
-            if question.holders.len() == WITH_ONE_SIGNER {
-                forget_epochs_through(host, group, question.last);
-            }
+    pub(super) fn drop_old_epochs(&mut self, host: &mut dyn Host) {
+        let (group, Some(OldEpochs { last, question })) = (self.id(), self.old_epochs.as_deref_mut()) else {
+            return;
+        };
+        let holders = |it| {
+            host.holdings()
+                .relays(Topic::of_group(group), it, |holds| holds.is_durable && holds.epoch >= Some(*last))
+        };
+        if question.take_if(|question| holders(*question).len() >= WITH_ONE_SIGNER).is_some() {
+            forget_epochs_through(host, group, *last);
         }
     }
 }

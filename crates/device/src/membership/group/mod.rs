@@ -63,7 +63,7 @@ pub(super) struct Group {
     replica: Option<Box<Replica>>,
     catch_up: CatchUp,
     lead_in: Option<Box<LeadIn>>,
-    old_epochs: Option<Box<kept_epochs::Question>>,
+    old_epochs: Option<Box<kept_epochs::OldEpochs>>,
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
     guests: Guests,

@@ -38,12 +38,11 @@ impl Unsigned {
             let (askers, statements): (Vec<_>, Vec<_>) =
                 some.map(|(to, asker, holds)| ((to, asker), holds)).unzip();
             for ((to, asker), witness) in askers.into_iter().zip(Witness::sign_together(signer, statements)) {
-                // It is asked for only to hear of the epoch, and an editor may be waiting.
-                let needs_no_disk = matches!(witness.statement.topic, Topic::Intents(_));
+                let is_durable = witness.statement.is_durable;
                 let message = PeerMessage::Witness { asker, witness };
-                match needs_no_disk {
-                    true => when_synced.pass(to, Lane::Live, message, haste),
-                    false => when_synced.push_with(to, Lane::Live, message, haste),
+                match is_durable {
+                    true => when_synced.push_with(to, Lane::Live, message, haste),
+                    false => when_synced.pass(to, Lane::Live, message, haste),
                 }
             }
         }
@@ -104,14 +103,25 @@ impl<S: Store> Owner<S> {
             && !self.shared.is_released(&topic);
         // Devices ask about intents only to hear of the epoch.
         if (is_whole || matches!(topic, Topic::Intents(_))) && self.shared.cx.owns(topic.shard()) {
-            let (epoch, heads) =
-                self.shared.peek(&topic, |state, store| (state.epoch(), tips(state, store, &topic)));
+            let (epoch, heads, emptied) = self.shared.peek(&topic, |state, store| {
+                let emptied = state.logs.iter().filter(|span| span.base == span.head && state.has_branches());
+                (state.epoch(), tips(state, store, &topic), emptied.map(|span| span.log).collect())
+            });
             let snapshots = match topic {
                 Topic::Board(group) if asker.pace != Pace::Lazy => self.shared.confirmed_snapshots(group),
                 _ => Vec::new(),
             };
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
-            self.witnesses.of(haste).push((to, asker, Holds { topic, nonce, epoch, heads, snapshots }));
+            // An editor may be waiting to hear of the epoch.
+            let is_durable = !matches!(topic, Topic::Intents(_));
+            let holds = Holds { topic, nonce, epoch, heads, snapshots, emptied, is_durable };
+            // A sync's fourth witness need only say that it has no more, so a slow disk must not hold that up.
+            if matches!((topic, haste), (Topic::Board(_), Haste::Hurried))
+                && self.shared.when_synced.is_slow(self.shared.cx.now())
+            {
+                self.witnesses.of(haste).push((to, asker, Holds { is_durable: false, ..holds.clone() }));
+            }
+            self.witnesses.of(haste).push((to, asker, holds));
         }
     }
 

@@ -144,6 +144,12 @@ impl Session {
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
         self.confirm_postponed(board.group().id()).await?;
         self.confirm(board.sync()).await?;
+        if let Some(relay) = board.status()?.claimed_by {
+            eprintln!(
+                "note: relay {} alone says that it holds more of this board, and has not supplied it",
+                relay.index()
+            );
+        }
         self.confirm(drain(board.group())).await
     }
 
