@@ -4,7 +4,7 @@ A model tester moved a box as one user, aimed the free tip of its arrow as anoth
 
 [Shapes merged by property](shapes-by-property.md), and we had taken Excalidraw's properties as they came. Its `points` count from `x` and `y`, which are the first point. So moving the bound end of an arrow
 rewrote the origin and every point, and aiming the tip rewrote every point too. Either user's write carried the other's work, and a pair from two writers described a line that nobody had drawn.
-Eleven of the thirteen cases in `web/tests/geometry.test.ts` failed on that model.
+Eleven of the first thirteen cases in `web/tests/geometry.test.ts` failed on that model.
 
 ## Options
 
@@ -30,6 +30,7 @@ A counter would do for that, but a live drag writes 20 times a second, so the lo
 - **A turned line** stores its points as they show, and its angle only says how the selection box stands. Excalidraw turns a line around the middle of its curve, which moves with every point.
 - **An elbow arrow's** corners are one property, since half of one route and half of another are not square. Its first and last segments are stretched to the ends.
 - **A box** is rigid, so a resize writes its position and angle too. A label's growth does not, or typing would cancel a move.
+- **Redo** leaves out a placing whose property someone has written since. The first version did not, and the old rank of a resize beat a move that came after its Undo.
 - **Old lines** are not converted. Their `x`, `y` and `points` give each point that has no entry of its own.
 
 ## What it costs

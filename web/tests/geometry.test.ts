@@ -143,6 +143,19 @@ test('a resized corner stays when the other undoes a move of the box', async () 
   assert.deepEqual(await handlesOf(bo, 'rectangle'), placed);
 });
 
+test('Redo of a resize leaves the box where the other has moved it since', async () => {
+  await draw('rectangle', [400, 200], [500, 300]);
+  await pull(ada, IN_BOX, [506, 306], [606, 406]);
+  await undo();
+  await move(bo, IN_BOX, [650, 450]);
+  await agree(both);
+  await press(ada, 'Control+y');
+  await agree(both);
+  const [corner, opposite] = await handlesOf(bo, 'rectangle');
+  assertAt(corner, [600, 400]);
+  assertAt(opposite, [800, 600], 8);
+});
+
 test('a box that grows with its label still goes where the other moves it', async () => {
   await draw('rectangle', [400, 200], [500, 300]);
   await apart(both, async () => {

@@ -84,7 +84,8 @@ test('a point stays where it was placed, unless someone who has seen it there mo
       if (action === 'hear') {
         prng.oneOf(random, members).hear(prng.oneOf(random, members));
       } else if (action === 'undo' || action === 'redo') {
-        mover.store.history[action]();
+        if (action === 'undo') mover.store.history.undo();
+        else mover.store.redo();
       } else if (action === 'move' || action === 'turn') {
         const [x, y] = anywhere();
         mover.edit((line) => ({ ...line, ...(action === 'move' ? { x, y } : { angle: x / 160 }) }));

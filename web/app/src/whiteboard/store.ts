@@ -6,6 +6,7 @@
 
 import * as Y from 'yjs';
 
+import { type Run, runsIn, setOf, without } from '../letter-runs';
 import { UndoHistory } from '../undo-history';
 import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
@@ -161,6 +162,27 @@ export class ShapeStore {
       this.deleteChanges(([id]) => ids.has(id));
       deleteWhere(this.deletions, this.deletions.toArray().map(isFinal));
     });
+  }
+
+  /** A placing that comes back would outrank the moves that others have made since it was undone, so it stays away. */
+  redo(): void {
+    const step = this.history.redoStack.at(-1);
+    if (!step) return;
+    const undone = new Map<string, Run[]>();
+    let runs = runsIn(step.deletions);
+    for (let item = this.changes._start; item; item = item.right) {
+      for (const [at, change] of (item.content.getContent() as unknown[]).entries()) {
+        if (!isChange(change)) continue;
+        const id = Y.createID(item.id.client, item.id.clock + at);
+        for (const key of Object.keys(change[1]).map((name) => `${change[0]}/${name}`)) {
+          if (!item.deleted) runs = (undone.get(key) ?? []).reduce(without, runs);
+          else if (rankOf(change) && Y.isDeleted(step.deletions, id))
+            undone.set(key, [...(undone.get(key) ?? []), [id.client, id.clock, 1]]);
+        }
+      }
+    }
+    step.deletions = setOf(runs);
+    this.history.redo();
   }
 
   /** A text's words, ready to be typed in. */

@@ -64,7 +64,8 @@ export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: Shape
   const step = (name: 'undo' | 'redo') => {
     if (history[`${name}Stack`].length === 0) return;
     const before = shapes.store.read();
-    history[name]();
+    if (name === 'undo') history.undo();
+    else shapes.store.redo();
     const after = shapes.store.read();
     if (before.size === after.size && [...before].every(([id, shape]) => equalityDeep(shape, after.get(id))))
       api.setToast({ message: `That step has been overridden, so there was nothing to ${name}.` });
