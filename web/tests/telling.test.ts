@@ -6,7 +6,7 @@ import { after, test } from 'node:test';
 import type { Page } from 'playwright-core';
 
 import { arrive, button, confirm, goHome, newBrowser, recordTexts, row, signIn } from './support/screens.js';
-import { World } from './support/world.js';
+import { World, eventually } from './support/world.js';
 
 const world = await World.start();
 after(() => world.stop());
@@ -32,9 +32,12 @@ test('a join goes on waiting when the tab that runs the device closes', async ()
   bo.line.cut();
   await boTab.evaluate((hash) => (location.hash = hash), new URL(link).hash);
   await bo.sees(/^Join a board by its link/);
-  const takesOver = boTab.waitForEvent('worker');
+  const findHost = async () =>
+    (await boTab.evaluate(() => navigator.locks.query())).held?.find(({ name }) => name?.includes('host'))
+      ?.clientId;
+  const first = await findHost();
   await bo.page.close();
-  await takesOver;
+  await eventually(async () => assert.notEqual((await findHost()) ?? first, first));
   bo.line.mend();
   await isSaved(boTab);
   assert.deepEqual(await headings(), ['Your boards', 'Joining the board…']);

@@ -74,6 +74,16 @@ test('the policy stands in the way of nothing that the app does, and sockets go 
   );
 });
 
+test('a worker that is started from memory, and so under the policy, reaches the relays', async () => {
+  const started = page.waitForEvent('worker');
+  await page.evaluate(() => document.dispatchEvent(new Event('freeze')));
+  assert.match((await started).url(), /^blob:/);
+  await ada.type('Still here');
+  await ada.sees('Saving…');
+  await ada.sees('Saved');
+  assert.deepEqual(violations, []);
+});
+
 test('a font that the site does not deliver is asked of nobody else', async () => {
   areFontsLost = true;
   await page.reload();
