@@ -80,7 +80,7 @@ fn play(seed: u64) {
 
 impl Life {
     fn begin(seed: u64) -> Life {
-        let (mut rng, mut setup) = (Rng::seed_from_u64(seed), Setup::new(seed));
+        let (mut rng, mut setup) = (Rng::seed_from_u64(seed), Setup::seeded(seed));
         if rng.random() {
             setup.limits.keep_epochs_s = 0;
         }

@@ -32,7 +32,7 @@ struct Run {
 
 impl Run {
     fn begin(seed: u64) -> Run {
-        let (mut setup, mut rng) = (Setup::new(seed), Rng::seed_from_u64(seed));
+        let (mut setup, mut rng) = (Setup::seeded(seed), Rng::seed_from_u64(seed));
         let limits = &mut setup.limits;
         (limits.group_stored_bytes, limits.trim_grace_s) = (QUOTA as u64, 2);
         limits.snapshot_after_records = SNAPSHOT_AFTER_RECORDS;

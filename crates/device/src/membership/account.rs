@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Directory, Identity, KeyPackage, Keyring, Mail, Revocation};
+use tessellate_group::{Directory, Identity, Keyring, Mail, Revocation};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
@@ -125,13 +125,6 @@ impl Account {
 
     pub fn pardon(&self) -> Option<&Revocation> {
         self.directory.pardon_of(&self.identity().credential)
-    }
-
-    /// Whether the user has other devices, any of which may have revoked another without this one's knowing.
-    /// A link code counts, since it may have been used.
-    pub fn may_have_siblings(&self) -> bool {
-        let is_other = |held: &KeyPackage| held.device() != Some(self.identity().device());
-        self.directory.holders().any(|held| is_other(held) && self.directory.trusts(&held.credential))
     }
 
     /// The link codes that this device made before release 0.4.0.

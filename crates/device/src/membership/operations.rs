@@ -9,16 +9,16 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::{GroupId, UserId};
 
-use super::group::{Goal, Group};
+use super::group::{Founders, Goal, Group};
 use super::{Asked, Change, ChangeId, Error, Host, InviteLink, Lookup, Membership, Role, Status};
 
 const LINK_LIFE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(36_525 * 24);
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
-    /// Its first epoch seats only this device, so that no revocation of another can void the group.
+    /// Only a revocation of this device can void it.
     pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
-        self.found_group(host, title, &[], false)
+        self.found_group(host, title, Founders::Alone)
     }
 
     /// For [`Self::create_group_with`].
@@ -35,18 +35,16 @@ impl Membership {
         title: &str,
         members: &[(Lookup, Role)],
     ) -> Result<(GroupId, ChangeId), Error> {
-        // A device that has not read its directory cannot tell what the recovery key has done meanwhile.
-        let seats_key = self.shared.is_mail_fresh(host) && !self.shared.account.may_have_siblings();
-        self.found_group(host, title, members, seats_key)
+        self.found_group(host, title, Founders::With(members))
     }
 
     fn found_group(
         &mut self,
         host: &mut impl Host,
         title: &str,
-        members: &[(Lookup, Role)],
-        seats_key: bool,
+        founders: Founders,
     ) -> Result<(GroupId, ChangeId), Error> {
+        let members = founders.others();
         check_title(title)?;
         if self.is_revoked() {
             return Err(Error::Invalid(self.standing().to_string()));
@@ -56,19 +54,16 @@ impl Membership {
             return Err(Error::Invalid(format!("name fewer than {MAX_SEATS} other users, each once")));
         }
         let context = &mut self.shared.with(host);
-        let (mut group, unseated) = Group::create(context, title, members, seats_key)?;
+        let (mut group, unseated) = Group::create(context, title, founders)?;
         let id = group.id();
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
         let user = context.account.identity().user();
-        if !seats_key {
-            // The add of the user's other devices invites them.
-            group.wish(context, Goal::Add { user, role: Role::Admin }, Some(change));
-        } else {
-            // The recovery key may have started a device that this one has yet to hear of.
-            group.wish(context, Goal::SeatDevices { user, after: None }, Some(change));
-            context.invite_own_user(id, Some(change));
+        if matches!(founders, Founders::Alone) {
+            group.wish(context, Goal::CheckRecoveryKey, Some(change));
         }
+        group.wish(context, Goal::SeatDevices { user, after: None }, Some(change));
+        context.invite_own_user(id, Some(change));
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
         }

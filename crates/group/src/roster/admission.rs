@@ -7,8 +7,8 @@ use tessellate_wire::{DeviceId, UserId};
 use super::{Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{
-    Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise, Reason, Revocation,
-    Role,
+    Action, Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise, Reason,
+    Revocation, Role,
 };
 
 /// The last seats are for admins to give, so that a link's holder cannot leave them none by making up users.
@@ -19,6 +19,20 @@ impl Draft<'_> {
         self.roster.users.insert(credential.user, Role::Admin);
         self.roster.seats.insert(device, self.new_seat(credential, SeatKind::Device));
         self.assumptions.push((Premise::Holder { credential: credential.clone(), code_expiry: None }, true));
+    }
+
+    /// A lone founder may ask relays not to check its own recovery key. Nobody else can lose by that.
+    pub(super) fn leave_recovery_key_to_founder(&mut self, actions: &[Action]) {
+        if let [.., Action::AddDevice(key)] = actions
+            && key.kind == PackageKind::Recovery
+            && self.roster.users.len() == 1
+            && key
+                .device()
+                .and_then(|key| self.roster.seat(key))
+                .is_some_and(|seat| seat.kind == SeatKind::Recovery)
+        {
+            self.assumptions.retain(|(premise, _)| *premise != Premise::of_package(key));
+        }
     }
 
     pub(super) fn add_user(

@@ -134,6 +134,7 @@ impl<'a> Draft<'a> {
                     // There is no intent to report a refusal for: the founder reads the roster.
                     let _ = draft.apply(committer, 0, action);
                 }
+                draft.leave_recovery_key_to_founder(actions);
             }
             Basis::Reset { packages, .. } => draft.rekey_all(packages)?,
             Basis::Checkpoint { packages } => draft.checkpoint = Some(packages),

@@ -85,7 +85,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
 }
 
 fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
-    let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::new(seed) };
+    let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::seeded(seed) };
     setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
     setup.limits.keep_trimmed_s = plan.keep_trimmed_s;

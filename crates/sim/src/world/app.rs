@@ -17,7 +17,7 @@ const GROUPS_AT_ONCE: usize = 100;
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
     pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
-        let (group, created) = if self.founds_in_two_epochs {
+        let (group, created) = if self.founds_alone {
             self.create_group(admin)
         } else {
             self.found(admin, |core| {

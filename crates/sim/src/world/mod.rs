@@ -45,7 +45,7 @@ use self::sockets::{Direction, Socket};
 use crate::checks::Checks;
 
 pub struct World {
-    founds_in_two_epochs: bool,
+    founds_alone: bool,
     pub(crate) rng: Rng,
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
@@ -80,8 +80,8 @@ pub struct Setup {
     pub gateways: [usize; RELAYS],
     pub limits: Limits,
     pub is_tracing: bool,
-    /// Whether `group_of` calls `create_group`, and not `create_group_with`.
-    pub founds_in_two_epochs: bool,
+    /// Whether `group_of` calls `create_group`, and not `create_group_with`. Scripts are run both ways.
+    pub founds_alone: bool,
 }
 
 /// Something due at a machine. Those with a `life` are void once that process has ended.
@@ -128,6 +128,11 @@ pub fn ms(milliseconds: u64) -> Duration {
 }
 
 impl Setup {
+    /// For a seeded run, whose seed alone says what happens.
+    pub fn seeded(seed: u64) -> Setup {
+        Setup { founds_alone: seed % 4 >= 2, ..Setup::new(seed) }
+    }
+
     pub fn new(seed: u64) -> Setup {
         let is_tracing = std::env::var_os("TESSELLATE_SIM_TRACE").is_some();
         Setup {
@@ -137,7 +142,7 @@ impl Setup {
             // Few scripts last a day.
             limits: Limits { keep_trimmed_s: 0, ..Limits::default() },
             is_tracing,
-            founds_in_two_epochs: false,
+            founds_alone: std::env::var_os("TESSELLATE_SIM_FOUND_ALONE").is_some(),
         }
     }
 }
@@ -197,7 +202,7 @@ impl World {
             network: Network::default(),
             shared_lines: [None; RELAYS],
             is_tracing: setup.is_tracing,
-            founds_in_two_epochs: setup.founds_in_two_epochs,
+            founds_alone: setup.founds_alone,
             history: DefaultHasher::new(),
         };
         world.nodes().into_iter().for_each(|node| world.start_node(node));

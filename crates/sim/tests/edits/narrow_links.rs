@@ -364,10 +364,10 @@ fn an_upload_to_a_group_that_was_founded_in_two_epochs_dials_no_other_relay() {
     assert_steady_typing_keeps_its_allowance(true);
 }
 
-fn assert_steady_typing_keeps_its_allowance(founds_in_two_epochs: bool) {
+fn assert_steady_typing_keeps_its_allowance(founds_alone: bool) {
     for bytes in (100_000..200_000).step_by(8_000) {
         for is_backlog in [false, true] {
-            let mut scene = Scene::with(Setup { founds_in_two_epochs, ..Setup::new(64) }, 64, 0);
+            let mut scene = Scene::with(Setup { founds_alone, ..Setup::new(64) }, 64, 0);
             let Scene { ann, large, .. } = scene;
             (scene.bytes, scene.typing_pause) = (bytes, ms(500));
             if is_backlog {

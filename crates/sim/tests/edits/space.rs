@@ -189,7 +189,7 @@ fn a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment() {
 #[test]
 fn a_full_group_always_saves_the_removal_of_an_attachment() {
     for seed in 1..9 {
-        let mut setup = Setup { founds_in_two_epochs: true, ..Setup::new(seed) };
+        let mut setup = Setup { founds_alone: true, ..Setup::new(seed) };
         (setup.limits.group_stored_bytes, setup.limits.trim_grace_s) = (1 << 20, 2);
         assert_a_removal_makes_room(World::with(setup));
     }

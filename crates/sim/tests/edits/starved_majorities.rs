@@ -44,9 +44,9 @@ fn editors_of_a_group_that_was_founded_in_two_epochs_carry_on_through_such_resta
     assert_editors_carry_on_through_restarts(true);
 }
 
-fn assert_editors_carry_on_through_restarts(founds_in_two_epochs: bool) {
+fn assert_editors_carry_on_through_restarts(founds_alone: bool) {
     let stall = median_of::<3>(|seed| {
-        let office = Office::with(Setup { founds_in_two_epochs, ..Setup::new(seed) });
+        let office = Office::with(Setup { founds_alone, ..Setup::new(seed) });
         let (mut office, seats) = starve_some(office, 3, seed);
         let stalls = seats.map(|seat| {
             office.strike(World::restart, &[seat]);

@@ -27,15 +27,13 @@ fn a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices(
     assert_a_viewer_gets_its_allowance(World::new(1));
 }
 
-/// A known issue.
+/// In the last two seeds a rotation loses a race with a checkpoint, and the next then serves the whole backlog.
 #[test]
-#[should_panic(expected = "it made")]
 fn a_viewer_gets_its_whole_allowance_in_a_group_that_was_founded_in_two_epochs() {
-    for seed in 1..9 {
-        assert_a_viewer_gets_its_allowance(World::with(Setup {
-            founds_in_two_epochs: true,
-            ..Setup::new(seed)
-        }));
+    for seed in (1..9).chain([82_000_023, 82_000_033]) {
+        for founds_alone in [true, false] {
+            assert_a_viewer_gets_its_allowance(World::with(Setup { founds_alone, ..Setup::new(seed) }));
+        }
     }
 }
 
@@ -44,12 +42,19 @@ fn assert_a_viewer_gets_its_allowance(world: World) {
     let phone = world.link_device(eve);
     world.run_until("it is seated", |world| world.is_member(phone, group));
     let first = world.epoch(ann, group);
-    for device in [eve, phone] {
-        (0..150).for_each(|_| _ = world.change(device, group, Change::Rotate));
-    }
-    world.run_for(seconds(100));
+    let run_with_backlogs = |world: &mut World, span_s: u64| {
+        for _ in 0..span_s {
+            for device in [eve, phone] {
+                if world.device(device).membership().changes().all(|change| change.outcome.is_some()) {
+                    (0..150).for_each(|_| _ = world.change(device, group, Change::Rotate));
+                }
+            }
+            world.run_for(seconds(1));
+        }
+    };
+    run_with_backlogs(&mut world, 100);
     let burst = world.epoch(ann, group);
-    world.run_for(seconds(200));
+    run_with_backlogs(&mut world, 200);
     let steady = world.epoch(ann, group) - burst;
     println!("{} epochs in 100 s, and {steady} in the next 200 s", burst - first);
     assert!((30..=70).contains(&(burst - first)) && (10..=21).contains(&steady), "it made {steady}");

@@ -1,8 +1,14 @@
 //! Groups that are made together with their first members.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_device::membership::{ChangeId, Enrolment, Error, Lookup, Role};
-use tessellate_sim::{Dev, World, relay};
-use tessellate_wire::{GroupId, UserId};
+use tessellate_group::Action;
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{GroupId, UserId, decode};
 
 use crate::recovery_keys::replaced;
 use crate::support::{Membership, seconds};
@@ -109,4 +115,40 @@ fn a_new_group_is_not_refused_for_a_recovery_key_that_is_replaced_before_the_vot
     world.await_outcome(ann, change).unwrap();
     world.run_until("the edit is saved", |world| world.is_saved(edit));
     world.assert_members(group, &[ann, found]);
+}
+
+#[test]
+fn a_recovery_key_that_was_replaced_before_the_vote_opens_nothing_and_the_new_one_does() {
+    let mut world = World::new(1);
+    let (ann, key) = world.add_user();
+    world.await_accounts(&[ann]);
+    world.isolate(ann);
+    let (group, change) = world.create_group(ann);
+    let edit = world.set(ann, group, "plan", "yes");
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_accounts(&[found]);
+    let new_key = replaced(&mut world, found, &key);
+    world.destroy(found);
+    let first_sealed = Rc::new(Cell::new(u64::MAX));
+    let seen = first_sealed.clone();
+    world.tamper(move |packet| {
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message {
+            for record in records.iter() {
+                let Ok(Record::Authored(record)) = Record::parse(record) else { continue };
+                if record.header.kind == Kind::Edit
+                    || matches!(decode(record.body), Ok(Action::SetTitle { .. }))
+                {
+                    seen.set(seen.get().min(record.header.epoch));
+                }
+            }
+        }
+        Fate::Deliver
+    });
+    world.heal();
+    world.await_outcome(ann, change).unwrap();
+    world.run_until("the edit is saved", |world| world.is_saved(edit));
+    assert!((1..u64::MAX).contains(&first_sealed.get()), "something was sealed in epoch 0");
+    world.destroy(ann);
+    let again = world.add_device(Enrolment::Recover(new_key));
+    world.await_key(again, group, "plan");
 }

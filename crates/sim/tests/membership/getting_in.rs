@@ -73,23 +73,26 @@ fn create_unawares(is_by_code: bool, meanwhile: fn(&mut World, Dev, &RecoveryKey
 }
 
 #[test]
-fn no_edit_is_saved_in_a_new_group_before_the_recovery_key_has_its_seat() {
-    let mut world = World::new(1);
-    let (laptop, key) = world.add_user();
-    world.await_accounts(&[laptop]);
-    world.restart(laptop);
-    let (group, _) = world.create_group(laptop);
-    world.run_until("it has its first epoch", |world| world.is_member(laptop, group));
-    (2..5).for_each(|seat| world.kill(relay(seat)));
-    let edit = world.set(laptop, group, "plan", "1");
-    world.run_for(seconds(20));
-    assert!(!world.is_saved(edit), "only the founder could read it");
-    (2..5).for_each(|seat| world.start(relay(seat)));
-    world.run_until("it is saved", |world| world.is_saved(edit));
-    world.run_for(seconds(5));
-    world.destroy(laptop);
-    let found = world.add_device(Enrolment::Recover(key));
-    world.await_key(found, group, "plan");
+fn a_new_groups_edits_are_saved_without_a_majority_and_the_recovery_key_opens_them() {
+    for has_sibling in [false, true] {
+        let mut world = World::new(1);
+        let (laptop, key) = world.add_user();
+        world.await_accounts(&[laptop]);
+        if has_sibling {
+            let phone = crate::revoking::linked(&mut world, laptop);
+            world.destroy(phone);
+        }
+        world.restart(laptop);
+        let (group, _) = world.create_group(laptop);
+        world.run_until("it has its first epoch", |world| world.is_member(laptop, group));
+        (2..5).for_each(|seat| world.kill(relay(seat)));
+        world.save(laptop, group, "plan");
+        assert_eq!(world.epoch(laptop, group), 0);
+        world.destroy(laptop);
+        (2..5).for_each(|seat| world.start(relay(seat)));
+        let found = world.add_device(Enrolment::Recover(key));
+        world.await_key(found, group, "plan");
+    }
 }
 
 #[test]

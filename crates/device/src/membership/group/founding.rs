@@ -1,7 +1,9 @@
 //! Making a group's first epoch, and having it certified.
 
 use tessellate_consensus::is_certified;
-use tessellate_group::{Action, Directory, MAX_INTENT_BYTES_PER_EPOCH, Member, Revocation, Role, Roster};
+use tessellate_group::{
+    Action, Directory, MAX_INTENT_BYTES_PER_EPOCH, Member, PackageKind, Revocation, Role, Roster,
+};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
 use tessellate_wire::{Map, Time, UserId, encode};
@@ -10,28 +12,45 @@ use super::kept_epochs::keep_epoch;
 use super::replica::Replica;
 use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
+use crate::membership::timers::FRESH_FOR;
 use crate::membership::{ChangeId, Error, Lookup, Refused, Status};
 use crate::rows::Table;
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 const ATTEMPTS_PER_RELAY: u32 = 4;
 
+/// Whom epoch 0 seats besides the founder and its recovery key. The user's other devices follow in the next.
+#[derive(Clone, Copy)]
+pub(in crate::membership) enum Founders<'a> {
+    /// Relays do not check the key, so that its replacement cannot void a board that the app already has.
+    Alone,
+    With(&'a [(Lookup, Role)]),
+}
+
+impl<'a> Founders<'a> {
+    pub fn others(self) -> &'a [(Lookup, Role)] {
+        match self {
+            Founders::Alone => &[],
+            Founders::With(members) => members,
+        }
+    }
+}
+
 impl Group {
-    /// Seats those of `members` that can be seated now, and returns an add for each of the rest. Unless it `seats_key`,
-    /// the user's recovery key and other devices are left to an add too, which asks a majority what is revoked.
+    /// Seats those of the first members that can be seated now, and returns an add for each of the rest.
     pub fn create(
         context: &mut Context,
         title: &str,
-        members: &[(Lookup, Role)],
-        seats_key: bool,
+        founders: Founders,
     ) -> Result<(Group, Vec<Goal>), Error> {
         let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
+        let (members, mut unchecked) = (founders.others(), None);
         let mut actions = vec![context.account.directory.add(Role::Admin, unix_s, context.host.rng())];
-        if let [Action::Add { packages, .. }] = &mut actions[..]
-            && !seats_key
-        {
-            packages.clear();
+        if let [Action::Add { packages, .. }] = &mut actions[..] {
+            packages.retain(|package| package.kind == PackageKind::Recovery);
+            unchecked = packages.pop_if(|_| matches!(founders, Founders::Alone));
         }
+        actions.extend(unchecked.map(Action::AddDevice));
         let (mut offered, mut bytes) = (Map::default(), 0);
         for (lookup, role) in members {
             if let Some(directory) = lookup.directory.get().filter(|found| !found.devices().is_empty())
@@ -58,7 +77,13 @@ impl Group {
     }
 
     pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
-        let group = self.id();
+        let (group, user) = (self.id(), context.account.identity().user());
+        let now = context.host.clock().now;
+        let is_answered = self.directories.get(&user).is_some_and(|(_, at)| now - *at < FRESH_FOR);
+        if self.is_checking_recovery_key() && !is_answered {
+            context.lookups.want(user, group);
+            return None;
+        }
         if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
             if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 context.host.report_stuck();
@@ -79,6 +104,23 @@ impl Group {
         }
     }
 
+    pub(super) fn is_checking_recovery_key(&self) -> bool {
+        self.wishes.values().any(|wish| matches!(wish.goal, Goal::CheckRecoveryKey))
+    }
+
+    /// A key that was replaced before the group began may be a thief's, and must open nothing in it. Upkeep takes its
+    /// seat away.
+    pub(super) fn check_recovery_key(&mut self, context: &mut Context) {
+        for id in self.wish_ids(|wish| matches!(wish.goal, Goal::CheckRecoveryKey)) {
+            let Some(roster) = self.member(context.host, context.account).map(Member::roster) else { return };
+            let is_barred =
+                |known: &Revocation| known.replaces_recovery_key() && roster.seats_any_disowned_by(known);
+            if !context.account.directory.revocations().iter().any(is_barred) {
+                self.end_wish(context, id, Part::Done);
+            }
+        }
+    }
+
     /// Relays doubt that all who are seated in epoch 0 are still their users' devices.
     pub(super) fn vet_founders(&mut self, context: &mut Context) {
         let group = self.id();
@@ -87,10 +129,16 @@ impl Group {
     }
 
     /// Gives up a group whose epoch 0 seats a revoked device. Its id is that epoch's hash, so there can be no other.
-    pub(super) fn review_creation(&mut self, context: &mut Context, user: UserId, directory: &Directory) {
+    pub(super) fn review_creation(&mut self, context: &mut Context, user: UserId, directory: Directory) {
+        let is_alone = self.is_checking_recovery_key();
         let Some(member) = self.member(context.host, context.account) else { return };
-        let is_barred = |revocation: &Revocation| member.roster().seats_any_disowned_by(revocation);
-        if directory.revocations().iter().any(is_barred) {
+        let is_barred = |revocation: &Revocation| match is_alone {
+            true => revocation.disowns(&member.identity().credential),
+            false => member.roster().seats_any_disowned_by(revocation),
+        };
+        if !directory.revocations().iter().any(is_barred) {
+            self.directories.extend(is_alone.then_some((user, (directory, context.host.clock().now))));
+        } else {
             let why = Refused(format!("a device of {user} has been revoked since the group was made"));
             for id in self.wish_ids(|_| true) {
                 self.end_wish(context, id, Part::Refused(why.clone()));

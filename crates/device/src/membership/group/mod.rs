@@ -32,6 +32,7 @@ use std::collections::{BTreeMap, VecDeque};
 use catch_up::CatchUp;
 use chapters::Gathering;
 use checkpoint::Checkpoint;
+pub(super) use founding::Founders;
 use guests::Guests;
 use joining::Seeking;
 use key_search::KeySearch;
@@ -193,7 +194,7 @@ impl Group {
     }
 
     pub fn may_seal(&self) -> bool {
-        self.summary.key.is_some() && self.catch_up.may_seal()
+        self.summary.key.is_some() && self.catch_up.may_seal() && !self.is_checking_recovery_key()
     }
 
     /// Whether it is current, and the relay has answered the last sync.
@@ -346,7 +347,7 @@ impl Group {
 
     pub fn handle_directory(&mut self, context: &mut Context, user: UserId, directory: Directory) {
         if self.info().status == Status::Creating {
-            return self.review_creation(context, user, &directory);
+            return self.review_creation(context, user, directory);
         }
         self.vet(context, user, &directory);
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.handle_directory(user, &directory));

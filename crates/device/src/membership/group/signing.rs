@@ -93,7 +93,7 @@ impl Group {
     fn action_for(&mut self, context: &mut Context, id: u64) -> Result<Option<Action>, Refused> {
         let group = self.id();
         let title = match &self.wishes[&id] {
-            Wish { goal: Goal::Create | Goal::Join(_), .. } => return Ok(None),
+            Wish { goal: Goal::Create | Goal::Join(_) | Goal::CheckRecoveryKey, .. } => return Ok(None),
             // The directory decides first, so that no group takes a revocation that relays refuse.
             Wish { goal: Goal::Act(Action::Revoke(_)), .. }
                 if context.changes.is_posting_to(context.account.keys_topic()) =>
@@ -236,7 +236,7 @@ impl Goal {
                 }
             }
             Goal::SeatDevices { user, .. } | Goal::SeatRecoveryKey(user) => Lane::User(*user),
-            Goal::Act(Action::Leave | Action::Delete) => Lane::Everything,
+            Goal::Act(Action::Leave | Action::Delete) | Goal::CheckRecoveryKey => Lane::Everything,
             Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
                 Lane::Invites
             }

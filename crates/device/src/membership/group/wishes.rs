@@ -49,6 +49,8 @@ pub(in crate::membership) enum Goal {
     },
     /// If the user is an admin by then.
     SeatRecoveryKey(UserId),
+    /// Met when a majority's word shows that the recovery key in epoch 0 is the current one, or its seat has gone.
+    CheckRecoveryKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +132,7 @@ impl Group {
 
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
         self.confirm_seat(context);
+        self.check_recovery_key(context);
         self.sign_wishes(context);
         if self.lockout.is_none() && self.wishes.values().all(|wish| wish.intent.is_some()) {
             self.directories.clear();
@@ -179,15 +182,6 @@ impl Group {
         secrets
             .into_iter()
             .for_each(|secret| self.wish(context, Goal::Act(Action::AddDevice(secret)), change));
-    }
-
-    /// The changes that still have to add this user.
-    pub fn changes_adding(&self, added: UserId) -> impl Iterator<Item = ChangeId> {
-        let adds = self
-            .wishes
-            .values()
-            .filter(move |wish| matches!(wish.goal, Goal::Add { user, .. } if user == added));
-        adds.filter_map(|wish| wish.change)
     }
 
     pub(super) fn is_adding(&self, added: UserId) -> bool {
