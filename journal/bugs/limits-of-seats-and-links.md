@@ -40,6 +40,6 @@ We had rejected such a tie-break, since a thief who has the code can grind a key
 ## A member that leaves ends every link
 
 It may have seen a link, whose secret would open later epochs to it. We listed this as impossible to mend, and a model reviewer pointed out that an admin's removal may already keep the links, so it is a choice.
-Letting an admin decide the same for those who leave would be a new feature.
+A link can now [outlast leavers](../rules-version-4.md#terms-for-links), if its maker says so.
 
 `a_viewer_that_leaves_ends_no_link`

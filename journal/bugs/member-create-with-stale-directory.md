@@ -45,3 +45,15 @@ so those scripts run exactly as before, and `create_group` has the scripts and s
 | `editors_carry_on_while_relays_restart_in_turn_beside_three_starved_ones_and_one_loses_its_disk` | An editor waited 3.2 s, against 3. |
 | `a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices` | It made 9 epochs in 200 s, against at least 10. |
 | `a_group_whose_edits_are_refused_makes_room_by_removing_an_attachment` | The removal was never saved, which was [a bug of its own](data-quota-lockout.md#a-remover-whose-own-snapshot-awaited-confirmation). |
+
+**The wait for the second epoch is gone.** It broke the promise that edits go on without a majority. Epoch 0 now always seats the recovery key, and for a lone founder relays do not check it, so a replacement voids nothing.
+The founder checks instead: it sends epoch 0 only within 10 s of a majority's answer about its own directory. If the key was replaced, it encrypts nothing until that seat has gone, since the only key that it has is known to the old key's holder.
+A lone user's group takes one epoch less. `a_new_groups_edits_are_saved_without_a_majority_and_the_recovery_key_opens_them` replaces the test of the wait.
+
+| Other option | Why not |
+|---|---|
+| Only drop the wait | A saved edit could again be lost with its founder. |
+| Call the group "creating" until its second epoch | The same wait under another name. |
+| Seat a throwaway secret in epoch 0, and mail it to the current key | It never waits, even for a replaced key. But it takes new mail, a new way in, and a removal in every new group. |
+
+A device that founds a group before it has ever read its directory has no package of the key. That seat follows in the next epoch, and edits do not wait for it.

@@ -38,3 +38,5 @@ The forger first sent through the device's own queue. Seed 32 then blamed the de
 
 **Cost.** A chunk grows by 17 bytes and 32 for each level of the tree: 145 for a blob of 16 chunks, which is at most 1.8%, and 497 of 49,152 at 1 GiB. Author and reader hash the content once more.
 Release 0.4 cannot read the new blobs. The id stays at 128 bits, so an author who spends 2^64 hashes can still prepare two contents for one id.
+
+**Since then,** [ids have 256 bits](../rules-version-4.md#blob-ids-of-256-bits), and new groups take no others. The old kinds stay open in old groups.

@@ -1,6 +1,6 @@
 # A device that was away for long may never learn whether its change happened
 
-This was a stated limit of 0.4.0. It is fixed for changes to a user's devices, and for a title, name or link that still stands.
+This was a stated limit of 0.4.0. [Rules version 4](../rules-version-4.md#outcomes-after-a-long-absence) has fixed it. What follows is how it stood in 0.5.0.
 
 **How it shows.** A device sends a change and goes away before the answer. The group goes on for 256 epochs, and relays drop the one that decided it. The change then ends with an error which says that its outcome is unknown.
 

@@ -1,14 +1,18 @@
-# Four scripts fail in a group that is founded in two epochs
+# Four scripts failed in a group that was founded in two epochs
 
-**Open. Found by** a model reviewer, in the notes of [another fix](member-create-with-stale-directory.md). That made `create_group` take a second epoch, and four scripts then failed.
-The simulator's `group_of` was switched to `create_group_with`, which kept their old timing and left the failures out of the known issues.
+**Found by** a model reviewer, in the notes of [another fix](member-create-with-stale-directory.md). That made `create_group` take a second epoch, and four scripts then failed.
+The simulator's `group_of` was switched to `create_group_with`, which kept their old timing and hid the failures. Now half of the seeds found their group each way, and CI runs the scripts both ways.
 
-`Setup::founds_in_two_epochs` switches it back. Each script now has a twin with that setting and the same limits. One was [a full group's refusal of a removal](data-quota-lockout.md#a-remover-whose-own-snapshot-awaited-confirmation), which is fixed. The other three have been seen only in the simulator. No cause is known, and no fix was tried.
+We had guessed that the second epoch was the cause. It was not, in any case that we traced. The scripts passed by the luck of their seeds, and any change of timing draws again.
 
-| Test | How it fails |
+| Script | What we found |
 |---|---|
-| `a_viewer_gets_its_whole_allowance_in_a_group_that_was_founded_in_two_epochs` | It makes 5 epochs in 200 s, against at least 10. |
-| `editors_of_a_group_that_was_founded_in_two_epochs_carry_on_through_such_restarts` | An editor waits 3.4 s, against 3. |
-| `an_upload_to_a_group_that_was_founded_in_two_epochs_dials_no_other_relay` | The device dials once during an upload at 64 kbit/s. |
+| A full group's refusal of a removal | [A bug](data-quota-lockout.md#a-remover-whose-own-snapshot-awaited-confirmation), which is fixed. |
+| A viewer made 5 epochs in 200 s, and may make 20. | The test was wrong. It made 2 in 8 of 90 runs, founded either way, and in each the viewer had no change left to make: a rotation had lost a race with a checkpoint, and the next had served the whole backlog. The test now keeps the backlog full, with the same bounds and two of those seeds. |
+| An editor waited 3.4 s beside three starved relays. | Open. 5 of 24 runs wait 3 to 4.6 s, founded either way. |
+| A device dialled once during an upload at 64 kbit/s. | It passes both ways, and we did not trace it. |
 
-The first is expected to fail. The last two missed narrowly, and have passed since [later fixes](edits-unseen-through-a-cut.md) changed the timing. We do not know of anything in those that cures them, so they may return.
+**The open one.** In the trace, one of the two healthy relays restarts, and both then put off their devices' requests for about a second. The devices try the starved relays and come back, and each return sends up to 65 saved edits again for their third receipts.
+We let those edits wait behind the unsaved ones ([the patch](scripts-that-fail-in-two-epochs.patch)). 5 of 24 runs still waited over 3 s, and the worst 4 s in place of 4.6, so it was dropped. The moves themselves are the cost.
+
+`editors_carry_on_through_such_restarts_in_every_run` is expected to fail.

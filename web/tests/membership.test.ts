@@ -44,6 +44,7 @@ test('senseless arguments are rejected, and start no change', async () => {
     const calls = [
       ...[0, -1, 0.5, NaN, Infinity, 1e18, null, 'soon'].map((seconds) => board.createInvite('editor', seconds)),
       ...[[], [client.user], ['nobody'], client.user].map((users) => board.add(users, 'editor')),
+      ...[0, -1, 1.5, 'two'].map((maxUses) => board.createInvite('editor', 60, { maxUses })),
       board.createInvite('owner'),
       board.setRole(client.user, 'owner'),
       board.rename(undefined),
@@ -54,4 +55,16 @@ test('senseless arguments are rejected, and start no change', async () => {
     console.log(ends.filter(({ status }) => status !== 'rejected').length, client.changes.length);
     await client.close();`;
   assert.deepEqual(await output(script), ['0 1']);
+});
+
+test('a link admits as many users as its maker has said', async () => {
+  const script = `
+    const [host, first, second] = await Promise.all(['host', 'first', 'second'].map((name) => open(name)));
+    const board = host.board(await host.createBoard());
+    const link = await board.createInvite('viewer', 60, { maxUses: 1, outlastsLeavers: true });
+    const [{ usesLeft, outlastsLeavers }] = await board.invites();
+    await first.join(link);
+    console.log(usesLeft, outlastsLeavers, await second.join(link).catch((error) => error.code));
+    await Promise.all([host, first, second].map((client) => client.close()));`;
+  assert.deepEqual(await output(script), ['1 true refused']);
 });

@@ -31,6 +31,19 @@ impl<T> Offers<T> {
         self.0.values().map(|(first, _)| *first).max()
     }
 
+    pub fn relays(&self) -> usize {
+        self.0.len()
+    }
+
+    /// An offer that two relays have made alike.
+    pub fn agreed(&self) -> Option<&T>
+    where
+        T: PartialEq,
+    {
+        let offers = || self.0.values().map(|(_, offer)| offer);
+        offers().find(|offer| offers().filter(|other| other == offer).count() >= 2)
+    }
+
     pub fn forget_through(&mut self, epoch: u64) {
         self.0.retain(|_, (first, _)| *first > epoch);
     }

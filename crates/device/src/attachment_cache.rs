@@ -120,8 +120,11 @@ impl<S: Store> Core<S> {
     }
 
     fn listed_of(&self, board: BoardId) -> Vec<(Topic, Listing)> {
-        let any = Table::Cached.of_topic(Topic::Blob(board, BlobId([0; 16])));
-        self.listed(&any[..any.len() - size_of::<BlobId>()])
+        let of_kind = |[blob, _]: [BlobId; 2]| {
+            let any = Table::Cached.of_topic(Topic::Blob(board, blob));
+            self.listed(&any[..any.len() - blob.bytes().len()])
+        };
+        BlobId::SPANS.into_iter().flat_map(of_kind).collect()
     }
 
     fn listed(&self, prefix: &[u8]) -> Vec<(Topic, Listing)> {

@@ -34,12 +34,11 @@ impl Name {
         let path = |index| encode(&Path { salt: self.salt, siblings: tree.prove(&[index]).siblings });
         let prefixes =
             (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
-        (self.id(tree.root()), prefixes.collect())
+        (BlobId::Long(self.hash(tree.root()).0), prefixes.collect())
     }
 
-    fn id(&self, root: Hash) -> BlobId {
-        let hash = Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root));
-        BlobId(*hash.0.first_chunk().expect("32 bytes"))
+    fn hash(&self, root: Hash) -> Hash {
+        Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root))
     }
 }
 
@@ -55,7 +54,7 @@ pub(crate) fn proved_data<'a>(
         let leaves = vec![(header.sequence.try_into().ok()?, leaf(data))];
         let root = Proof { leaf_count: count.try_into().ok()?, leaves, siblings }.root()?;
         let name = Name { author, stream: header.stream, salt };
-        (name.id(root) == blob).then_some((name, data))
+        blob.stands_for(name.hash(root)).then_some((name, data))
     };
     prove((header.author, plaintext)).or_else(|| prove(decode_first(plaintext).ok()?))
 }

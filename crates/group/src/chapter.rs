@@ -94,7 +94,7 @@ impl Bookmark {
     fn next_past(&self, roster: &Roster) -> (u64, Vec<u8>) {
         let mut epochs = roster.next_epoch() - self.filed_epochs;
         loop {
-            let past = encode(&roster.past(self.filed_epochs..self.filed_epochs + epochs));
+            let past = roster.past(self.filed_epochs..self.filed_epochs + epochs).to_bytes();
             if past.len() <= MAX_PAST_BYTES {
                 return (self.filed_epochs + epochs, past);
             }
@@ -135,9 +135,9 @@ impl Chapters {
     pub(crate) fn whole(&self, bookmark: Bookmark, rest: History) -> Result<(History, Past), Error> {
         let (mut whole, mut filed) = (History::default(), Past::default());
         for chapter in self.back_from(bookmark.chapter).map_err(Error::ChapterMissing)?.into_iter().rev() {
-            let (Contents { history, .. }, past) = decode(&chapter.0)?;
+            let (Contents { history, .. }, past) = decode_first(&chapter.0)?;
             whole.append(history);
-            filed.append(past);
+            filed.append(Past::from_bytes(past)?);
         }
         whole.append(rest);
         let is_as_marked =

@@ -10,7 +10,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byt
 
 use crate::error::require;
 use crate::mls::{Handover, InitKey};
-use crate::{Error, Identity, KeyLink, KeyPackage, Revocation, Roster, Standby};
+use crate::{Error, Identity, KeyLink, KeyPackage, LinkTerms, Revocation, Roster, Standby};
 
 const CARRIERS_REQUEST: StreamId = StreamId([0; 8]);
 
@@ -76,6 +76,12 @@ pub enum Action {
     Readmit { package: KeyPackage, pardon: Box<Revocation> },
     /// `Join` with such a pardon. Made by [`crate::Directory::request_join`].
     JoinPardoned { pass: LeafProof, package: KeyPackage, pardon: Box<Revocation> },
+    /// `CreateInvite` with terms.
+    CreateInviteOnTerms { package: KeyPackage, role: Role, expires_unix_s: Option<u64>, terms: LinkTerms },
+    /// Any member. Says that the author can follow this version of the rules.
+    FollowRules(u16),
+    /// Admins. Lets the group take up this version, whichever devices that leaves behind.
+    AcceptRules(u16),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.
@@ -160,6 +166,8 @@ pub enum Reason {
     TooLarge,
     #[error("the group has been deleted")]
     Deleted,
+    #[error("the invite link has been used as often as it may")]
+    UsedUpInvite,
 }
 
 impl Intent {

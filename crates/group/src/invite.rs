@@ -19,6 +19,28 @@ pub struct InviteLink {
     secret: SecretKey,
 }
 
+/// What an admin can lay down for a link, besides its role and its expiry.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkTerms {
+    /// How many users may join by it. `None` sets no limit.
+    pub uses: Option<u32>,
+    /// It stays open when a viewer or an editor leaves or revokes a device. If that one has seen the link, it can
+    /// derive the group's keys for as long as the link is open.
+    pub outlasts_leavers: bool,
+}
+
+impl LinkTerms {
+    /// Puts them on the action that [`InviteLink::create`] has made.
+    pub fn apply_to(self, action: Action) -> Action {
+        match action {
+            Action::CreateInvite { package, role, expires_unix_s } if self != LinkTerms::default() => {
+                Action::CreateInviteOnTerms { package, role, expires_unix_s, terms: self }
+            }
+            action => action,
+        }
+    }
+}
+
 impl InviteLink {
     /// The link works once the action is committed.
     pub fn create(

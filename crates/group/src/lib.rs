@@ -40,7 +40,7 @@ pub use handover::HandoverStep;
 pub use history::MAX_SHARED_LINKS;
 pub use identity::Identity;
 pub use intent::{Action, FreshRejoin, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
-pub use invite::InviteLink;
+pub use invite::{InviteLink, LinkTerms};
 pub use mailbox::{Directory, InboxAccess, Mail};
 pub use member::{Member, Roots, Status};
 pub use mls::Standby;
@@ -51,12 +51,14 @@ pub use premise::{Assumption, Premise};
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
-    WriteRight,
+    Unseen, WriteRight,
 };
 pub use value::{EpochHeader, EpochValue};
 
-/// The version of the rules. Every epoch names the one that it was made under.
-pub const RULES_VERSION: u16 = 3;
+/// The newest version of the rules. Every epoch names the one that it was made under.
+pub const RULES_VERSION: u16 = 4;
+/// Every device that can reach the relays follows this version, so no new epoch is made under an older one.
+pub const BASE_RULES: u16 = 4;
 /// An intent can be decided until the group is this many epochs past the one that it names.
 pub const INTENT_WINDOW_EPOCHS: u64 = 256;
 pub const MAX_INTENTS_PER_EPOCH: usize = 4096;

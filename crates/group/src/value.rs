@@ -137,7 +137,8 @@ impl EpochValue {
 
     pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
         let header = &self.header;
-        if !(1..=RULES_VERSION).contains(&header.rules) {
+        // Tests play a later release, whose rules differ only in their number.
+        if !(1..=RULES_VERSION + u16::from(cfg!(feature = "faults"))).contains(&header.rules) {
             return Err(Error::Version { found: header.rules, supported: RULES_VERSION });
         }
         require(header.committer.key().verifies(header, &self.signature), "the epoch's signature is wrong")?;
@@ -178,6 +179,11 @@ impl EpochValue {
     pub fn seated_in(&self, device: DeviceId) -> Option<u64> {
         let welcome: Welcome = decode(self.welcome.as_ref()?).ok()?;
         Some(decode::<Roster>(&welcome.roster).ok()?.seat(device)?.joined)
+    }
+
+    /// What the roster in the Welcome keeps for a device. It needs the chapters.
+    pub fn unseen_by(&self, device: DeviceId) -> Option<crate::Unseen> {
+        self.open_welcome().ok()?.1.unseen_by(device)
     }
 
     /// The Welcome and the roster in it, both checked against the header. Both are made whole from the chapters.

@@ -46,6 +46,9 @@ impl Boot {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
+    /// Of the group rules. Only tests change it, to play a later release.
+    #[serde(skip)]
+    pub newest_rules: u16,
     pub sessions: usize,
     pub sessions_per_device: usize,
     pub subscriptions_per_session: usize,
@@ -106,6 +109,7 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
+            newest_rules: tessellate_group::RULES_VERSION,
             sessions: 60_000,
             sessions_per_device: 16,
             subscriptions_per_session: 20_000,

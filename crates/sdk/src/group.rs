@@ -201,6 +201,17 @@ impl Group {
         self.client.request(|membership, host| membership.create_invite(host, self.id, role, valid_for))
     }
 
+    /// The same with a limit on its uses, or for a link that stays open when a member leaves.
+    pub fn create_invite_with(
+        &self,
+        role: Role,
+        valid_for: Duration,
+        terms: membership::LinkTerms,
+    ) -> Result<(InviteLink, Pending)> {
+        self.client
+            .request(|membership, host| membership.create_invite_with(host, self.id, role, valid_for, terms))
+    }
+
     pub fn invites(&self) -> Result<Vec<InviteInfo>> {
         self.client.with_membership(|membership, host| Ok(membership.invites(host, self.id)))
     }
@@ -231,6 +242,7 @@ impl Group {
         let info = device.membership().group(self.id);
         match info.map(|info| info.status) {
             Some(Status::Forked) => Err(membership::Error::Forked.into()),
+            _ if info.is_some_and(|info| info.needs_upgrade) => Err(membership::Error::NeedsUpgrade.into()),
             // Its search for a way in would never end.
             Some(Status::Creating | Status::Joining | Status::Removed)
                 if !device.membership().is_in_step(self.id)

@@ -37,8 +37,8 @@ pub use options::Options;
 pub use storage::{MemoryStorage, SqliteStorage, Storage};
 pub use tessellate_device::membership::{
     Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, DeviceStanding, DeviceState, Enrolment,
-    Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode, MemberInfo, RecoveryKey, Refused,
-    Revoking, Role, Status, check_device_name,
+    Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode, LinkTerms, MemberInfo,
+    RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
     Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, MAX_IMPORT_BYTES, Salvage,

@@ -254,7 +254,12 @@ impl Liar {
                     let checkpoint = self.checkpoints.get(group).cloned().filter(|_| self.rng.random());
                     let first = checkpoint.as_ref().map_or(newest, Epoch::number);
                     let unseated = self.devices.get(&packet.to).copied();
-                    let notice = self.signer.sign(Trimmed { group: *group, first, unseated });
+                    let notice = self.signer.sign(Trimmed {
+                        group: *group,
+                        first,
+                        unseated,
+                        unseen: Default::default(),
+                    });
                     *reply = EpochReply::Trimmed {
                         notice,
                         checkpoint: checkpoint.map(|epoch| Box::new(epoch.into())),

@@ -26,10 +26,6 @@ byte_string!(
     /// Drawn at random each time a device opens its store, so a copied device reuses no record id.
     StreamId, 8
 );
-byte_string!(
-    /// Names an attachment or a snapshot within its board.
-    BlobId, 16
-);
 
 impl UserId {
     pub fn key(&self) -> PublicKey {

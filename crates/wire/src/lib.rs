@@ -3,6 +3,7 @@
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
 pub mod activation;
+mod blob_id;
 mod board_id;
 pub mod budget;
 pub mod charter;
@@ -37,13 +38,14 @@ pub mod tenure;
 pub mod time;
 mod topic;
 
+pub use blob_id::BlobId;
 pub use board_id::{BoardId, BoardKey};
 pub use charter::Charter;
 pub use codec::{Malformed, decode, encode};
 pub use crypto::{Hash, PublicKey, SecretKey, Signable, Signature};
 pub use federation::{Federation, RelaySigned, RelaySigner};
 pub use hashing::{Map, Set};
-pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, UserId};
+pub use ids::{DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, UserId};
 pub use refusal::Refusal;
 pub use release::{Features, Release};
 pub use time::{Clock, Time};

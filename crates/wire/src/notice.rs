@@ -10,7 +10,7 @@ use crate::log::{Head, Heads, LogId};
 use crate::{BlobId, Hash};
 
 /// The first form begins with the snapshot's blob. No blob has this id, since ids are hashes.
-const SECOND_FORM: BlobId = BlobId(*b"snapshot notice2");
+const SECOND_FORM: BlobId = BlobId::Short(*b"snapshot notice2");
 
 /// Says that a blob, which three relays have synced, holds everything in a board's logs up to `covers`.
 /// A second writer confirms it by posting the same notice.
@@ -95,10 +95,10 @@ mod tests {
     fn each_form_keeps_its_bytes() {
         let log = LogId { relay: RelayId::ALL[1], run: 2 };
         let first = SnapshotNotice {
-            blob: BlobId([3; 16]),
+            blob: BlobId::Short([3; 16]),
             bytes: 4,
             covers: vec![(log, Head { position: 9, hash: Hash([5; 32]) })],
-            releases: vec![BlobId([6; 16])],
+            releases: vec![BlobId::Short([6; 16])],
             awaits: [(log, 7)].into(),
             inputs: None,
         };

@@ -164,7 +164,7 @@ impl Header {
     /// Whether a chunk is of a blob whose id stands for its author and stream alone, as ids did up to release 0.4.
     /// Nothing binds such a blob's content.
     pub fn is_of_unbound(&self, blob: BlobId) -> bool {
-        Hash::of("tessellate blob", &(self.author, self.stream)).0.starts_with(&blob.0)
+        blob.is_short() && blob.stands_for(Hash::of("tessellate blob", &(self.author, self.stream)))
     }
 
     /// Of an encoded [`Record::Authored`]. Cheaper than [`Record::parse`], since it does not check the rest.

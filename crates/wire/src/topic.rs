@@ -32,8 +32,10 @@ const INTENTS: u8 = 1;
 const FIRST_BOARDS_BLOB: u8 = 2;
 const KEYS: u8 = 3;
 const INBOX: u8 = 4;
-/// The only lane with two names in it, and so with the longer key.
+/// A board's key and a short id. The lanes before this one have one name of 16 bytes.
 const FURTHER_BOARDS_BLOB: u8 = 5;
+/// A board's key and a long id.
+const BLOB: u8 = 6;
 
 impl Topic {
     /// Where members hear of what concerns the whole group, such as its epochs.
@@ -62,12 +64,12 @@ impl Topic {
 
     #[inline]
     pub fn key(&self) -> TopicKey {
-        let (id, lane, [first, second]) = self.parts();
+        let (id, lane, first, second) = self.parts();
         let mut key = [0; TopicKey::MAX_BYTES];
         key[..LANE_AT].copy_from_slice(id);
         key[LANE_AT] = lane;
         key[LANE_AT + 1..TopicKey::USUAL_BYTES].copy_from_slice(first);
-        key[TopicKey::USUAL_BYTES..].copy_from_slice(second);
+        key[TopicKey::USUAL_BYTES..][..second.len()].copy_from_slice(second);
         TopicKey(key)
     }
 
@@ -80,32 +82,36 @@ impl Topic {
         Some(match *lane {
             BOARD => Topic::Board(board()?),
             INTENTS => Topic::Intents(GroupId(*id)),
-            FIRST_BOARDS_BLOB => Topic::Blob(GroupId(*id).first_board(), BlobId(name(0)?)),
+            FIRST_BOARDS_BLOB => Topic::Blob(GroupId(*id).first_board(), BlobId::Short(name(0)?)),
             KEYS => Topic::Keys(UserId(*id)),
             INBOX => Topic::Inbox(UserId(*id)),
-            FURTHER_BOARDS_BLOB => Topic::Blob(board()?, BlobId(name(1)?)),
+            FURTHER_BOARDS_BLOB => Topic::Blob(board()?, BlobId::Short(name(1)?)),
+            BLOB => Topic::Blob(board()?, BlobId::Long(*names.get(16..)?.first_chunk()?)),
             _ => return None,
         })
     }
 
     #[inline]
-    fn parts(&self) -> (&[u8; 32], u8, [&[u8; 16]; 2]) {
+    fn parts(&self) -> (&[u8; 32], u8, &[u8; 16], &[u8]) {
         const NONE: &[u8; 16] = &[0; 16];
         match self {
-            Topic::Board(board) => (&board.group.0, BOARD, [&board.key.0, NONE]),
-            Topic::Intents(group) => (&group.0, INTENTS, [NONE; 2]),
-            Topic::Blob(board, blob) if board.is_first() => {
-                (&board.group.0, FIRST_BOARDS_BLOB, [&blob.0, NONE])
+            Topic::Board(board) => (&board.group.0, BOARD, &board.key.0, &[]),
+            Topic::Intents(group) => (&group.0, INTENTS, NONE, &[]),
+            Topic::Blob(board, BlobId::Long(blob)) => (&board.group.0, BLOB, &board.key.0, blob),
+            Topic::Blob(board, BlobId::Short(blob)) if board.is_first() => {
+                (&board.group.0, FIRST_BOARDS_BLOB, blob, &[])
             }
-            Topic::Blob(board, blob) => (&board.group.0, FURTHER_BOARDS_BLOB, [&board.key.0, &blob.0]),
-            Topic::Keys(user) => (&user.0, KEYS, [NONE; 2]),
-            Topic::Inbox(user) => (&user.0, INBOX, [NONE; 2]),
+            Topic::Blob(board, BlobId::Short(blob)) => {
+                (&board.group.0, FURTHER_BOARDS_BLOB, &board.key.0, blob)
+            }
+            Topic::Keys(user) => (&user.0, KEYS, NONE, &[]),
+            Topic::Inbox(user) => (&user.0, INBOX, NONE, &[]),
         }
     }
 }
 
 impl TopicKey {
-    pub const MAX_BYTES: usize = 65;
+    pub const MAX_BYTES: usize = 81;
     pub const USUAL_BYTES: usize = 49;
 }
 
@@ -114,7 +120,11 @@ impl Deref for TopicKey {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        if self.0[LANE_AT] == FURTHER_BOARDS_BLOB { &self.0 } else { &self.0[..TopicKey::USUAL_BYTES] }
+        match self.0[LANE_AT] {
+            BLOB => &self.0,
+            FURTHER_BOARDS_BLOB => &self.0[..TopicKey::USUAL_BYTES + 16],
+            _ => &self.0[..TopicKey::USUAL_BYTES],
+        }
     }
 }
 
@@ -127,8 +137,9 @@ mod tests {
 
     fn topics() -> Vec<Topic> {
         let boards = [0, 1, 2].map(|key| BoardId { group: GROUP, key: BoardKey([key; 16]) });
-        let blobs =
-            boards.iter().flat_map(|board| [0, 1].map(|blob| Topic::Blob(*board, BlobId([blob; 16]))));
+        let blobs = boards
+            .iter()
+            .flat_map(|board| BlobId::SPANS.concat().into_iter().map(|blob| Topic::Blob(*board, blob)));
         let others = [Topic::Intents(GROUP), Topic::Keys(UserId(GROUP.0)), Topic::Inbox(UserId(GROUP.0))];
         blobs.chain(boards.map(Topic::Board)).chain(others).collect()
     }
@@ -153,7 +164,8 @@ mod tests {
 
     #[test]
     fn a_first_board_and_its_blobs_have_the_bytes_that_stores_hold() {
-        let (board, blob) = (Topic::of_group(GROUP), Topic::Blob(GROUP.first_board(), BlobId([9; 16])));
+        let (board, blob) =
+            (Topic::of_group(GROUP), Topic::Blob(GROUP.first_board(), BlobId::Short([9; 16])));
         assert_eq!(board.key()[..], [&[7; 32][..], &[0], &[0; 16]].concat());
         assert_eq!(blob.key()[..], [&[7; 32][..], &[2], &[9; 16]].concat());
         assert_eq!(encode(&board), [&[0, 32][..], &[7; 32]].concat());

@@ -1,6 +1,6 @@
 import { check } from './arguments.js';
 import type { Tessellate } from './client.js';
-import type { AttachmentId, BoardId, BoardInfo, Invite, Member, Role, UserId } from './types.js';
+import type { AttachmentId, BoardId, BoardInfo, Invite, InviteTerms, Member, Role, UserId } from './types.js';
 import type { Change } from './worker/core.js';
 
 const WEEK_S = 7 * 24 * 3600;
@@ -86,10 +86,10 @@ export class Board {
   }
 
   /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
-  async createInvite(role: Role, validForSeconds = WEEK_S): Promise<string> {
+  async createInvite(role: Role, validForSeconds = WEEK_S, terms: InviteTerms = {}): Promise<string> {
     check.role({ role });
     check.seconds({ validForSeconds });
-    return this.client.tab.call('createInvite', this.id, role, validForSeconds);
+    return this.client.tab.call('createInvite', this.id, role, validForSeconds, terms);
   }
 
   invites(): Promise<Invite[]> {

@@ -61,6 +61,8 @@ export interface BoardInfo {
   /** Written by other users: show it as text. */
   title: string;
   access: Exclude<Access, 'none'>;
+  /** The board has taken up rules that this release cannot follow. The device keeps its work until it is upgraded. */
+  needsUpgrade: boolean;
   /** The user has asked to leave, which takes effect once another member is online. */
   leaving: boolean;
   /** This user's role, while it is a member. */
@@ -84,6 +86,19 @@ export interface Invite {
   role: Role;
   /** In milliseconds, as for `Date`. */
   expiresAt: number;
+  /** How many more users may join by it, if that is limited. */
+  usesLeft?: number;
+  outlastsLeavers: boolean;
+}
+
+export interface InviteTerms {
+  /** How many users may join by it. The default is any number. */
+  maxUses?: number;
+  /**
+   * Keeps it open when a viewer or an editor leaves or revokes a device. One that has seen the link can then derive the
+   * board's keys for as long as the link is open.
+   */
+  outlastsLeavers?: boolean;
 }
 
 /** The call that started a change. `unknown` was asked of a release that kept no description. */

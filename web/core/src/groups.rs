@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use tessellate_device::membership::{Change, DeviceStanding, Host, InviteLink, RecoveryKey, Revoking};
+use tessellate_device::membership::{
+    Change, DeviceStanding, Host, InviteLink, LinkTerms, RecoveryKey, Revoking,
+};
 use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
@@ -23,6 +25,13 @@ enum Request {
     Rotate,
     Leave,
     Delete,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Terms {
+    max_uses: Option<u32>,
+    outlasts_leavers: Option<bool>,
 }
 
 #[wasm_bindgen]
@@ -107,12 +116,20 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = createInvite)]
-    pub fn create_invite(&mut self, group: &str, role: JsValue, valid_for_s: f64) -> Result<JsValue> {
+    pub fn create_invite(
+        &mut self,
+        group: &str,
+        role: JsValue,
+        valid_for_s: f64,
+        terms: JsValue,
+    ) -> Result<JsValue> {
+        let Terms { max_uses: uses, outlasts_leavers } = serde_wasm_bindgen::from_value(terms)?;
+        let terms = LinkTerms { uses, outlasts_leavers: outlasts_leavers.unwrap_or(false) };
         let (group, role) = (group.parse()?, serde_wasm_bindgen::from_value::<Role>(role)?.into());
         let valid_for = Duration::from_secs(valid_for_s as u64);
-        let (link, change) = self
-            .device
-            .with_membership(|membership, host| membership.create_invite(host, group, role, valid_for))?;
+        let (link, change) = self.device.with_membership(|membership, host| {
+            membership.create_invite_with(host, group, role, valid_for, terms)
+        })?;
         to_js(&Started { change: change.0 as f64, result: link.to_string() })
     }
 

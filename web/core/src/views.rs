@@ -109,6 +109,8 @@ pub struct Group {
     title: String,
     access: &'static str,
     leaving: bool,
+    #[serde(rename = "needsUpgrade")]
+    needs_upgrade: bool,
     role: Option<Role>,
     epoch: u64,
     fingerprint: Hash,
@@ -128,6 +130,8 @@ pub struct Invite {
     id: DeviceId,
     role: Role,
     expires_at: f64,
+    uses_left: Option<u32>,
+    outlasts_leavers: bool,
 }
 
 #[derive(Serialize)]
@@ -263,6 +267,7 @@ impl From<&GroupInfo> for Group {
             title: info.title.clone(),
             access,
             leaving,
+            needs_upgrade: info.needs_upgrade,
             role: role.map(Role::from),
             epoch,
             fingerprint,
@@ -277,8 +282,14 @@ impl From<MemberInfo> for Member {
 }
 
 impl From<InviteInfo> for Invite {
-    fn from(InviteInfo { invite, role, expires_unix_s }: InviteInfo) -> Invite {
-        Invite { id: invite, role: role.into(), expires_at: expires_unix_s as f64 * 1e3 }
+    fn from(InviteInfo { invite, role, expires_unix_s, terms }: InviteInfo) -> Invite {
+        Invite {
+            id: invite,
+            role: role.into(),
+            expires_at: expires_unix_s as f64 * 1e3,
+            uses_left: terms.uses,
+            outlasts_leavers: terms.outlasts_leavers,
+        }
     }
 }
 

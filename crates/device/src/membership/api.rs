@@ -13,11 +13,17 @@ pub struct Settings {
     pub rotate_after: Option<Duration>,
     /// The epochs between a small group's checkpoints, before which relays may drop them. At least 2.
     pub checkpoint_every: u64,
+    /// Of the group rules. Only tests change it, to play another release.
+    pub newest_rules: u16,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { rotate_after: Some(Duration::from_secs(7 * 24 * 3600)), checkpoint_every: 64 }
+        Settings {
+            rotate_after: Some(Duration::from_secs(7 * 24 * 3600)),
+            checkpoint_every: 64,
+            newest_rules: tessellate_group::RULES_VERSION,
+        }
     }
 }
 
@@ -55,6 +61,8 @@ pub enum Change {
     SetName {
         name: String,
     },
+    /// Lets the group take up this release's rules, though that leaves [`super::Membership::devices_behind`].
+    AcceptNewestRules,
 }
 
 /// Names a change until its [`Event::Outcome`], across restarts.
@@ -101,6 +109,8 @@ pub enum Error {
     NotMember,
     #[error("relays certified two histories of this group, so the device has stopped using it")]
     Forked,
+    #[error("the group has taken up newer rules; upgrade the app, which keeps its work until then")]
+    NeedsUpgrade,
     #[error("the user has no such device")]
     UnknownDevice,
     #[error("too many devices were linked one from another; use an older device or the recovery key")]
@@ -142,6 +152,9 @@ pub struct GroupInfo {
     /// The group has a newer title than `title`, and this device waits for a member to share its key.
     #[serde(skip)]
     pub is_title_stale: bool,
+    /// The group has taken up rules that this release cannot follow. The device keeps its work until it is upgraded.
+    #[serde(skip)]
+    pub needs_upgrade: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +171,8 @@ pub struct InviteInfo {
     pub invite: DeviceId,
     pub role: Role,
     pub expires_unix_s: u64,
+    /// With the uses that it has left.
+    pub terms: super::LinkTerms,
 }
 
 /// Whether a device could write in some epoch.

@@ -47,7 +47,7 @@ use pacing::Pacing;
 use replacing::Replacement;
 pub use revoking::Revoking;
 use revoking::Unsent;
-pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
+pub use tessellate_group::{ContentKey, Identity, InviteLink, LinkTerms, Role};
 use tessellate_wire::{Time, Topic};
 
 pub struct Membership {

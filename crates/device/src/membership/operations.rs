@@ -10,7 +10,7 @@ use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::{GroupId, UserId};
 
 use super::group::{Founders, Goal, Group};
-use super::{Asked, Change, ChangeId, Error, Host, InviteLink, Lookup, Membership, Role, Status};
+use super::{Asked, Change, ChangeId, Error, Host, InviteLink, LinkTerms, Lookup, Membership, Role, Status};
 
 const LINK_LIFE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(36_525 * 24);
 
@@ -121,6 +121,7 @@ impl Membership {
             Change::RevokeInvite { invite } => Goal::Act(Action::RevokeInvite(invite)),
             Change::Leave => Goal::Act(Action::Leave),
             Change::Delete => Goal::Act(Action::Delete),
+            Change::AcceptNewestRules => Goal::Act(Action::AcceptRules(self.shared.settings.newest_rules)),
         };
         self.pursue(host, group, asked, [goal])
     }
@@ -133,13 +134,27 @@ impl Membership {
         role: Role,
         valid_for: Duration,
     ) -> Result<(InviteLink, ChangeId), Error> {
+        self.create_invite_with(host, group, role, valid_for, LinkTerms::default())
+    }
+
+    pub fn create_invite_with(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        role: Role,
+        valid_for: Duration,
+        terms: LinkTerms,
+    ) -> Result<(InviteLink, ChangeId), Error> {
+        if terms.uses == Some(0) {
+            return Err(Error::Invalid("an invite link must have at least one use".into()));
+        }
         if !LINK_LIFE.contains(&valid_for) {
             return Err(Error::Invalid(
                 "an invite link must be valid for between a second and 100 years".into(),
             ));
         }
         let (link, action) = InviteLink::create(group, role, None, host.rng());
-        let valid_for_s = valid_for.as_secs();
+        let (action, valid_for_s) = (terms.apply_to(action), valid_for.as_secs());
         let asked = Asked::CreateInvite { invite: link.id(), role, valid_for_s };
         let change = self.pursue(host, group, asked, [Goal::Invite { action, valid_for_s }])?;
         self.keep_link(host, &link);

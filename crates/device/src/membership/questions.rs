@@ -45,13 +45,26 @@ impl Membership {
     }
 
     pub fn invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<InviteInfo> {
-        let invites = self.roster(host, group).into_iter().flat_map(Roster::invites);
-        let described = invites.map(|(invite, terms)| InviteInfo {
+        let Some(roster) = self.roster(host, group) else { return Vec::new() };
+        let open = roster.invites().filter(|(link, _)| !roster.is_used_up(*link));
+        let described = open.map(|(invite, held)| InviteInfo {
             invite,
-            role: terms.role,
-            expires_unix_s: terms.expires_unix_s.unwrap_or(u64::MAX),
+            role: held.role,
+            expires_unix_s: held.expires_unix_s.unwrap_or(u64::MAX),
+            terms: roster.terms_of(invite),
         });
         described.collect()
+    }
+
+    /// The devices that have yet to say that they can follow this release's rules.
+    pub fn devices_behind(&mut self, host: &mut impl Host, group: GroupId) -> Vec<DeviceId> {
+        let rules = self.shared.settings.newest_rules;
+        self.roster(host, group).into_iter().flat_map(|roster| roster.devices_behind(rules)).collect()
+    }
+
+    /// Whether the group may hold blobs whose ids bind less than 256 bits of their content.
+    pub(crate) fn takes_short_blob_ids(&mut self, host: &mut impl Host, group: GroupId) -> bool {
+        self.roster(host, group).is_none_or(Roster::predates_long_blob_ids)
     }
 
     /// The user of a device that is in the group, or ever could write to it.

@@ -192,7 +192,9 @@ impl Outbox {
     ) {
         let (blob, cargo) = chunk_cargo(core.id, name, content, ChunkHome::Blob);
         // Changed code may have cut it into other chunks.
-        if matches!(topic, Topic::Blob(_, id) if id == blob) && !self.uploads.contains_key(&topic) {
+        if matches!(topic, Topic::Blob(_, id) if blob.bytes().starts_with(id.bytes()))
+            && !self.uploads.contains_key(&topic)
+        {
             core.unlist_attachment(topic);
             cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
         }

@@ -17,7 +17,7 @@ use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Leaves, Public};
 use crate::roster::Decision;
-use crate::{Action, ContentKey, Error, Identity, KeyLink, MAX_TITLE_BYTES, Roster, stored};
+use crate::{Action, ContentKey, Error, Identity, KeyLink, MAX_TITLE_BYTES, RULES_VERSION, Roster, stored};
 
 const TITLE_CONTEXT: &[u8] = b"tessellate title";
 
@@ -32,6 +32,7 @@ pub struct Member {
     /// Saves making the latest proposal's commit again when it is chosen.
     prepared: Option<Box<Prepared>>,
     rehearsal: Option<Box<Rehearsal>>,
+    newest_rules: u16,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -178,6 +179,7 @@ impl Member {
             pending: Pending::default(),
             prepared: None,
             rehearsal: None,
+            newest_rules: RULES_VERSION,
         }
     }
 

@@ -25,7 +25,19 @@ impl Member {
         unix_s: u64,
         rng: &mut Rng,
     ) -> Result<(Member, EpochValue), Error> {
+        Member::create_under(RULES_VERSION, identity, actions, unix_s, rng)
+    }
+
+    /// See [`Member::use_rules_up_to`].
+    pub fn create_under(
+        newest_rules: u16,
+        identity: &Identity,
+        actions: Vec<Action>,
+        unix_s: u64,
+        rng: &mut Rng,
+    ) -> Result<(Member, EpochValue), Error> {
         let mut member = Member::new(identity, Roster::empty(), Mls::Gone, Keys::default());
+        member.use_rules_up_to(newest_rules);
         let nonce: Nonce = random_bytes(rng);
         let mls = Keyed::start(identity, member.commit_seeds(None, &nonce).basis)?;
         let basis = Basis::Founding {
@@ -36,6 +48,11 @@ impl Member {
         let (value, prepared) = member.build(&mls, basis, &[], unix_s, nonce)?;
         member.enter(&value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)), prepared.root)?;
         Ok((member, value))
+    }
+
+    /// Its proposals are under the newest rules that the group allows, and none newer than these. It is not stored.
+    pub fn use_rules_up_to(&mut self, newest_rules: u16) {
+        self.newest_rules = newest_rules;
     }
 
     /// A value for the next epoch that decides as many of `intents` as it can, in order. It skips those
@@ -170,12 +187,12 @@ impl Member {
         unix_s: u64,
         nonce: Nonce,
     ) -> Result<(EpochValue, Prepared), Error> {
-        let committer = self.identity.device();
+        let (committer, rules) = (self.identity.device(), self.newest_rules.min(self.roster.newest_rules()));
         let is_reset = matches!(basis, Basis::Reset { .. });
         let (leaves, previous) = (mls.leaves(), self.leaves().ok());
         let trees = [previous.as_ref().unwrap_or(&leaves), &leaves];
         let (decided, mut decision) = quickly(|| {
-            let mut draft = Draft::new(&self.roster, trees, &basis, committer, unix_s, RULES_VERSION)?;
+            let mut draft = Draft::new(&self.roster, trees, &basis, committer, unix_s, rules)?;
             let possible = intents.iter().filter(|intent| !self.is_rotation_of_copy(intent));
             let decided: Vec<_> = possible.filter(|intent| draft.decide(intent).is_ok()).collect();
             if decided.is_empty() && matches!(basis, Basis::Previous) {
@@ -207,7 +224,7 @@ impl Member {
         let secrets = commit.secrets.filter(|_| !decision.rekeyed.is_empty());
         let body = Body { basis, intents, commit: commit.message, secrets, chapter }.to_bytes();
         let header = EpochHeader {
-            rules: RULES_VERSION,
+            rules,
             group: self.roster.group(),
             epoch: self.roster.next_epoch(),
             previous: self.roster.fingerprint(),

@@ -7,8 +7,8 @@ use tessellate_wire::{DeviceId, UserId};
 use super::{Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{
-    Action, Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise, Reason,
-    Revocation, Role,
+    Action, Intent, IntentId, KeyPackage, LinkTerms, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise,
+    Reason, Revocation, Role,
 };
 
 /// The last seats are for admins to give, so that a link's holder cannot leave them none by making up users.
@@ -168,13 +168,19 @@ impl Draft<'_> {
             return Err(Reason::BadKeyPackage);
         }
         let user = package.credential.user;
-        if self.roster.role(user).is_none() {
+        let is_new = self.roster.role(user).is_none();
+        if is_new {
+            if self.roster.is_used_up(id) {
+                return Err(Reason::UsedUpInvite);
+            }
             // The link's maker knew the epoch before the one that created it, at best.
             self.check_newcomer(user, link.joined.saturating_sub(1))?;
         }
         self.check_room_for_device(package)?;
         self.seat_member(package)?.invited_by = Some(id);
         self.give_role(user, self.roster.role(user).unwrap_or(invite.role));
+        let terms = self.fourth().ok().and_then(|fourth| fourth.link_terms.get_mut(&id));
+        terms.and_then(|terms| terms.uses.as_mut()).into_iter().for_each(|uses| *uses -= u32::from(is_new));
         Ok(())
     }
 
@@ -184,8 +190,11 @@ impl Draft<'_> {
         package: &KeyPackage,
         role: Role,
         expires_unix_s: Option<u64>,
+        terms: LinkTerms,
     ) -> Result<(), Reason> {
         self.roster.authorise(author, Role::Admin)?;
+        let terms = Some(terms).filter(|terms| *terms != LinkTerms::default());
+        terms.map(|_| self.fourth()).transpose()?;
         let invite = Invite { role, expires_unix_s, created_by: author };
         if invite.has_expired(self.unix_s) {
             return Err(Reason::ExpiredInvite);
@@ -194,6 +203,9 @@ impl Draft<'_> {
             package.device().filter(|_| package.kind == PackageKind::Invite).ok_or(Reason::BadKeyPackage)?;
         self.seat(package, SeatKind::Invite)?;
         self.roster.invites.insert(link, invite);
+        if let Some(terms) = terms {
+            self.fourth()?.link_terms.insert(link, terms);
+        }
         self.note_change(Subject::Link(link));
         Ok(())
     }
@@ -286,6 +298,15 @@ impl Draft<'_> {
 }
 
 impl Roster {
+    /// An open link's, with the uses that it has left.
+    pub fn terms_of(&self, link: DeviceId) -> LinkTerms {
+        self.fourth().and_then(|fourth| fourth.link_terms.get(&link)).copied().unwrap_or_default()
+    }
+
+    pub fn is_used_up(&self, link: DeviceId) -> bool {
+        self.terms_of(link).uses == Some(0)
+    }
+
     /// When the seat of an invite link or a link code ends.
     pub fn expiry_of(&self, seat: DeviceId) -> Option<u64> {
         self.invites.get(&seat).map_or_else(|| self.seat(seat)?.code_expiry(), |invite| invite.expires_unix_s)

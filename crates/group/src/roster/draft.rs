@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessellate_wire::{DeviceId, Map, UserId};
 
 use super::{
-    Access, AccessChange, Effect, Payer, Progress, Roster, Seat, SeatKind, Spare, Subject, Transition,
-    WriteSpan,
+    Access, AccessChange, Effect, Fourth, Payer, Progress, Roster, Seat, SeatKind, Spare, Subject,
+    Transition, WriteSpan,
 };
 use crate::error::require;
 use crate::history::MAX_SHARED_LINKS;
 use crate::mls::{Handover, Leaves, NewLeaf, TreeChanges};
 use crate::value::Basis;
 use crate::{
-    Action, Assumption, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, Outcome, Reason,
-    Role,
+    Action, Assumption, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, LinkTerms,
+    Outcome, Reason, Role,
 };
 use crate::{MAX_INTENT_BYTES_PER_EPOCH, MAX_INTENTS_PER_EPOCH, MAX_TITLE_BYTES};
 
@@ -82,6 +82,7 @@ impl<'a> Draft<'a> {
         rules: u16,
     ) -> Result<Draft<'a>, Error> {
         require(rules >= before.oldest_rules(), "the epoch goes back to older rules")?;
+        require(rules <= before.newest_rules(), "the epoch's rules would leave a device behind")?;
         require(!before.is_deleted(), "the group is deleted")?;
         require(
             matches!(basis, Basis::Founding { .. }) == (before.epochs == 0),
@@ -118,6 +119,10 @@ impl<'a> Draft<'a> {
         };
         if rules >= 3 {
             draft.roster.standing.extension.get_or_insert_default().rules = rules;
+        }
+        if rules >= 4 {
+            let first = || Box::new(Fourth { since: before.epochs, ..Fourth::default() });
+            draft.roster.standing.fourth.get_or_insert_with(first);
         }
         if rules >= 3 && before.oldest_rules() < 3 {
             draft.mark_lacking(previous);
@@ -193,6 +198,7 @@ impl<'a> Draft<'a> {
             Err(reason) => Outcome::Refused(reason),
         };
         self.intent_bytes = intent_bytes;
+        self.keep_for_author(intent, &outcome);
         self.roster.decided.insert(key, outcome.clone());
         self.outcomes.push((intent.id(), outcome));
         let changed = std::mem::take(&mut self.changed);
@@ -224,6 +230,7 @@ impl<'a> Draft<'a> {
         );
 
         self.close_settled_accounts();
+        self.file_unseated();
         let access = self.record_access();
         let mends_keys = self.is_reset || !rekeyed.is_empty() || !self.links.is_empty();
         let transition = Transition {
@@ -280,8 +287,13 @@ impl<'a> Draft<'a> {
                 self.join(author, pass, package, Some(pardon))?
             }
             Action::CreateInvite { package, role, expires_unix_s } => {
-                self.create_invite(author, package, *role, *expires_unix_s)?
+                self.create_invite(author, package, *role, *expires_unix_s, LinkTerms::default())?
             }
+            Action::CreateInviteOnTerms { package, role, expires_unix_s, terms } => {
+                self.create_invite(author, package, *role, *expires_unix_s, *terms)?
+            }
+            Action::FollowRules(rules) => self.follow_rules(author, *rules)?,
+            Action::AcceptRules(rules) => self.accept_rules(author, *rules)?,
             Action::RemoveUser(_)
             | Action::RemoveUserKeepingLinks(_)
             | Action::RemoveDevice(_)
@@ -330,6 +342,10 @@ impl<'a> Draft<'a> {
             }
         }
         Ok(Vec::new())
+    }
+
+    pub(super) fn fourth(&mut self) -> Result<&mut Fourth, Reason> {
+        self.roster.standing.fourth.as_deref_mut().ok_or(Reason::NotAllowed)
     }
 
     fn set_role(&mut self, author: DeviceId, user: UserId, role: Role) -> Result<(), Reason> {

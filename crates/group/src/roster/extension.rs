@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Spare, Subject};
+use super::{Spare, Subject, Unseen};
+use crate::LinkTerms;
 use crate::chapter::Bookmark;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,24 @@ pub(crate) struct Standing {
     pub is_deleted: bool,
     /// `None` until the group's first epoch under version 3.
     pub extension: Option<Extension>,
+    /// `None` until its first under version 4.
+    pub fourth: Option<Box<Fourth>>,
+}
+
+/// What version 4 has added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fourth {
+    /// The group's first epoch under these rules or later ones.
+    pub since: u64,
+    /// The newest rules that each device can follow, if it has named any.
+    pub follows: BTreeMap<DeviceId, u16>,
+    /// The newest for which an admin would leave devices behind.
+    pub accepted_rules: u16,
+    pub unseen: BTreeMap<DeviceId, Unseen>,
+    /// The same for devices that have lost their seats, each with the epoch of that.
+    pub formerly_unseen: BTreeMap<DeviceId, (u64, Unseen)>,
+    /// Of the open links that have any. Their uses count down.
+    pub link_terms: BTreeMap<DeviceId, LinkTerms>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,14 +62,16 @@ enum Encoded {
     Live,
     Deleted,
     Extended { is_deleted: bool, extension: Extension },
+    Fourth { is_deleted: bool, extension: Extension, fourth: Box<Fourth> },
 }
 
 impl From<Standing> for Encoded {
-    fn from(Standing { is_deleted, extension }: Standing) -> Encoded {
-        match extension {
-            Some(extension) => Encoded::Extended { is_deleted, extension },
-            None if is_deleted => Encoded::Deleted,
-            None => Encoded::Live,
+    fn from(Standing { is_deleted, extension, fourth }: Standing) -> Encoded {
+        match (extension, fourth) {
+            (Some(extension), Some(fourth)) => Encoded::Fourth { is_deleted, extension, fourth },
+            (Some(extension), None) => Encoded::Extended { is_deleted, extension },
+            (None, _) if is_deleted => Encoded::Deleted,
+            (None, _) => Encoded::Live,
         }
     }
 }
@@ -59,9 +80,12 @@ impl From<Encoded> for Standing {
     fn from(encoded: Encoded) -> Standing {
         match encoded {
             Encoded::Live => Standing::default(),
-            Encoded::Deleted => Standing { is_deleted: true, extension: None },
+            Encoded::Deleted => Standing { is_deleted: true, ..Standing::default() },
             Encoded::Extended { is_deleted, extension } => {
-                Standing { is_deleted, extension: Some(extension) }
+                Standing { is_deleted, extension: Some(extension), fourth: None }
+            }
+            Encoded::Fourth { is_deleted, extension, fourth } => {
+                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth) }
             }
         }
     }

@@ -11,19 +11,23 @@ mod precedence;
 mod rekeying;
 mod removal;
 mod sorted;
+mod unseen;
+mod versions;
 
 use std::collections::BTreeMap;
 
 pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
-use extension::{Extension, Standing};
+use extension::{Extension, Fourth, Standing};
 pub(crate) use past::Past;
 pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
 use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
+
+pub use unseen::Unseen;
 
 use crate::chapter::Bookmark;
 use crate::history::HistoryDigest;
@@ -285,7 +289,7 @@ impl Roster {
                 let name = self.user_of(intent.author()).and_then(|user| self.sealed_name(user));
                 name.is_some_and(|held| is_own(held, sealed))
             }
-            Action::CreateInvite { package, .. } => {
+            Action::CreateInvite { package, .. } | Action::CreateInviteOnTerms { package, .. } => {
                 package.device().is_some_and(|link| self.invites.contains_key(&link))
             }
             _ => false,
@@ -376,6 +380,10 @@ impl Roster {
 
     fn extension(&self) -> Option<&Extension> {
         self.standing.extension.as_ref()
+    }
+
+    fn fourth(&self) -> Option<&Fourth> {
+        self.standing.fourth.as_deref()
     }
 
     fn oldest_open_epoch(&self) -> u64 {

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::{DeviceId, UserId, decode, encode};
 
-use super::{Draft, Roster, Spare, WriteSpan};
+use super::{Draft, Roster, Spare, Unseen, WriteSpan};
 use crate::Error;
 use crate::revocation::Revoked;
 
@@ -17,12 +18,25 @@ pub(crate) struct Past {
     revoked: BTreeMap<UserId, Revoked>,
     writers: BTreeMap<DeviceId, Vec<WriteSpan>>,
     standbys: BTreeMap<DeviceId, (u64, Spare)>,
+    /// It follows the rest unless it is empty, since chapters under rules version 3 end there.
+    #[serde(skip)]
+    unseen: BTreeMap<DeviceId, (u64, Unseen)>,
 }
 
 impl Past {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [encode(self), if self.unseen.is_empty() { Vec::new() } else { encode(&self.unseen) }].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Past, Error> {
+        let (past, rest) = decode_first(bytes)?;
+        Ok(if rest.is_empty() { past } else { Past { unseen: decode(rest)?, ..past } })
+    }
+
     pub fn append(&mut self, later: Past) {
         self.revoked.extend(later.revoked);
         self.standbys.extend(later.standbys);
+        self.unseen.extend(later.unseen);
         for (device, spans) in later.writers {
             self.writers.entry(device).or_default().extend(spans);
         }
@@ -41,7 +55,10 @@ impl Roster {
         });
         let standbys = self.extension().into_iter().flat_map(|extension| &extension.former_standbys);
         let standbys = standbys.filter(|(_, (removed_in, _))| epochs.contains(removed_in));
+        let unseen = self.fourth().into_iter().flat_map(|fourth| &fourth.formerly_unseen);
+        let unseen = unseen.filter(|(_, (lost_in, _))| epochs.contains(lost_in));
         Past {
+            unseen: unseen.map(|(device, unseen)| (*device, unseen.clone())).collect(),
             revoked: revoked.map(|(user, list)| (*user, list.clone())).collect(),
             writers: writers.filter(|(_, spans)| !spans.is_empty()).collect(),
             standbys: standbys.map(|(device, standby)| (*device, standby.clone())).collect(),
@@ -65,7 +82,10 @@ impl Roster {
         self.set_past(filed);
     }
 
-    fn set_past(&mut self, Past { revoked, writers, standbys }: Past) {
+    fn set_past(&mut self, Past { revoked, writers, standbys, unseen }: Past) {
+        if let Some(fourth) = &mut self.standing.fourth {
+            fourth.formerly_unseen = unseen;
+        }
         (self.revoked, self.past_writers) = (revoked, writers);
         if let Some(extension) = &mut self.standing.extension {
             extension.former_standbys = standbys;

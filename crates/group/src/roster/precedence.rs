@@ -43,7 +43,7 @@ impl Action {
             Action::SetTitle { .. } => subjects.push(Subject::Title),
             Action::SetName { .. } => subjects.push(Subject::Name(asker)),
             // Its secret exists from the asking on, so whoever has gone since may have seen it.
-            Action::CreateInvite { package, .. } => {
+            Action::CreateInvite { package, .. } | Action::CreateInviteOnTerms { package, .. } => {
                 subjects.extend(package.device().map(Subject::Link).into_iter().chain([Subject::EndOfLinks]))
             }
             Action::Delete => subjects.push(Subject::AnyAdmission),
@@ -53,13 +53,14 @@ impl Action {
     }
 
     /// For the actions that can be superseded.
-    fn needed_role(&self) -> Option<Role> {
+    pub(super) fn needed_role(&self) -> Option<Role> {
         match self {
             Action::Add { .. }
             | Action::RemoveUser(_)
             | Action::RemoveUserKeepingLinks(_)
             | Action::SetRole { .. }
             | Action::CreateInvite { .. }
+            | Action::CreateInviteOnTerms { .. }
             | Action::Delete => Some(Role::Admin),
             Action::SetTitle { .. } => Some(Role::Editor),
             Action::Leave | Action::SetName { .. } => Some(Role::Viewer),

@@ -17,6 +17,8 @@ pub(super) struct Removal {
     revoked: Option<(UserId, Revoked)>,
     /// Whoever goes may have seen any link, whose secret would open later epochs.
     ends_links: bool,
+    /// A viewer or an editor leaves, or gives up a device, which some links outlast.
+    is_leaving: bool,
 }
 
 impl Roster {
@@ -29,7 +31,9 @@ impl Roster {
             Action::RemoveUserKeepingLinks(user) => self
                 .authorise(author, Role::Admin)
                 .and_then(|_| Ok(Removal { ends_links: false, ..self.removal_of_user(*user)? })),
-            Action::Leave => self.authorise(author, Role::Viewer).and_then(|user| self.removal_of_user(user)),
+            Action::Leave => self
+                .authorise(author, Role::Viewer)
+                .and_then(|user| Ok(self.by_own_wish(user, self.removal_of_user(user)?))),
             Action::RemoveDevice(device) => self.removal_of_device(author, *device),
             Action::Revoke(revocation) => self.removal_by_revocation(revocation, self.honours(revocation)),
             Action::RevokeInvite(link) => self.authorise(author, Role::Admin).and_then(|_| {
@@ -66,7 +70,12 @@ impl Roster {
         if !is_valid || revocation.spared.len() > MAX_SPARED {
             return Err(Reason::BadRevocation);
         }
-        self.removal_of_chain(revocation.user(), revocation.device, &revocation.spared)
+        let removal = self.removal_of_chain(revocation.user(), revocation.device, &revocation.spared)?;
+        Ok(self.by_own_wish(revocation.user(), removal))
+    }
+
+    fn by_own_wish(&self, user: UserId, removal: Removal) -> Removal {
+        Removal { is_leaving: self.role(user) < Some(Role::Admin), ..removal }
     }
 
     pub(super) fn honours(&self, revocation: &Revocation) -> bool {
@@ -77,7 +86,7 @@ impl Roster {
         self.role(user).ok_or(Reason::UnknownTarget)?;
         self.keep_an_admin_besides(user)?;
         let seats = self.seats_of(user).map(|(device, _)| device).collect();
-        Ok(Removal { seats, user: Some(user), revoked: None, ends_links: true })
+        Ok(Removal { seats, user: Some(user), ends_links: true, ..Removal::default() })
     }
 
     fn removal_of_device(&self, author: DeviceId, device: DeviceId) -> Result<Removal, Reason> {
@@ -88,7 +97,9 @@ impl Roster {
             self.authorise(author, Role::Admin)?;
         }
         let linked = self.seats_of(user).filter(|(_, seat)| seat.linked_by.contains(&device));
-        self.removal_of_chain(user, device, &linked.map(|(linked, _)| linked).collect::<Vec<_>>())
+        let spared: Vec<_> = linked.map(|(linked, _)| linked).collect();
+        let removal = self.removal_of_chain(user, device, &spared)?;
+        Ok(if asker == user { self.by_own_wish(user, removal) } else { removal })
     }
 
     fn removal_of_chain(
@@ -107,7 +118,7 @@ impl Roster {
         // A link code is dropped whenever it has been used, and is shown no invite link.
         let ends_links =
             seats.iter().any(|seat| self.seat(*seat).is_some_and(|seat| seat.kind != SeatKind::Code));
-        Ok(Removal { ends_links, seats, user: None, revoked: Some((user, revoked)) })
+        Ok(Removal { ends_links, seats, revoked: Some((user, revoked)), ..Removal::default() })
     }
 
     /// The intent that brings a revocation which is in force, if committing it would take a seat away.
@@ -157,10 +168,15 @@ impl Draft<'_> {
         if let Some((user, revoked)) = removal.revoked {
             *self.revoked_mut(user) = revoked;
         }
+        let (lasting, others): (Vec<_>, Vec<_>) = (self.roster.invites().map(|(link, _)| link))
+            .partition(|link| removal.is_leaving && self.roster.terms_of(*link).outlasts_leavers);
+        for leaver in &removal.seats {
+            let seat = self.roster.seats.get_mut(leaver);
+            seat.into_iter().for_each(|seat| _ = seat.invited_by.take_if(|link| lasting.contains(link)));
+        }
         if removal.ends_links {
             self.note_change(Subject::EndOfLinks);
-            let links = self.roster.invites().map(|(link, _)| link);
-            removal.seats.extend(links.filter(|_| self.rules >= 3));
+            removal.seats.extend(others.into_iter().filter(|_| self.rules >= 3));
         }
         self.take_away(removal.seats);
     }
@@ -173,7 +189,8 @@ impl Draft<'_> {
     }
 
     pub(super) fn evict_expired_invites(&mut self) {
-        let expired = self.roster.invites().filter(|(_, invite)| invite.has_expired(self.unix_s));
+        let expired = (self.roster.invites())
+            .filter(|(link, invite)| invite.has_expired(self.unix_s) || self.roster.is_used_up(*link));
         self.unseat(expired.map(|(link, _)| link).collect());
     }
 

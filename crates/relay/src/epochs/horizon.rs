@@ -44,7 +44,11 @@ pub fn notice(
 ) -> Option<RelaySigned<Trimmed>> {
     let first = Some(rows::horizon(host.store(), group).first).filter(|first| *first > 0)?;
     let unseated = device.filter(|device| is_unseated(host.store(), group, *device, first));
-    Some(host.signer().sign(Trimmed { group, first, unseated }))
+    // Reading the roster is too dear to do for any stranger.
+    let former = unseated.filter(|device| rows::SEATS.get(host.store(), group, device).is_some());
+    let unseen = former.and_then(|device| rows::ROSTERS.get(host.store(), group, &())?.unseen_by(device));
+    let unseen = unseen.map(|unseen| tessellate_wire::encode(&unseen).into()).unwrap_or_default();
+    Some(host.signer().sign(Trimmed { group, first, unseated, unseen }))
 }
 
 pub fn is_unseated(store: &dyn Store, group: GroupId, device: DeviceId, first: u64) -> bool {

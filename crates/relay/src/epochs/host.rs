@@ -28,6 +28,10 @@ pub trait Host {
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
     fn limits(&self) -> &Limits;
+    /// The newest version of the group rules that all five relays can check.
+    fn newest_rules(&self) -> u16 {
+        self.limits().newest_rules
+    }
     fn signer(&self) -> &RelaySigner;
     fn store(&mut self) -> &mut dyn Store;
 

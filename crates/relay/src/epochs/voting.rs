@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessellate_consensus::{
     Acceptor, Rejection, Verifier, is_free_choice, is_signed_prepare, is_unvouched, is_valid_claim,
 };
-use tessellate_group::{EpochValue, RULES_VERSION};
+use tessellate_group::{BASE_RULES, EpochValue};
 use tessellate_wire::epoch::{
     Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, Prepare, Promise,
     Reached, RoundMark, Value, Voted,
@@ -470,8 +470,11 @@ impl<H: Host> Group<'_, H> {
     /// Why no new epoch may have this value, though it could have been valid once.
     fn objection(&self, value: &Value) -> Option<&'static str> {
         let header = EpochValue::header_of(value).ok()?;
-        if header.rules < RULES_VERSION {
+        if header.rules < BASE_RULES {
             return Some("it is made under outdated rules");
+        }
+        if header.rules > self.host.newest_rules() {
+            return Some("it is made under rules that the relays have yet to switch on");
         }
         let is_misdated = header.unix_s.abs_diff(self.host.clock().unix_s) > EPOCH_DATE_TOLERANCE_S;
         is_misdated.then_some("its date is not the relays'")

@@ -119,10 +119,10 @@ impl Arena {
     /// The two records by which a board's only writer confirms a snapshot.
     pub fn notices(&mut self, covers: Heads, releases: usize) -> [Vec<u8>; 2] {
         let rng = &mut self.rig.rng;
-        let releases = (0..releases).map(|_| BlobId(rng.random())).collect();
+        let releases = (0..releases).map(|_| BlobId::Long(rng.random())).collect();
         let body = encode(&SnapshotNotice {
             inputs: None,
-            blob: BlobId(rng.random()),
+            blob: BlobId::Long(rng.random()),
             bytes: 1000,
             covers,
             releases,

@@ -149,7 +149,7 @@ fn the_recovery_key_frees_a_directory_that_a_thief_has_swollen() {
 fn a_group_with_many_attachments_is_erased_in_steps_even_across_a_restart() {
     let mut arena = Arena::new(1, Limits::default());
     for _ in 0..5_000 {
-        let blob = Topic::Blob(arena.group.first_board(), BlobId(arena.rig.rng.random()));
+        let blob = Topic::Blob(arena.group.first_board(), BlobId::Long(arena.rig.rng.random()));
         let records = Records::one(&arena.record(blob, Kind::Chunk, 0, b"chunk"));
         arena.request(arena.client, Request::Submit { topic: blob, records, resend: false });
     }

@@ -213,7 +213,7 @@ fn refusals_of_an_edit(arena: &mut Arena) -> Vec<Refusal> {
 #[test]
 fn a_relay_cannot_fill_a_groups_quota() {
     let mut arena = with_quota();
-    let (board, blob) = (arena.board(), Topic::Blob(arena.group.first_board(), BlobId([1; 16])));
+    let (board, blob) = (arena.board(), Topic::Blob(arena.group.first_board(), BlobId::Long([1; 32])));
     let real = arena.record(board, Kind::Edit, 0, &[1; 60_000]);
     flood(&mut arena, board, |_| real.clone(), 100);
     flood(&mut arena, blob, |arena| arena.record(board, Kind::Chunk, 0, &[1; 60_000]), 100);

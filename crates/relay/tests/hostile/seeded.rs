@@ -57,7 +57,7 @@ fn attack(seed: u64) {
     let others = [
         Topic::Intents(group),
         Topic::Intents(unknown),
-        Topic::Blob(group.first_board(), BlobId([1; 16])),
+        Topic::Blob(group.first_board(), BlobId::Long([1; 32])),
         arena.keys(),
     ];
     let topics = vec![arena.board(), others[seed as usize / 2 % others.len()]];
@@ -141,8 +141,8 @@ impl Attacker {
         };
         match topic {
             Topic::Board(_) if self.pick(&[true, true, false]) => {
-                let releases = vec![BlobId([1; 16]); self.count(1_000)];
-                let (blob, bytes) = (BlobId(self.arena.rig.rng.random()), self.number());
+                let releases = vec![BlobId::Long([1; 32]); self.count(1_000)];
+                let (blob, bytes) = (BlobId::Long(self.arena.rig.rng.random()), self.number());
                 let notice = encode(&SnapshotNotice {
                     inputs: None,
                     blob,
@@ -229,7 +229,7 @@ impl Attacker {
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },
             6 => {
                 let removed: Vec<_> =
-                    (0..self.count(50_000)).map(|_| BlobId(self.arena.rig.rng.random())).collect();
+                    (0..self.count(50_000)).map(|_| BlobId::Long(self.arena.rig.rng.random())).collect();
                 Request::MakeRoom {
                     board: group.first_board(),
                     spent: removed.clone(),

@@ -85,7 +85,8 @@ impl Attacker {
                 EpochPeerMessage::Report(Report { nonce: self.number(), known, findings })
             }
             14 => {
-                let trimmed = Trimmed { group, first: self.number(), unseated: None };
+                let trimmed =
+                    Trimmed { group, first: self.number(), unseated: None, unseen: Default::default() };
                 EpochPeerMessage::Trimmed { session: self.number(), notice: self.signed(trimmed) }
             }
             15 => EpochPeerMessage::Chapters { group, page: vec![self.body().into(); self.count(50)] },

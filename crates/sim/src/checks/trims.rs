@@ -1,4 +1,4 @@
-//! Nobody skips epochs that honest relays still keep, and whoever skips some has the keys afterwards.
+//! Nobody skips epochs that honest relays still keep, and whoever skips some has the keys and its outcomes afterwards.
 
 use tessellate_device::membership::{Event, Status};
 use tessellate_wire::device::ToDevice;
@@ -68,6 +68,11 @@ impl Trims {
         let (group, epoch, last) = match *event {
             Event::Epoch { group, epoch, .. } => (group, epoch, self.entered.insert((device, group), epoch)),
             Event::Removed { group, epoch } => (group, epoch, self.entered.remove(&(device, group))),
+            Event::Outcome { result: Err(ref why), .. } => {
+                let is_excused = self.may_lock_out || self.has_liar_claimed_trim;
+                let is_unknown = why.0.contains("too long to learn");
+                return assert!(is_excused || !is_unknown, "{device:?} never learnt an outcome");
+            }
             _ => return,
         };
         let is_removal = matches!(event, Event::Removed { .. });

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
-use tessellate_device::membership::{Change, InviteLink, Role};
+use tessellate_device::membership::{Change, InviteLink, LinkTerms, Role};
 use tessellate_wire::{BoardId, GroupId, RelayId, Rng, Topic, UserId};
 
 use super::{Plan, pick};
@@ -174,9 +174,11 @@ impl Work {
             Task::Invite => {
                 world.note(format_args!("{admin:?} INVITES to {group:?}"));
                 let lasts_s = pick(rng, &[3, 1_000_000]);
+                let terms =
+                    LinkTerms { uses: (self.links.len() % 2 == 1).then_some(1), ..LinkTerms::default() };
                 let made = world.act(admin, |core| {
                     core.with_membership(|groups, host| {
-                        groups.create_invite(host, group, role, ms(1000 * lasts_s))
+                        groups.create_invite_with(host, group, role, ms(1000 * lasts_s), terms)
                     })
                 });
                 self.links.extend(made.map(|(link, _)| (group, link)));

@@ -17,7 +17,9 @@ const GROUPS_AT_ONCE: usize = 100;
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
     pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
-        let (group, created) = if self.founds_alone {
+        let (group, created) = if self.founds_under_old_rules {
+            self.create_old_group(admin)
+        } else if self.founds_alone {
             self.create_group(admin)
         } else {
             self.found(admin, |core| {
@@ -61,6 +63,25 @@ impl World {
     /// Creates a group and opens its board, without waiting.
     pub fn create_group(&mut self, device: Dev) -> (GroupId, ChangeId) {
         self.found(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)))
+    }
+
+    /// Release 0.5 makes it offline, and is upgraded before it comes online.
+    fn create_old_group(&mut self, device: Dev) -> (GroupId, ChangeId) {
+        self.isolate(device);
+        let newest = self.device_config.membership.newest_rules;
+        self.install_release(device, 3);
+        let created = self.create_group(device);
+        self.run_for(crate::ms(1000));
+        self.install_release(device, newest);
+        self.heal();
+        created
+    }
+
+    /// Restarts the device with these as its newest rules, until its next start.
+    pub fn install_release(&mut self, device: Dev, newest_rules: u16) {
+        let usual = std::mem::replace(&mut self.device_config.membership.newest_rules, newest_rules);
+        self.restart(device);
+        self.device_config.membership.newest_rules = usual;
     }
 
     fn found(

@@ -46,6 +46,8 @@ use crate::checks::Checks;
 
 pub struct World {
     founds_alone: bool,
+    /// Whether `group_of` makes a group whose first epoch is under rules version 3.
+    pub founds_under_old_rules: bool,
     pub(crate) rng: Rng,
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
@@ -203,6 +205,7 @@ impl World {
             shared_lines: [None; RELAYS],
             is_tracing: setup.is_tracing,
             founds_alone: setup.founds_alone,
+            founds_under_old_rules: false,
             history: DefaultHasher::new(),
         };
         world.nodes().into_iter().for_each(|node| world.start_node(node));

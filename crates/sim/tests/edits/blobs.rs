@@ -383,7 +383,7 @@ fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
             | Message::ToDevice(ToDevice::Page { topic: Topic::Blob(_, blob), .. })
                 if is_liars =>
             {
-                blob.0[0] ^= 1
+                *blob = BlobId::Long([1; 32])
             }
             _ => {}
         }

@@ -47,6 +47,9 @@ fn a_relay_with_two_clear_trunks_is_not_congested() {
     });
     world.restart(ann);
     type_for(&mut world, &[ann], group, 200, 10);
+    // It says so in answer to a ping, which a busy connection may not need.
+    world.act(ann, |core| core.reconnect_now());
+    world.run_for(Duration::from_secs(1));
     assert_eq!(said.get(), 0, "it calls itself congested");
 }
 

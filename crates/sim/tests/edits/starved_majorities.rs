@@ -44,19 +44,31 @@ fn editors_of_a_group_that_was_founded_in_two_epochs_carry_on_through_such_resta
     assert_editors_carry_on_through_restarts(true);
 }
 
+/// A known issue, whichever way the group was founded.
+#[test]
+#[should_panic(expected = "an editor waited")]
+fn editors_carry_on_through_such_restarts_in_every_run() {
+    for seed in 0..32 {
+        let stall = stall_through_restarts(Setup::seeded(seed));
+        assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+    }
+}
+
 fn assert_editors_carry_on_through_restarts(founds_alone: bool) {
-    let stall = median_of::<3>(|seed| {
-        let office = Office::with(Setup { founds_alone, ..Setup::new(seed) });
-        let (mut office, seats) = starve_some(office, 3, seed);
-        let stalls = seats.map(|seat| {
-            office.strike(World::restart, &[seat]);
-            office.longest_stall(4)
-        });
-        office.strike(World::wipe, &seats[4..]);
-        office.strike(World::start, &seats[4..]);
-        stalls.into_iter().fold(office.longest_stall(8), Duration::max)
-    });
+    let stall = median_of::<3>(|seed| stall_through_restarts(Setup { founds_alone, ..Setup::new(seed) }));
     assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+}
+
+fn stall_through_restarts(setup: Setup) -> Duration {
+    let seed = setup.seed;
+    let (mut office, seats) = starve_some(Office::with(setup), 3, seed);
+    let stalls = seats.map(|seat| {
+        office.strike(World::restart, &[seat]);
+        office.longest_stall(4)
+    });
+    office.strike(World::wipe, &seats[4..]);
+    office.strike(World::start, &seats[4..]);
+    stalls.into_iter().fold(office.longest_stall(8), Duration::max)
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotN
         panic!()
     };
     let name = Hash::of("tessellate blob", &(chunk.header.author, chunk.header.stream));
-    let blob = BlobId(*name.0.first_chunk().unwrap());
+    let blob = BlobId::Short(*name.0.first_chunk().unwrap());
     let plaintext = chunk.plaintext[chunk.plaintext.len() - notice.bytes as usize..].to_vec();
     let unbound = Unsealed { plaintext, ..chunk.clone() };
     world.submit_forged(
@@ -126,15 +126,48 @@ fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotN
     SnapshotNotice { blob, ..notice }
 }
 
-/// Readers must take such ids, and cannot tell when one was made.
+#[test]
+fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
+    assert_eq!(swap_an_unbound_attachment(World::new(6)), None);
+}
+
+/// A known issue. Readers must take such ids there, and cannot tell when one was made.
 #[test]
 #[should_panic(expected = "the attachment is swapped")]
-fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
+fn nor_can_one_in_a_group_that_an_earlier_release_founded() {
     let mut world = World::new(6);
+    world.founds_under_old_rules = true;
+    swap_an_unbound_attachment(world);
+}
+
+/// Release 0.5 named a blob by half of the hash, for which an author can find two contents.
+#[test]
+fn half_of_a_hash_names_an_attachment_only_in_a_group_that_an_earlier_release_founded() {
+    for is_old in [true, false] {
+        let mut world = World::new(7);
+        world.founds_under_old_rules = is_old;
+        let ([ann, bob], group) = team(&mut world);
+        let (board, content) = (group.first_board(), PLAINTEXT.repeat(5000).into_bytes());
+        let long = world.act(bob, |core| core.add_attachment(board, &content)).unwrap();
+        world.settle();
+        let short: BlobId = long.to_string()[..32].parse().unwrap();
+        let chunks = world.unsealed_records(bob, relay(1), Topic::Blob(board, long));
+        world.submit_forged(bob, Topic::Blob(board, short), &chunks, &mut Rng::seed_from_u64(1));
+        for (blob, is_read) in [(long, true), (short, is_old)] {
+            let has_read = |world: &mut World| {
+                world.act(ann, |core| core.attachment(board, blob)).unwrap().as_ref() == Some(&content)
+            };
+            assert_eq!(world.run_within(Duration::from_secs(10), has_read), is_read);
+        }
+    }
+}
+
+/// Returns what the first reader got.
+fn swap_an_unbound_attachment(mut world: World) -> Option<Vec<u8>> {
     let ([ann, bob], group) = team(&mut world);
     let (author, epoch) = (world.device_id(bob), world.group(bob, group).unwrap().epoch);
     let header = Header { kind: Kind::Chunk, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
-    let blob = BlobId(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
+    let blob = BlobId::Short(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
     let chunk = Unsealed { header, count: 1, plaintext: PLAINTEXT.into() };
     world.submit_forged(bob, Topic::Blob(group.first_board(), blob), &[chunk], &mut Rng::seed_from_u64(1));
     let read = |world: &mut World, reader: Dev| {
@@ -147,6 +180,7 @@ fn an_attachment_that_is_named_as_release_0_4_did_cannot_be_swapped() {
     swap(&mut world, bob, group);
     let newcomer = newcomer(&mut world, ann, group);
     assert!(read(&mut world, newcomer) == first, "the attachment is swapped");
+    first
 }
 
 #[test]
@@ -156,7 +190,7 @@ fn an_id_that_nobody_has_made_is_no_attachment() {
     let ([ann], group) = team(&mut world);
     let has_ended = |world: &mut World| {
         world.run_for(Duration::from_secs(1));
-        world.act(ann, |core| core.attachment(group.first_board(), BlobId([7; 16]))).is_err()
+        world.act(ann, |core| core.attachment(group.first_board(), BlobId::Long([7; 32]))).is_err()
     };
     assert!(world.run_within(Duration::from_secs(60), has_ended), "the call waits");
 }
@@ -164,6 +198,7 @@ fn an_id_that_nobody_has_made_is_no_attachment() {
 #[test]
 fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
     let mut world = snapshots::world(4, 5000);
+    world.founds_under_old_rules = true;
     let ([ann, bob], group) = team(&mut world);
     write(&mut world, ann, group, 40);
     unbound_snapshot(&mut world, bob, group);
@@ -175,6 +210,7 @@ fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
 #[test]
 fn such_a_snapshot_that_an_earlier_release_confirmed_opens_and_cannot_be_swapped() {
     let mut world = snapshots::world(5, 5000);
+    world.founds_under_old_rules = true;
     let ([ann, bob], group) = team(&mut world);
     write(&mut world, ann, group, 40);
     let notice = unbound_snapshot(&mut world, bob, group);

@@ -1,6 +1,6 @@
 //! Invite links.
 
-use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
+use tessellate_device::membership::{Change, ChangeId, InviteLink, LinkTerms, Role};
 use tessellate_group::Reason;
 use tessellate_sim::{Dev, World, ms};
 use tessellate_wire::{GroupId, RelayId};
@@ -40,19 +40,68 @@ pub fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
         .unwrap()
 }
 
-/// A known issue.
+fn invite_on(world: &mut World, admin: Dev, group: GroupId, terms: LinkTerms) -> InviteLink {
+    let (link, change) = (world.act(admin, |core| {
+        core.with_membership(|groups, host| {
+            groups.create_invite_with(host, group, Role::Editor, seconds(3600), terms)
+        })
+    }))
+    .unwrap();
+    world.await_outcome(admin, change).unwrap();
+    link
+}
+
+const LASTING: LinkTerms = LinkTerms { uses: None, outlasts_leavers: true };
+
 #[test]
-#[should_panic(expected = "the link has ended")]
 fn a_viewer_that_leaves_ends_no_link() {
     let mut world = World::new(1);
     let [ann, bob, cat] = world.add_users();
     let group = world.group_of(ann, &[]);
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Viewer });
     world.run_until("Bob has joined", |world| world.is_member(bob, group));
-    let link = invite(&mut world, ann, group, Role::Editor);
+    let link = invite_on(&mut world, ann, group, LASTING);
     world.commit(bob, group, Change::Leave);
     let joined = accept(&mut world, cat, &link);
     assert!(world.await_outcome(cat, joined).is_ok(), "the link has ended");
+}
+
+#[test]
+fn a_link_outlasts_its_own_users_leaving_and_no_removal() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[cat]);
+    let [lasting, plain] =
+        [LASTING, LinkTerms::default()].map(|terms| invite_on(&mut world, ann, group, terms));
+    let joined = accept(&mut world, bob, &lasting);
+    world.await_outcome(bob, joined).unwrap();
+    assert_eq!(world.commit(bob, group, Change::Leave).ended_invites, [plain.id()]);
+    assert_eq!(world.commit(ann, group, world.removing(cat)).ended_invites, [lasting.id()]);
+}
+
+#[test]
+fn a_link_admits_no_more_users_than_its_limit_however_they_race() {
+    for seed in 1..5 {
+        let mut world = World::new(seed);
+        let ([ann], holders) = (world.add_users(), world.add_many(5));
+        let group = world.group_of(ann, &[]);
+        let link = invite_on(&mut world, ann, group, LinkTerms { uses: Some(2), ..LinkTerms::default() });
+        if seed % 2 == 0 {
+            world.kill(ann);
+        }
+        let joins: Vec<_> =
+            holders.iter().map(|holder| (*holder, accept(&mut world, *holder, &link))).collect();
+        let joined = joins.into_iter().filter(|(holder, join)| world.await_outcome(*holder, *join).is_ok());
+        let members: Vec<_> = joined.map(|(holder, _)| holder).collect();
+        assert_eq!(members.len(), 2);
+        world.restart(ann);
+        world.assert_members(group, &[ann, members[0], members[1]]);
+        assert_eq!(
+            world.act(ann, |core| core.with_membership(|groups, host| groups.invites(host, group))),
+            []
+        );
+        world.settle();
+    }
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod restored_relays;
 mod retired_keys;
 mod revoking;
 mod revoking_limits;
+mod rule_versions;
 mod seats;
 mod skipped_keys;
 mod slow_voters;

@@ -172,11 +172,43 @@ fn a_device_that_was_away_for_long_learns_that_its_change_was_committed() {
     return_long_after_a_title(None);
 }
 
-/// An open bug: relays have dropped the epoch with the outcome, and the roster has no trace of it.
 #[test]
-#[should_panic(expected = "away too long to learn")]
 fn a_device_that_was_away_for_long_learns_of_a_change_that_left_no_trace() {
     return_long_after_a_title(Some(Change::SetTitle { title: "Ann's".into() }));
+}
+
+/// Of Bob's changes one is committed, one refused and one never sent, while he hears nothing. Chapters close meanwhile.
+#[test]
+fn a_device_learns_every_outcome_after_a_long_absence_even_if_it_was_removed() {
+    for (is_removed, is_added_again) in [(false, false), (true, false), (true, true)] {
+        let mut world = world_with_checkpoints(1);
+        let [ann, bob, cat, dan] = world.add_users();
+        let group = world.group_of(ann, &[bob, cat]);
+        world.promote(ann, group, bob);
+        world.tamper(move |packet| if packet.to == bob.into() { Fate::Drop } else { Fate::Deliver });
+        let committed =
+            world.change(bob, group, Change::SetRole { user: world.user(cat), role: Role::Viewer });
+        let refused = world.change(bob, group, world.removing(dan));
+        world.run_for(seconds(10));
+        assert_eq!(role_of(&mut world, ann, group, cat), Some(Role::Viewer));
+        let epoch = world.epoch(ann, group);
+        world.isolate(bob);
+        let unsent = world.change(bob, group, Change::SetName { name: "Bob".into() });
+        world.run_for(seconds(1));
+        world.kill(bob);
+        world.stop_tampering();
+        world.heal();
+        let later = [(is_removed, world.removing(bob)), (is_added_again, world.adding(&[bob]))];
+        later.into_iter().filter(|(is_due, _)| *is_due).for_each(|(_, it)| _ = world.commit(ann, group, it));
+        reach_chapter(&mut world, ann, group, INTENT_WINDOW_EPOCHS / CHAPTER_EPOCHS + 1);
+        age(&mut world, ann, group);
+        world.start(bob);
+        assert!(world.await_outcome(bob, committed).unwrap().epoch <= epoch);
+        for change in [refused, unsent] {
+            let why = world.await_outcome(bob, change).unwrap_err().0;
+            assert!(!why.contains("away too long to learn"), "{why}");
+        }
+    }
 }
 
 #[test]

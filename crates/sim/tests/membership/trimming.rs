@@ -73,8 +73,12 @@ fn a_liars_notice_stops_no_device_at_another_relay() {
     world.prefer_relay(ann, relay(1));
     world.run_for(seconds(20));
     world.distrust(relay(0));
-    let notice =
-        world.signer(relay(0)).sign(Trimmed { group, first: 1_000, unseated: Some(world.device_id(ann)) });
+    let notice = world.signer(relay(0)).sign(Trimmed {
+        group,
+        first: 1_000,
+        unseated: Some(world.device_id(ann)),
+        unseen: Default::default(),
+    });
     world.tamper(move |packet| {
         let Message::ToDevice(ToDevice::Saved(_)) = packet.message else { return Fate::Deliver };
         let reply = EpochReply::Trimmed { notice: notice.clone(), checkpoint: None };
@@ -257,7 +261,7 @@ fn a_change_whose_outcome_was_dropped_is_not_made_twice() {
     rotate(&mut world, ann, group, INTENT_WINDOW_EPOCHS as usize);
     age(&mut world, ann, group);
     world.start(bob);
-    assert!(world.await_outcome(bob, adding).unwrap_err().0.contains("whether this took effect"));
+    world.await_outcome(bob, adding).unwrap();
     world.settle();
     world.assert_members(group, &[ann, bob]);
 }

@@ -22,6 +22,12 @@ pub enum Command {
         /// How long the link works. The default is a week
         #[arg(long, value_name = "SECONDS", default_value = "604800", value_parser = parse_seconds)]
         valid_for: Duration,
+        /// How many users may join by it [default: any number]
+        #[arg(long, value_name = "USERS")]
+        max_uses: Option<u32>,
+        /// Keep it open when a viewer or an editor leaves, who can go on reading if it has seen the link
+        #[arg(long)]
+        outlast_leavers: bool,
     },
     /// List a group's links
     List {
@@ -51,12 +57,22 @@ pub enum Command {
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Create { group, role, valid_for } => {
-                let (link, created) = session.prepare(group).await?.create_invite(role.into(), valid_for)?;
+            Command::Create { group, role, valid_for, max_uses, outlast_leavers } => {
+                let terms = tessellate_sdk::LinkTerms { uses: max_uses, outlasts_leavers: outlast_leavers };
+                let (link, created) =
+                    session.prepare(group).await?.create_invite_with(role.into(), valid_for, terms)?;
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(link))
             }
             Command::List { group, format } => {
-                let row = |info: tessellate_sdk::InviteInfo| json!({ "invite": info.invite, "role": output::name(info.role), "expires": info.expires_unix_s });
+                let row = |info: tessellate_sdk::InviteInfo| {
+                    json!({
+                        "invite": info.invite,
+                        "role": output::name(info.role),
+                        "expires": info.expires_unix_s,
+                        "uses_left": info.terms.uses,
+                        "outlasts_leavers": info.terms.outlasts_leavers,
+                    })
+                };
                 let columns = ["invite", "role", "expires"];
                 session
                     .report(group, |board| {

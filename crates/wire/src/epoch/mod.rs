@@ -62,6 +62,8 @@ pub struct Trimmed {
     pub first: u64,
     /// "And this device has had no seat from then on."
     pub unseated: Option<DeviceId>,
+    /// "And the roster keeps these outcomes for it", encoded. Empty if the relay cannot say.
+    pub unseen: Bytes,
 }
 
 impl Signable for Trimmed {

@@ -7,6 +7,7 @@ import type {
   Device,
   DeviceId,
   Invite,
+  InviteTerms,
   Member,
   Recovery,
   Revoking,
@@ -96,8 +97,8 @@ export function makeCalls(
     members: (board: BoardId) => driver.act((core) => core.members(board) as Member[]),
     invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
     change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
-    createInvite: (board: BoardId, role: Role, validForS: number) =>
-      committed(once((core): unknown => core.createInvite(board, role, validForS))),
+    createInvite: (board: BoardId, role: Role, validForS: number, terms: InviteTerms = {}) =>
+      committed(once((core): unknown => core.createInvite(board, role, validForS, terms))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
     dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
     clearBoard: (board: BoardId) =>

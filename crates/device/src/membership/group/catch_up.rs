@@ -5,6 +5,7 @@
 //! sooner if a majority denies the rumour. A sync does not, since a saved edit may be sealed in that epoch.
 
 use tessellate_consensus::Offers;
+use tessellate_group::Unseen;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
@@ -44,8 +45,8 @@ pub(super) struct CatchUp {
     gap: Option<Gap>,
     /// The relays that have dropped the next epoch, with the checkpoint if they have sent it.
     pub checkpoints: Offers<Option<Box<Seating>>>,
-    /// Those of them that say the device has no seat.
-    pub removals: Offers<()>,
+    /// Those of them that say the device has no seat, with the outcomes that they keep for it.
+    pub removals: Offers<Option<Unseen>>,
 }
 
 /// The relay lacks epochs that have not been carried to it.

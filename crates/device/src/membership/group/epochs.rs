@@ -1,7 +1,7 @@
 //! Following a group's certified epochs, from the first.
 
-use tessellate_consensus::{is_backdated, is_fork, is_valid_certificate};
-use tessellate_group::Transition;
+use tessellate_consensus::{is_backdated, is_certified, is_fork, is_valid_certificate};
+use tessellate_group::{EpochHeader, EpochValue, Transition};
 use tessellate_wire::epoch::{Certificate, Epoch};
 use tessellate_wire::{DeviceId, Hash};
 
@@ -24,6 +24,7 @@ impl Group {
             match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {
                 (Status::Creating, Some(0)) => self.confirm_creation(context, epoch),
                 (Status::Member, Some(1)) if self.is_backdated(context, &epoch.certificate) => break,
+                (Status::Member, Some(1)) if self.is_too_new(context, epoch) => break,
                 (Status::Member, Some(1)) => self.enter(context, epoch),
                 (Status::Member, None | Some(0)) => self.compare(context, &epoch.certificate),
                 _ => break,
@@ -36,6 +37,21 @@ impl Group {
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_epochs();
         }
+    }
+
+    fn is_too_new(&mut self, context: &mut Context, epoch: &Epoch) -> bool {
+        let is_newer = |header: EpochHeader| header.rules > context.settings.newest_rules;
+        let is_too_new = EpochValue::header_of(&epoch.value).is_ok_and(is_newer)
+            && is_certified(context.host.federation(), self.id(), epoch);
+        self.summary.info.needs_upgrade |= is_too_new;
+        is_too_new
+    }
+
+    /// The same for a certified Welcome, which is where a newcomer or a long absence starts.
+    pub(super) fn is_welcome_too_new(&mut self, context: &Context, value: &EpochValue) -> bool {
+        let is_too_new = value.header.rules > context.settings.newest_rules;
+        self.summary.info.needs_upgrade |= is_too_new;
+        is_too_new
     }
 
     pub(super) fn handle_fork(&mut self, context: &mut Context, certificates: &[Certificate; 2]) {

@@ -200,6 +200,9 @@ impl Group {
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
         let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
+        if self.is_welcome_too_new(context, &value) {
+            return;
+        }
         let (value, epoch) = (value.with_chapters(self.chapters()), seating.certificate.choice.slot);
         if status == Status::Joining && (epoch, value.header.committer) == (0, device) {
             // A copy of this device created the group, and the founder's keys follow from the epoch's body.

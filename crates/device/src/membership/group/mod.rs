@@ -159,6 +159,7 @@ impl Group {
             role: None,
             is_leaving: false,
             is_title_stale: false,
+            needs_upgrade: false,
         };
         let summary = Summary {
             info,
@@ -194,7 +195,10 @@ impl Group {
     }
 
     pub fn may_seal(&self) -> bool {
-        self.summary.key.is_some() && self.catch_up.may_seal() && !self.is_checking_recovery_key()
+        self.summary.key.is_some()
+            && self.catch_up.may_seal()
+            && !self.is_checking_recovery_key()
+            && !self.info().needs_upgrade
     }
 
     /// Whether it is current, and the relay has answered the last sync.
@@ -302,6 +306,9 @@ impl Group {
         let group = self.id();
         match reply {
             _ if self.info().status == Status::Forked => {}
+            EpochReply::Prompt { .. } if self.info().needs_upgrade => {
+                ask(context.host, group, EpochRequest::Decline)
+            }
             EpochReply::Epochs { epochs, newest } => self.handle_epochs(context, &epochs, newest),
             EpochReply::Newest(epoch) => self.handle_relay_epoch(context, Some(epoch)),
             EpochReply::Welcome { seating, newest } => self.handle_welcome(context, &seating, newest),
@@ -372,6 +379,7 @@ impl Group {
     /// Does whatever can be done now, and returns when to be called again without further input.
     pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
         let deadlines = match self.info().status {
+            _ if self.info().needs_upgrade => Vec::new(),
             Status::Creating => vec![self.advance_creation(context)],
             Status::Member => vec![
                 self.advance_lockout(context),

@@ -115,7 +115,9 @@ impl Group {
             Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
                 let mut action = action.clone();
-                if let Action::CreateInvite { expires_unix_s, .. } = &mut action {
+                if let Action::CreateInvite { expires_unix_s, .. }
+                | Action::CreateInviteOnTerms { expires_unix_s, .. } = &mut action
+                {
                     // The date counts whole seconds, and the present one is partly over.
                     *expires_unix_s = Some((unix_s + 1).saturating_add(*valid_for_s));
                 }

@@ -35,7 +35,7 @@ impl Group {
 
     /// Whether it has begun anything but the renewal of its own keys.
     pub fn has_chores_for_others(&self) -> bool {
-        self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(action) if !action.is_rejoin()))
+        self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(action) if !action.is_rejoin() && !matches!(action, Action::FollowRules(_))))
     }
 
     /// Whether it is seating a link code, or a device that has used one.
@@ -103,6 +103,9 @@ impl Group {
         let mut chores =
             if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster(), unix_s) };
         chores.extend(member.missing_links());
+        let rules = context.settings.newest_rules;
+        let is_news = member.roster().rules_of(context.account.identity().device()) < rules;
+        chores.extend(is_news.then_some(Action::FollowRules(rules)));
 
         for action in chores {
             let is_wished =

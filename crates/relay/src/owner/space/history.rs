@@ -100,9 +100,10 @@ impl<S: Store> Shared<S> {
                 && self.awaits_trim(board, one.notice.blob)
                 && self.follows_own_story(board, &logs, one)
         };
+        let standing: Vec<BlobId> = snapshots.standing().map(|one| one.notice.blob).collect();
         for fresh in snapshots.0.iter().filter(is_fresh) {
             let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
-            let is_spent = |blob: &BlobId| snapshots.standing().all(|one| one.notice.blob != *blob);
+            let is_spent = |blob: &BlobId| !standing.contains(blob);
             let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
             curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.notice.covers.clone(), blobs });
         }

@@ -52,9 +52,11 @@ impl<S: Store> Shared<S> {
 
     /// Call it on trimming by a snapshot with these `covers`, when this node has caught up with its peers.
     pub(super) fn free_orphans(&mut self, board: BoardId, covers: &Heads, listed: &Snapshots) {
-        let [first, last] =
-            [0, u8::MAX].map(|byte| Table::Uploads.key(&Topic::Blob(board, BlobId([byte; 16])).key()));
-        for (_, row) in self.store.scan(&first[..]..&last[..], BLOBS_PER_TRIM) {
+        let of_kind = |span: [BlobId; 2]| {
+            let [first, last] = span.map(|blob| Table::Uploads.key(&Topic::Blob(board, blob).key()));
+            self.store.scan(&first[..]..&last[..], BLOBS_PER_TRIM)
+        };
+        for (_, row) in BlobId::SPANS.map(of_kind).into_iter().flatten() {
             let (blob, bound): Upload = parse(&row);
             match bound {
                 _ if listed.0.iter().any(|snapshot| snapshot.notice.blob == blob) => {}

@@ -218,20 +218,21 @@ impl<S: Store> Shared<S> {
                 }
             }
             self.change_group_usage(board.group, |total| total.saturating_sub(waiting));
-            retention.sweep_from = Some(BlobId([0; 16]));
+            retention.sweep_from = Some(BlobId::SPANS[0][0]);
         }
     }
 
     /// Returns where to go on, if there may be more.
     fn sweep_blobs(&mut self, board: BoardId, from: BlobId, first_kept: u64) -> Option<BlobId> {
         let key = |blob| Table::Retained.key(&Topic::Blob(board, blob).key());
-        let end = [key(BlobId([u8::MAX; 16])), vec![0]].concat();
+        let [[_, last_short], [first_long, last_long]] = BlobId::SPANS;
+        let end = [key(if from.is_short() { last_short } else { last_long }), vec![0]].concat();
         let rows = self.store.scan(&key(from)[..]..&end[..], BLOBS_PER_STEP + 1);
         let mut rows = rows.iter().map(|(_, row)| parse::<RetainedBlob>(row));
         for row in rows.by_ref().take(BLOBS_PER_STEP).filter(|row| row.trim < first_kept) {
             self.release_blob(board, row.blob);
         }
-        rows.next().map(|row| row.blob)
+        rows.next().map(|row| row.blob).or(from.is_short().then_some(first_long))
     }
 
     pub(super) fn save_retention(&mut self, board: BoardId, mut retention: Retention) {

@@ -140,8 +140,8 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn passing_blobs(&self, board: BoardId) -> Vec<(BlobId, Option<DeviceId>)> {
-        let [first, last] =
-            [0, u8::MAX].map(|byte| Table::Usage.key(&passing_key(board, BlobId([byte; 16]))));
+        let [[first, _], [_, last]] =
+            BlobId::SPANS.map(|span| span.map(|blob| Table::Usage.key(&passing_key(board, blob))));
         self.store.scan(&first[..]..&last[..], MAX_RELEASES).iter().map(|(_, row)| parse(row)).collect()
     }
 
@@ -252,7 +252,7 @@ fn when_full_key(group: GroupId) -> Vec<u8> {
 
 /// Nor this one.
 fn passing_key(board: BoardId, blob: BlobId) -> Vec<u8> {
-    [&board_key(board, b"passing")[..], &blob.0].concat()
+    [&board_key(board, b"passing")[..], blob.bytes()].concat()
 }
 
 /// A further board's key follows a lane, or its maker could choose one that lies among the first board's rows.

@@ -201,7 +201,7 @@ fn with_a_missing_blob(sequences: &[u64]) -> (World, [Dev; 2], GroupId) {
     let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
     let pointer = |&sequence: &u64| {
         let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([1; 8]), sequence };
-        Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId([sequence as u8; 16]))) }
+        Unsealed { header, count: 1, plaintext: encode(&(IN_BLOB, BlobId::Long([sequence as u8; 32]))) }
     };
     let pointers: Vec<_> = sequences.iter().map(pointer).collect();
     world.submit_forged(eve, Topic::Board(group.first_board()), &pointers, &mut Rng::seed_from_u64(1));

@@ -123,7 +123,7 @@ fn nobody_is_asked_for_a_snapshot_while_one_is_being_uploaded() {
     let (mut world, [ann, _], group) = pair(5);
     let asked = lose(&mut world, Asks::ToTake, 0..usize::MAX);
     write(&mut world, ann, group, 32);
-    let (topic, mut stream) = (Topic::Blob(group.first_board(), BlobId([1; 16])), StreamId([0; 8]));
+    let (topic, mut stream) = (Topic::Blob(group.first_board(), BlobId::Long([1; 32])), StreamId([0; 8]));
     stream.0[..SNAPSHOT_MARK.len()].copy_from_slice(SNAPSHOT_MARK);
     for sequence in 0..4 {
         world.run_for(Duration::from_secs(20));

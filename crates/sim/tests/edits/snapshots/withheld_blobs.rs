@@ -27,7 +27,7 @@ fn name_a_blob(world: &mut World, eve: Dev, group: GroupId) -> (Topic, Vec<u8>) 
     const IN_BLOB: u8 = 1;
     let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
     let header = Header { kind: Kind::Chunk, epoch, author, stream: StreamId([7; 8]), sequence: 0 };
-    let blob = BlobId(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
+    let blob = BlobId::Short(*Hash::of("tessellate blob", &(author, header.stream)).0.first_chunk().unwrap());
     let (topic, rng) = (Topic::Blob(group.first_board(), blob), &mut Rng::seed_from_u64(1));
     let update = YrsDocument::new(7).edit(|edit| edit.get_or_insert_map("map").insert(edit, "large", "1")).1;
     let chunk = world.forge(eve, topic, &[Unsealed { header, count: 1, plaintext: update.unwrap() }], rng);
@@ -47,6 +47,7 @@ fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId, n
 #[test]
 fn a_snapshot_that_awaits_a_blob_does_not_displace_one_that_has_merged_it() {
     let mut world = world(1, 5_000);
+    world.founds_under_old_rules = true;
     let ([ann, bob, cat, dan, eve], group) = team(&mut world);
     let newcomer = absent_viewer(&mut world, ann, group);
     world.distrust(relay(LIAR));

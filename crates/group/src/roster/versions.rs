@@ -1,0 +1,51 @@
+//! When a group takes up newer rules: once all its devices can follow them, or an admin accepts leaving some behind.
+
+use tessellate_wire::DeviceId;
+
+use super::{Draft, Roster, SeatKind};
+use crate::{BASE_RULES, Reason, Role};
+
+impl Roster {
+    /// The newest version that the next epoch may name.
+    pub fn newest_rules(&self) -> u16 {
+        let Some(fourth) = self.fourth() else { return BASE_RULES };
+        // Nobody has named any in most groups, which spares a pass over the seats.
+        let least = || self.devices().map(|device| self.rules_of(device)).min();
+        let common = (!fourth.follows.is_empty()).then(least);
+        common.flatten().unwrap_or(BASE_RULES).max(fourth.accepted_rules).max(self.oldest_rules())
+    }
+
+    /// The newest rules that the device has said it can follow.
+    pub fn rules_of(&self, device: DeviceId) -> u16 {
+        self.fourth().and_then(|fourth| fourth.follows.get(&device)).map_or(BASE_RULES, |rules| *rules)
+    }
+
+    /// The devices that have not said that they can follow these rules.
+    pub fn devices_behind(&self, rules: u16) -> impl Iterator<Item = DeviceId> {
+        self.devices().filter(move |device| self.rules_of(*device) < rules)
+    }
+
+    /// Whether the group has had an epoch under rules before version 4, whose blobs have short ids.
+    pub fn predates_long_blob_ids(&self) -> bool {
+        self.fourth().is_none_or(|fourth| fourth.since > 0)
+    }
+
+    fn devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).map(|(device, _)| device)
+    }
+}
+
+impl Draft<'_> {
+    pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Viewer)?;
+        let rules = rules.max(self.roster.rules_of(author));
+        self.fourth()?.follows.insert(author, rules);
+        Ok(())
+    }
+
+    pub(super) fn accept_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        self.fourth()?.accepted_rules = rules;
+        Ok(())
+    }
+}

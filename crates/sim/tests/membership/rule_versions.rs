@@ -1,0 +1,83 @@
+//! A group takes up newer rules only when its devices can follow them, or an admin accepts leaving one behind.
+
+use tessellate_device::membership::Change;
+use tessellate_group::RULES_VERSION;
+use tessellate_sim::{Dev, Setup, World};
+use tessellate_wire::GroupId;
+
+use crate::support::{Membership, seconds};
+
+const NEXT: u16 = RULES_VERSION + 1;
+
+/// The relays, Ann and Bob have the next release. Cat has this one.
+fn with_one_behind() -> (World, [Dev; 3], GroupId) {
+    let mut setup = Setup::new(1);
+    setup.limits.newest_rules = NEXT;
+    let mut world = World::with(setup);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    [ann, bob].into_iter().for_each(|device| world.install_release(device, NEXT));
+    for _ in 0..3 {
+        world.commit(ann, group, Change::Rotate);
+        world.run_for(seconds(2));
+    }
+    let behind =
+        world.act(ann, |core| core.with_membership(|groups, host| groups.devices_behind(host, group)));
+    assert_eq!(behind, [world.device_id(cat)]);
+    (world, [ann, bob, cat], group)
+}
+
+fn needs_upgrade(world: &World, device: Dev, group: GroupId) -> bool {
+    world.group(device, group).is_some_and(|info| info.needs_upgrade)
+}
+
+#[test]
+fn newer_rules_wait_for_the_last_device() {
+    let (mut world, [ann, bob, cat], group) = with_one_behind();
+    world.assert_members(group, &[ann, bob, cat]);
+    world.commit(cat, group, Change::Rotate);
+    world.save(cat, group, "old");
+
+    world.install_release(cat, NEXT);
+    for _ in 0..2 {
+        world.commit(ann, group, Change::Rotate);
+        world.run_for(seconds(2));
+    }
+    world.assert_members(group, &[ann, bob, cat]);
+    let [dan] = world.add_users();
+    world.commit(ann, group, world.adding(&[dan]));
+    world.run_until("a newcomer is told", |world| needs_upgrade(world, dan, group));
+    world.install_release(dan, NEXT);
+    world.await_key(dan, group, "old");
+}
+
+#[test]
+fn a_device_that_an_admin_leaves_behind_is_told_and_sends_its_work_once_it_is_upgraded() {
+    let (mut world, [ann, bob, cat], group) = with_one_behind();
+    let by_editor = world.change(bob, group, Change::AcceptNewestRules);
+    assert!(world.await_outcome(bob, by_editor).is_err());
+    world.commit(ann, group, Change::AcceptNewestRules);
+    world.commit(ann, group, Change::Rotate);
+    world.run_until("it is told", |world| needs_upgrade(world, cat, group));
+    let edit = world.set(cat, group, "late", "1");
+    world.commit(bob, group, Change::Rotate);
+    world.run_for(seconds(60));
+    assert!(!world.is_saved(edit) && world.device(cat).has_unsaved_work());
+
+    world.install_release(cat, NEXT);
+    world.await_key(ann, group, "late");
+    world.assert_members(group, &[ann, bob, cat]);
+}
+
+#[test]
+fn relays_vote_for_no_rules_that_they_have_not_switched_on() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.install_release(ann, NEXT);
+    world.commit(ann, group, Change::AcceptNewestRules);
+    let epoch = world.epoch(ann, group);
+    world.change(ann, group, Change::Rotate);
+    world.run_for(seconds(20));
+    assert_eq!(world.epoch(ann, group), epoch);
+}
