@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessellate_wire::identity::AdmissionToken;
-use tessellate_wire::{Charter, Federation, RelayId, Release};
+use tessellate_wire::{Charter, Features, Federation, RelayId, Release};
 
 use crate::membership::Settings;
 
@@ -41,6 +41,11 @@ pub struct Config {
 impl Config {
     /// Just over two frames at 60 Hz, so that a record has three.
     pub const GESTURE_SPAN: Duration = Duration::from_millis(36);
+
+    /// Those that the federation has turned on, and this device does not have.
+    pub(crate) fn lacking_features(&self) -> Features {
+        self.federation.features.without(self.release.features)
+    }
 
     pub fn new(federation: Arc<Federation>, seed: [u8; 32]) -> Config {
         Config {

@@ -81,6 +81,7 @@ pub enum Event {
         board: BoardId,
     },
     /// The relay turned a write or a subscription away for now. The device keeps the write, and tries again.
+    /// With [`Refusal::Outdated`], the board has a record that only a later release can read, and is not synced.
     Throttled {
         board: BoardId,
         refusal: Refusal,

@@ -18,7 +18,7 @@ use crate::{EditId, Edits, Store};
 pub(crate) const PLAINTEXT_BYTES: usize = 48 * 1024;
 
 /// What an edit's ciphertext holds.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, strum::EnumCount)]
 pub(crate) enum Payload {
     Update(Bytes),
     /// An update too large for a record.

@@ -58,6 +58,7 @@ pub enum Event {
         group: GroupId,
     },
     /// The relay turned a write or a subscription away for now. The client keeps the write, and tries again.
+    /// With [`Refusal::Outdated`], the board has a record that only a later release can read, and is not synced.
     Throttled {
         group: GroupId,
         refusal: Refusal,

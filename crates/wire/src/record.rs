@@ -1,6 +1,7 @@
 //! The unit that relays store and copy.
 
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 use crate::codec::Fields;
 use crate::crypto::side_by_side::Hashes;
@@ -13,8 +14,10 @@ use crate::{
 use crate::{Federation, StreamId, Topic, codec};
 
 const DIGEST_PREFIX: &[u8] = b"r";
+/// The number of [`Record::Authored`].
+const AUTHORED: u32 = 0;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
 pub enum Record<'a> {
     Authored(#[serde(borrow)] Authored<'a>),
     /// Written by a relay into its own log of a board.
@@ -49,7 +52,7 @@ pub struct Header {
     pub sequence: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
 pub enum Kind {
     /// Board: a sealed Yjs update.
     Edit,
@@ -129,9 +132,9 @@ impl Endorsement {
 }
 
 #[derive(Serialize)]
-struct Authorship<'a>(&'a Topic, &'a Header, &'a serde_bytes::Bytes);
+struct Authorship<'a, H = Header>(&'a Topic, &'a H, &'a serde_bytes::Bytes);
 
-impl Signable for Authorship<'_> {
+impl<H: Serialize> Signable for Authorship<'_, H> {
     const PURPOSE: &'static str = "tessellate record";
 }
 
@@ -160,6 +163,35 @@ impl<'a> Record<'a> {
     }
 }
 
+/// A record whose variant or kind has a number that this release does not know.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LaterRecord {
+    /// And signed by that device.
+    Authored {
+        author: DeviceId,
+        epoch: u64,
+    },
+    Unverifiable,
+}
+
+/// A [`Header`] with any number for its kind.
+type AnyHeader = (u32, u64, DeviceId, StreamId, u64);
+
+impl LaterRecord {
+    /// `None` for a record of this release, and for one that is broken.
+    pub fn parse(topic: &Topic, bytes: &[u8]) -> Option<LaterRecord> {
+        let (variant, rest) = codec::decode_first::<u32>(bytes).ok()?;
+        if variant != AUTHORED {
+            return (variant as usize >= Record::COUNT).then_some(LaterRecord::Unverifiable);
+        }
+        let (header, body, signature) =
+            codec::decode::<(AnyHeader, &serde_bytes::Bytes, Signature)>(rest).ok()?;
+        let (kind, epoch, author, ..) = header;
+        (kind as usize >= Kind::COUNT && author.key().verifies(&Authorship(topic, &header, body), &signature))
+            .then_some(LaterRecord::Authored { author, epoch })
+    }
+}
+
 impl Header {
     /// Whether a chunk is of a blob whose id stands for its author and stream alone, as ids did up to release 0.4.
     /// Nothing binds such a blob's content.
@@ -170,7 +202,6 @@ impl Header {
     /// Of an encoded [`Record::Authored`]. Cheaper than [`Record::parse`], since it does not check the rest.
     #[inline]
     pub fn of(record: &[u8]) -> Option<Header> {
-        const AUTHORED: u32 = 0;
         let mut fields = Fields(record);
         fields.value::<u32>().filter(|variant| *variant == AUTHORED)?;
         Some(Header {

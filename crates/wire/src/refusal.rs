@@ -35,12 +35,14 @@ pub enum Refusal {
     Gone,
     #[error("the relay is of an earlier release, and does not know this request")]
     Unsupported,
-    #[error(
-        "the relays need a newer release of this app, with {lacking}; its work is kept, and goes out after an upgrade"
-    )]
+    #[error("a newer release of this app is needed{}; its work is kept until it is upgraded", with(*lacking))]
     Outdated { lacking: Features },
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]
     Unknown,
+}
+
+fn with(features: Features) -> String {
+    if features.is_empty() { String::new() } else { format!(", with {features}") }
 }

@@ -123,14 +123,14 @@ impl Fold {
         self.authors.iter().any(|(author, epoch)| self.replica.is_outdated_on(core, *author, *epoch))
     }
 
-    /// Call it once all is read. `None` while a key or a blob is missing.
+    /// Call it once all is read. `None` while a key or a blob is missing, or a record is unreadable.
     pub fn finish<S: Store>(&mut self, core: &mut Core<S>) -> Option<Snapshot> {
         self.replica.locate_fences(&self.cursor);
         self.cursor.confirm(&[&self.covers], 1);
         self.replica.admit_confirmed(&self.cursor);
         let state = loop {
             self.merge_what_counts(core);
-            if self.replica.is_blocked {
+            if self.replica.is_blocked || self.replica.has_unreadable {
                 return None;
             }
             let state = document::fold(&mut self.updates);

@@ -128,6 +128,7 @@ impl<D: Document> Full<D> {
         // Relays free a blob once a snapshot has its edit.
         let awaits_snapshot = replica.lacks_blob && !self.are_offers_fresh;
         !awaits_snapshot
+            && !replica.has_unreadable
             && !replica.hides_edits(self.content.state.is_missing_dependencies())
             && replica.unchecked.is_empty()
             && self.content.is_complete()

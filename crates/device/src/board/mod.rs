@@ -57,6 +57,8 @@ pub(crate) struct Board<D> {
     is_caught_up: bool,
     /// Witnesses have confirmed it, and no record is about to be merged or shed.
     is_synced: bool,
+    /// It has a record that only a later release can read, and has said so.
+    is_outdated: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
     was_page_in_vain: bool,
@@ -135,7 +137,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn has_all_in_reach(&self) -> bool {
-        self.is_synced || (self.is_caught_up && self.witnesses.has_all_in_reach)
+        self.is_synced || (self.is_caught_up && self.witnesses.has_all_in_reach && !self.is_outdated)
     }
 
     /// Goes with a new subscription.
@@ -318,6 +320,12 @@ impl<D: Document> Board<D> {
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
+        let is_outdated = self.full.as_ref().is_some_and(|full| full.content.replica.has_unreadable);
+        if !std::mem::replace(&mut self.is_outdated, is_outdated) && is_outdated {
+            let refusal = Refusal::Outdated { lacking: core.context.config.lacking_features() };
+            core.context.emit(Event::Throttled { board: self.id, refusal });
+        }
+        self.is_synced &= !is_outdated;
         self.fetch(core, is_loading);
         self.is_caught_up |= is_complete
             && self.feed.is_caught_up()
@@ -396,6 +404,7 @@ impl<D: Document> Board<D> {
             presence: None,
             is_caught_up: false,
             is_synced: false,
+            is_outdated: false,
             renew_at: None,
             was_page_in_vain: false,
             is_sync_new: true,

@@ -154,6 +154,11 @@ impl Snapshotting {
         witnesses: &mut Witnesses,
     ) {
         self.advance_draft(core, outbox);
+        // Relays will ask a writer that can read it all.
+        if content.replica.has_unreadable {
+            self.is_wanted = false;
+            self.cancel();
+        }
         // A confirmation that is on its way will give the new snapshot a later base.
         if self.is_wanted && self.folding.is_none() && self.draft.is_none() && self.notices.is_empty() {
             (self.is_wanted, self.folding) =

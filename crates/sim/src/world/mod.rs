@@ -54,6 +54,8 @@ pub struct World {
     pub device_config: tessellate_device::Config,
     /// What nodes start with. Changes apply from a node's next start.
     pub limits: Limits,
+    /// Likewise.
+    pub asked_of_devices: tessellate_wire::Features,
     pub weather: Weather,
     /// The app maker's key, which signs admission tokens.
     pub maker: SecretKey,
@@ -191,6 +193,7 @@ impl World {
             device_config,
             maker,
             limits: setup.limits,
+            asked_of_devices: LATER_FEATURE,
             weather: Weather::default(),
             slowest_rest: Duration::ZERO,
             now: Time(0),

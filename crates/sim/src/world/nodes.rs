@@ -106,7 +106,7 @@ impl World {
         self.checks.see_start(node, doubt, store.contents());
         let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
         let config = NodeConfig {
-            asked_of_devices: super::LATER_FEATURE,
+            asked_of_devices: self.asked_of_devices,
             release: self.start_release(node.into()),
             id: node,
             charter,

@@ -15,7 +15,7 @@ use tessellate_wire::{Features, RelayId, Release, decode, encode};
 
 use super::{Message, Place, World};
 
-/// Relays ask it of devices too, once it is on.
+/// By default relays ask it of devices too, once it is on.
 pub const LATER_FEATURE: Features = Features::one(63);
 /// A variant that no enum has, and its fields.
 const FURTHER: &[u8] = &[120, 1, 2, 3];

@@ -56,6 +56,7 @@ mod stories;
 mod swapped_blobs;
 mod synced;
 mod trimmed;
+mod unreadable;
 mod written_twice;
 
 use std::cell::Cell;

@@ -4,6 +4,7 @@ mod former_writers;
 mod opening;
 mod repeats;
 mod rights;
+mod unreadable;
 mod waiting;
 mod waiting_blobs;
 
@@ -27,7 +28,8 @@ use crate::{EditId, Edits, Store, blob};
 pub(super) type StreamKey = (DeviceId, StreamId);
 type WaitingKey = (StreamKey, u64, Hash);
 
-/// Evidence waits under this stream until the device has the charter with its signer's key.
+/// Evidence waits under this stream until the device has the charter with its signer's key, and a record of an
+/// unknown kind until it is of a release that knows that.
 const UNKNOWN_SIGNER: StreamKey = (DeviceId([0; 32]), StreamId([0; 8]));
 
 pub(super) struct Replica {
@@ -54,6 +56,8 @@ pub(super) struct Replica {
     pub has_pending_changed: bool,
     /// Whether a record that counts is waiting for a key, or for a blob that relays have not denied having.
     pub is_blocked: bool,
+    /// Whether one is waiting for a later release. The board is then not synced, and no snapshot is made or confirmed.
+    pub has_unreadable: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
     /// The streams that stop at such a blob, if relays out of reach may have saved it.
@@ -129,6 +133,7 @@ impl Replica {
             changed_streams,
             has_pending_changed,
             is_blocked,
+            has_unreadable: false,
             lacks_blob,
             stopped: Set::default(),
             is_fetching_blob: false,
@@ -241,7 +246,14 @@ impl Replica {
         is_known: bool,
         is_signed: bool,
     ) -> Option<Accepted> {
-        match Record::parse(&arrival.record).ok()? {
+        let Ok(record) = Record::parse(&arrival.record) else {
+            if self.note_later_kind(core, &arrival.record) {
+                self.early = (core.epoch(self.board.group), self.early_bytes(core) + arrival.record.len());
+                self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
+            }
+            return None;
+        };
+        match record {
             Record::Authored(record) if record.header.kind == Kind::Edit => {
                 let edits = edits_of(&record)?;
                 let (stream, sequence) = (stream_of(&edits), edits.first.sequence);

@@ -56,7 +56,9 @@ impl Replica {
         let epoch = record.header.epoch;
         let key = core.content_key(self.board.group, epoch);
         self.is_blocked |= key.is_none();
-        let (update, spends) = match self.payload(record, &key?) {
+        let key = key?;
+        let (update, spends) = match self.payload(record, &key) {
+            None if self.note_later_payload(core, record, &key) => return None,
             None => (Bytes::new(), None),
             Some(Payload::Update(update)) => (update, None),
             Some(Payload::Release(blob)) => (Bytes::new(), Some(blob)),

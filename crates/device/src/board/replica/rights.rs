@@ -37,7 +37,7 @@ impl Replica {
         }
     }
 
-    fn right<S: Store>(&self, core: &mut Core<S>, author: DeviceId, epoch: u64) -> Authority {
+    pub(super) fn right<S: Store>(&self, core: &mut Core<S>, author: DeviceId, epoch: u64) -> Authority {
         let is_unseen = |epoch: u64| self.as_of.is_some_and(|last| epoch > last);
         match core.membership.authority(&mut core.context, self.board.group, author, epoch) {
             _ if is_unseen(epoch) => Authority::Unknown,

@@ -74,6 +74,7 @@ impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
     pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
         (self.is_blocked, self.lacks_blob, self.is_fetching_blob) = (false, false, false);
+        self.has_unreadable = false;
         self.stopped.clear();
         self.unchecked.clear();
         let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
@@ -252,13 +253,17 @@ impl Replica {
 
     fn retry_evidence<S: Store>(
         &mut self,
-        core: &Core<S>,
+        core: &mut Core<S>,
         cursor: &Cursor,
         key: &WaitingKey,
-        record: &[u8],
+        bytes: &[u8],
         places: &[Place],
     ) {
-        let (record, federation) = (Record::parse(record).ok(), &core.context.config.federation);
+        let record = Record::parse(bytes).ok();
+        if record.is_none() && self.note_later_kind(core, bytes) {
+            return;
+        }
+        let federation = &core.context.config.federation;
         if record.as_ref().is_some_and(|record| names_unknown_key(record, federation)) {
             return;
         }
