@@ -28,6 +28,15 @@ async function exported(board: string): Promise<unknown> {
   return copy.getMap('board').toJSON();
 }
 
+test('a board is recovered, and keeps its edits and its provider if no snapshot was wrong', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await save(ada.page, 'goal', 'May');
+  await ada.page.evaluate((board) => client.board(board).recover(), board);
+  await save(ada.page, 'owner', 'Ada');
+  assert.deepEqual(await ada.page.evaluate(exported, board), { goal: 'May', owner: 'Ada' });
+});
+
 test('an edit that release 0.4.0 refused is exported and reported until it is discarded', async () => {
   const ada = await newUser(world, root);
   const board = await createBoard(ada);

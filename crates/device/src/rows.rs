@@ -12,7 +12,7 @@ use tessellate_wire::{BoardId, StreamId, Topic, decode, encode};
 
 use crate::{Batch, Pair, Store, StoreError, census, is_chunk_key};
 
-/// The first byte of a row's key. Upper-case letters belong to membership, whose keys are made by [`Table::of`].
+/// The first byte of a row's key. Most upper-case letters belong to membership, whose keys are made by [`Table::of`].
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
@@ -58,6 +58,8 @@ pub(crate) enum Table {
     Draft = b'_',
     /// Present while a board has edits that relays have lost, and that the device has yet to publish again.
     LostEdits = b'^',
+    /// By board: what it owes to snapshots, and how far an objection to those has come.
+    Footing = b'Z',
     /// By board: marks a board that holds rival copies of some Yjs ids.
     Dispute = b'`',
     /// By topic: attachments that may be dropped to make room.
@@ -114,7 +116,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 19] = [
+    const REPLACEABLE: [Table; 20] = [
+        Table::Footing,
         Table::Scarce,
         Table::LostEdits,
         Table::Dispute,

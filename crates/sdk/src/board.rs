@@ -142,6 +142,17 @@ impl Board {
         .await
     }
 
+    /// Undoes a wrong snapshot of the last day. It objects to the board's snapshots, which a viewer may too, and waits
+    /// until this device's board is [rebuilt](crate::Event::Rebuilt) without them, if it has merged any. Relays then
+    /// have a writer compute the snapshot again for the other members.
+    pub async fn recover(&self) -> Result<()> {
+        let board = self.id().first_board();
+        self.group.sync().await?;
+        self.shared().act(|state| Ok(state.device.recover_board(board)?))?;
+        self.shared().wait_for(|state| Ok((!state.device.is_recovering(board)?).then_some(()))).await?;
+        self.sync().await
+    }
+
     /// Waits until the device has all that the relays in reach held at this call. It needs no majority.
     #[doc(hidden)]
     pub async fn read_relays_in_reach(&self) -> Result<()> {

@@ -12,6 +12,7 @@ use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};
+use crate::objection::Retained;
 use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
@@ -212,6 +213,7 @@ pub enum ToDevice {
         heads: Heads,
         trimmed: Heads,
         snapshots: Records,
+        retained: Option<Box<Retained>>,
     },
     /// Asks one live writer to take a snapshot, or to check and confirm the one in this signed notice.
     SnapshotWanted {

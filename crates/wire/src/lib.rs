@@ -23,6 +23,7 @@ pub mod listing;
 pub mod log;
 pub mod merkle;
 mod notice;
+pub mod objection;
 mod packed;
 pub mod parts;
 pub mod peer;

@@ -7,6 +7,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::log::{Head, Heads, LogId};
+use crate::objection::Round;
 use crate::{BlobId, Hash};
 
 /// The first form begins with the snapshot's blob. No blob has this id, since ids are hashes.
@@ -34,9 +35,14 @@ pub struct Inputs {
     pub bases: Vec<Hash>,
     /// Its authors' rights are those of this epoch.
     pub epoch: u64,
+    pub round: Round,
 }
 
 impl SnapshotNotice {
+    pub fn round(&self) -> Round {
+        self.inputs.as_ref().map(|inputs| inputs.round).unwrap_or_default()
+    }
+
     pub fn digest(&self) -> Hash {
         Hash::of("tessellate snapshot", self)
     }
@@ -102,7 +108,8 @@ mod tests {
             awaits: [(log, 7)].into(),
             inputs: None,
         };
-        let inputs = Some(Inputs { bases: vec![Hash([8; 32])], epoch: 10 });
+        let inputs =
+            Some(Inputs { bases: vec![Hash([8; 32])], epoch: 10, round: Round { number: 11, from: 12 } });
         let second = SnapshotNotice { inputs, ..first.clone() };
         let log: &[u8] = &[1, 2, 0, 0, 0, 0, 0, 0, 0];
         let id = |byte: u8| [&[16][..], &[byte; 16]].concat();
@@ -110,7 +117,7 @@ mod tests {
         let (covered, releases) = ([log, &[9], &hash(5)].concat(), [&[1][..], &id(6)].concat());
         let old = [&id(3)[..], &[4, 2], &covered, log, &[7], &hash(0), &releases].concat();
         let mark: &[u8] = b"\x10snapshot notice2";
-        let new = [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10]];
+        let new = [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10, 11, 12]];
         for (notice, bytes) in [(first, old), (second, new.concat())] {
             assert_eq!(encode(&notice), bytes);
             assert_eq!(decode::<SnapshotNotice>(&bytes).unwrap(), notice);

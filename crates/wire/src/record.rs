@@ -68,6 +68,8 @@ pub enum Kind {
     Presence,
     /// Never stored: how that differs from the author's last `Presence`.
     PresenceChange,
+    /// Board: an encoded [`Objection`](crate::objection::Objection).
+    Objection,
 }
 
 /// What a relay held of a board when it learned of an epoch that takes a device's right to write.

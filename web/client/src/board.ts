@@ -133,6 +133,14 @@ export class Board {
     return this.client.tab.call('exportBoard', this.id);
   }
 
+  /**
+   * Undoes a wrong snapshot of the last day, which a viewer may too. If this device has merged one, its providers get
+   * `reset`. Relays then have a writer compute the snapshot again for the other members. Offline it waits.
+   */
+  recover(): Promise<void> {
+    return this.client.tab.call('recoverBoard', this.id);
+  }
+
   /** Erases this device's refused edits and attachments, which ends the state `refused`. */
   discardRefused(): Promise<void> {
     return this.client.tab.call('discardRefused', this.id);

@@ -30,6 +30,16 @@ impl Core {
         Ok(())
     }
 
+    #[wasm_bindgen(js_name = recoverBoard)]
+    pub fn recover_board(&mut self, board: &str) -> Result<()> {
+        Ok(self.device.recover_board(board.parse()?)?)
+    }
+
+    #[wasm_bindgen(js_name = isRecovering)]
+    pub fn is_recovering(&self, board: &str) -> Result<bool> {
+        Ok(self.device.is_recovering(board.parse()?)?)
+    }
+
     #[wasm_bindgen(js_name = closeBoard)]
     pub fn close_board(&mut self, board: &str) -> Result<()> {
         self.device.close_board(board.parse()?);

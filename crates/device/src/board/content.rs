@@ -12,6 +12,7 @@ use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, Unchecked, stream_of};
+use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
 use crate::document::add_all;
 use crate::membership::Authority;
@@ -34,6 +35,7 @@ pub(super) struct Content<D> {
     pub premises: Premises,
     pub echoes: Echoes,
     pub dispute: Option<Dispute>,
+    pub footing: Footing,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
     /// How far snapshots have taken it since it was opened.
@@ -97,6 +99,7 @@ impl<D: Document> Content<D> {
             kept,
             echoes: Echoes::load(&core.context.rows, core.id, board),
             dispute: core.context.rows.get(&Table::Dispute.of_board(board)),
+            footing: Footing::load(core, board),
             is_tainted,
             skipped: Cursor::default(),
             loaded: VecDeque::new(),
@@ -142,6 +145,7 @@ impl<D: Document> Content<D> {
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
         Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
+        self.footing.change(core, self.board, Footing::note_rebuild);
         self.document.reset(core.context.rng.random());
         core.context.emit(Event::Rebuilt { board: self.board });
         Content::load(core, outbox, self.board, self.document)

@@ -41,13 +41,14 @@ impl<D: Document> Content<D> {
 
     /// Whether other members may hold another board of the same records.
     pub fn must_read_afresh(&self) -> bool {
-        self.state.has_rivals() && self.dispute.as_ref().is_some_and(|dispute| !dispute.is_read_afresh)
+        self.footing.is_void
+            || self.state.has_rivals() && self.dispute.as_ref().is_some_and(|dispute| !dispute.is_read_afresh)
     }
 
     /// Call it while witnesses agree. A rebuild forgets the kept records, so it waits while anything hangs on those.
     pub fn read_afresh_if_due(&mut self, outbox: &mut Outbox) {
         if self.must_read_afresh() && outbox.held_back(self.board).is_none() && !self.kept.has_doubts() {
-            tracing::warn!(board = ?self.board, "two edits use the same Yjs ids, so the board is read again");
+            tracing::warn!(board = ?self.board, "a snapshot is undone, or two edits use the same Yjs ids, so the board is read again");
             outbox.end_stream(self.board);
             self.is_tainted = true;
         }

@@ -102,7 +102,7 @@ impl Fold {
             Some(header) if header.kind == Kind::Edit => {
                 (self.authors.insert((header.author, header.epoch)), true).1
             }
-            header => header.is_none(),
+            header => header.is_none_or(|header| header.kind == Kind::Objection),
         });
         self.has_news |= !arrivals.is_empty();
         let accepted = self.replica.offer(core, arrivals, |_| false);

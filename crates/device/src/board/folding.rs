@@ -2,6 +2,7 @@
 //! records in between.
 
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::objection::Round;
 use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::{BoardId, Time};
 
@@ -166,7 +167,14 @@ impl Folding {
             return None;
         }
         let offers = self.offers.as_ref().filter(|_| feed.is_subscribed())?;
-        let bases = self.choose_bases(core, offers, feed, witnesses)?;
+        let next = offers.next_round(core, board, self.notice.as_ref());
+        let (offers, from) = next.map_or_else(|| (offers.current(), 0), |next| offers.earliest(next.from));
+        let bases = self.choose_bases(core, &offers, feed, witnesses)?;
+        let round = match (next, &self.notice) {
+            (Some(_), Some(notice)) => notice.round(),
+            (Some(next), None) => Round { from, ..next },
+            (None, _) => bases.iter().map(SnapshotNotice::round).max().unwrap_or_default(),
+        };
         let mut start = Cursor::default();
         bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed).0));
         if self.notice.is_none() {
@@ -183,7 +191,7 @@ impl Folding {
                 Relation::Ahead | Relation::Conflicts => return None,
             }
         }
-        let inputs = Inputs { bases: bases.iter().map(SnapshotNotice::digest).collect(), epoch };
+        let inputs = Inputs { bases: bases.iter().map(SnapshotNotice::digest).collect(), epoch, round };
         let onward = Cursor::at(covers.clone(), true);
         Some(Reading { fold: Fold::new(board, epoch, covers), inputs, bases, anchors, onward })
     }

@@ -5,6 +5,7 @@ use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
 use super::offers::Offers;
+use super::recovering::Recovering;
 use super::snapshotting::{LEAST_CONDENSED_BYTES, Snapshotting};
 use super::timers::{DEPENDENCY_WITHIN, GAP_WITHIN, SOON};
 use crate::agenda::doubled;
@@ -28,6 +29,7 @@ pub(super) struct Full<D> {
     /// The relay has named its snapshots since a blob was found to be gone.
     pub are_offers_fresh: bool,
     pub snapshotting: Snapshotting,
+    pub recovering: Recovering,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
@@ -40,6 +42,7 @@ impl<D: Document> Full<D> {
         Full {
             snapshotting: Snapshotting::load(core, content.board),
             content,
+            recovering: Recovering::default(),
             offers: Offers::default(),
             are_offers_fresh: false,
             waiting: 0,
@@ -79,6 +82,9 @@ impl<D: Document> Full<D> {
     ) -> bool {
         let board = self.content.board;
         self.content.is_caught_up = feed.is_caught_up();
+        if let Some(offers) = self.recovering.take_offers(core, &mut self.content) {
+            self.offers = offers;
+        }
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
@@ -89,6 +95,10 @@ impl<D: Document> Full<D> {
             self.content.replica.locate_fences(&feed.cursor);
         } else if witnesses.is_synced {
             self.call_witnesses_early(core, feed, witnesses);
+        }
+        // The rebuild has ended any fold that a relay had asked for.
+        if self.recovering.advance(core, &mut self.content, feed, witnesses) {
+            self.snapshotting.handle_wanted(core, None);
         }
         if core.standing(board.group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
@@ -111,7 +121,8 @@ impl<D: Document> Full<D> {
 
     pub fn handle_offers(&mut self, offers: Offers) {
         self.snapshotting.handle_offers(&offers);
-        (self.offers, self.are_offers_fresh) = (offers, self.content.replica.lacks_blob);
+        self.recovering.handle_offers(offers);
+        self.are_offers_fresh = self.content.replica.lacks_blob;
     }
 
     /// Whether no record that has been read is about to be merged or shed. Calls witnesses if one needs them.

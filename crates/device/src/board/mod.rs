@@ -16,8 +16,10 @@ mod notices;
 mod offers;
 mod premises;
 mod presence;
+mod recovering;
 mod replica;
 mod restoring;
+mod rounds;
 mod signatures;
 mod snapshot;
 mod snapshotting;
@@ -26,6 +28,7 @@ mod undecided;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::objection::Retained;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, Time, Topic};
 
 use self::content::Content;
@@ -92,6 +95,11 @@ impl<D: Document> Board<D> {
 
     #[cfg(feature = "faults")]
     pub fn spoil(&mut self, update: Bytes) {
+        self.spoil_snapshots(update.clone());
+    }
+
+    #[cfg(feature = "faults")]
+    pub fn spoil_snapshots(&mut self, update: Bytes) {
         self.full.iter_mut().for_each(|full| full.snapshotting.faults.updates.push(update.clone()));
     }
 
@@ -221,7 +229,14 @@ impl<D: Document> Board<D> {
         self.full.iter().flat_map(|full| full.content.echoes.missed(outbox))
     }
 
-    pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
+    pub fn handle_heads(
+        &mut self,
+        outbox: &mut Outbox,
+        heads: Heads,
+        trimmed: Heads,
+        snapshots: Records,
+        retained: Option<Box<Retained>>,
+    ) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
         if let Some(full) = self.full.as_mut().filter(|_| !self.feed.is_subscribed()) {
@@ -236,7 +251,7 @@ impl<D: Document> Board<D> {
             self.tally = light::Tally::after_skip();
         }
         if let Some(full) = &mut self.full {
-            full.handle_offers(Offers::new(snapshots, trimmed));
+            full.handle_offers(Offers::new(snapshots, trimmed, retained));
         }
     }
 
@@ -381,7 +396,7 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
-            if full.snapshotting.take_question() {
+            if full.snapshotting.take_question() | full.recovering.take_question() {
                 self.renew_at = Some(core.context.now());
             }
             if full.content.replica.lacks_blob {
@@ -451,6 +466,7 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.snapshotting.notices.handle_arrivals(&arrivals);
+            full.recovering.handle_arrivals(&full.content, &arrivals);
             full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]

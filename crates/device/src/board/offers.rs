@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
+use tessellate_wire::objection::Retained;
 use tessellate_wire::record::{Endorsement, Header, SnapshotNotice};
 use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
 
@@ -26,8 +27,9 @@ const BYTES_PER_RECORD: u64 = 256;
 /// The snapshots that the relay has offered, and which of them the device is loading.
 #[derive(Default, Clone)]
 pub(super) struct Offers {
-    notices: Records,
+    pub notices: Records,
     pub trimmed: Heads,
+    pub retained: Option<Box<Retained>>,
     tried: BTreeSet<BlobId>,
     loading: Option<Choice>,
 }
@@ -74,8 +76,8 @@ impl Choice {
 }
 
 impl Offers {
-    pub fn new(notices: Records, trimmed: Heads) -> Offers {
-        Offers { notices, trimmed, tried: BTreeSet::new(), loading: None }
+    pub fn new(notices: Records, trimmed: Heads, retained: Option<Box<Retained>>) -> Offers {
+        Offers { notices, trimmed, retained, tried: BTreeSet::new(), loading: None }
     }
 
     /// Loads the snapshots that are needed or save time. Returns whether the device is waiting for one.
@@ -93,6 +95,7 @@ impl Offers {
                 if core.epoch(content.board.group).is_none() || !is_in_step && self.may_help(content, feed) {
                     return true;
                 }
+                self.heed_rounds(core, content);
                 self.heed_releases(core, content, feed);
                 self.loading = self.choose(core, content, feed);
             }
@@ -109,6 +112,7 @@ impl Offers {
                         content.loaded.truncate(REMEMBERED_LOADS - 1);
                         content.loaded.push_front(notice.blob);
                         content.note_snapshot(core, notice.blob, is_base);
+                        content.footing.change(core, content.board, |footing| footing.note_merged(notice));
                         snapshot.merge_into(core, content, feed, &self.trimmed)
                     }
                     Fetched::NotYet => return true,
@@ -118,6 +122,18 @@ impl Offers {
             self.tried.extend(self.loading.take().map(|choice| choice.notice.blob));
         }
         false
+    }
+
+    fn heed_rounds<S: Store, D>(&self, core: &mut Core<S>, content: &mut Content<D>) {
+        let known = content.footing.round;
+        if self.round().number > known {
+            let later = self.confirmed(core, content.board, |notice| notice.round().number > known);
+            let believed =
+                later.iter().filter(|choice| !choice.needs_vouchers).map(|choice| choice.notice.round());
+            content
+                .footing
+                .change(core, content.board, |footing| footing.enter(believed.max().unwrap_or_default()));
+        }
     }
 
     /// Release 0.4 passed over the removal of an attachment if a snapshot counted it as merged. A later snapshot names it.

@@ -252,13 +252,14 @@ impl Snapshotting {
             }
         }
         let is_new = folding.notice.is_none();
+        let checked_round = folding.notice.as_ref().map(SnapshotNotice::round);
         let (fold, inputs) = match folding.advance(core, feed, witnesses) {
             Progress::Read(fold, inputs) => (fold, inputs.clone()),
             Progress::Pending => return Outcome::Pending,
             Progress::Overtaken => return Outcome::Overtaken,
             Progress::Failed => return Outcome::Failed,
         };
-        if fold.is_outdated(core) {
+        if fold.is_outdated(core) || checked_round.is_some_and(|round| round != inputs.round) {
             return Outcome::Overtaken;
         }
         // Relays cannot tell notices from edits by their number, and would ask for one snapshot after another.

@@ -7,6 +7,7 @@ use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::objection::Retained;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
@@ -161,8 +162,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn handle_message(&mut self, message: ToDevice) {
         let core = &mut self.core;
         match message {
-            ToDevice::Heads { topic, epoch, heads, trimmed, snapshots } => {
-                self.handle_heads(topic, epoch, heads, trimmed, snapshots);
+            ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained } => {
+                self.handle_heads(topic, epoch, heads, trimmed, snapshots, retained);
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
             ToDevice::Short(Short::Start { board, .. }) if !self.boards.contains_key(&board) => {}
@@ -263,6 +264,7 @@ impl<S: Store, D: Document> Device<S, D> {
         heads: Heads,
         trimmed: Heads,
         snapshots: Records,
+        retained: Option<Box<Retained>>,
     ) {
         let core = &mut self.core;
         self.subscriptions.handle_heads(topic);
@@ -278,7 +280,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.touch_uploads(&mut core.context);
         self.outbox.note_held(topic, heads.clone());
         if let Some(board) = self.boards.get_mut(&id) {
-            board.handle_heads(&mut self.outbox, heads, trimmed, snapshots);
+            board.handle_heads(&mut self.outbox, heads, trimmed, snapshots, retained);
             // Only a member is answered, so this says as much as an invitation that the relay may be hiding.
             if epoch.is_some() && core.membership.group(id.group).is_none() {
                 core.membership.handle_invitation(&mut core.context, id.group);

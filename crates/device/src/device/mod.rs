@@ -8,6 +8,7 @@ mod contests;
 pub(crate) mod import;
 mod inbound;
 mod lost_attachments;
+mod recovering;
 mod refused;
 mod scarce_blobs;
 mod tokens;

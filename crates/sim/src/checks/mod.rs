@@ -39,6 +39,8 @@ pub struct Checks {
     pub liars: RelaySet,
     /// They go on lying after the faults end, so nothing may depend on what they alone hold.
     pub do_lies_last: bool,
+    /// Until it is undone, those who start from it hold another board.
+    pub is_snapshot_wrong: bool,
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
@@ -57,6 +59,7 @@ impl Checks {
             liars,
             do_lies_last: false,
             epochs,
+            is_snapshot_wrong: false,
             edits: Edits::default(),
             secrecy: Secrecy::default(),
             removals: Removals::default(),
@@ -195,6 +198,7 @@ impl Checks {
     }
 
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
+        let are_boards_right = !self.epochs.are_forks_allowed && !self.is_snapshot_wrong;
         match event {
             Event::Edits { board: BoardId { group, .. }, edits, state } => {
                 self.edits.see_state(device, *group, edits, *state, self.liars)
@@ -212,13 +216,13 @@ impl Checks {
                     .board_state(group.first_board())
                     .is_some_and(|state| !state.is_missing_dependencies());
                 if let Some(document) =
-                    core.document(group.first_board()).filter(|_| is_whole && !self.epochs.are_forks_allowed)
+                    core.document(group.first_board()).filter(|_| is_whole && are_boards_right)
                 {
                     self.edits.see_board(device, *group, document);
                 }
             }
             Event::Synced { board: BoardId { group, .. } }
-                if core.board_status(group.first_board()).is_synced && !self.epochs.are_forks_allowed =>
+                if core.board_status(group.first_board()).is_synced && are_boards_right =>
             {
                 self.synced.see_synced(device, core, *group, &self.edits.made, self.liars)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tessellate_device::membership::{self, Change, ChangeId, Committed, GroupInfo, Refused, Role, Status};
-use tessellate_device::{EditId, EditState, Error, Event, YrsDocument};
+use tessellate_device::{Document, EditId, EditState, Error, Event, YrsDocument};
 use tessellate_wire::{GroupId, RelayId};
 use yrs::{Map, Text, WriteTxn};
 
@@ -192,6 +192,33 @@ impl World {
     #[track_caller]
     pub fn set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> EditId {
         self.try_set(device, group, key, value).expect("the device takes the edit")
+    }
+
+    /// An update for faulty writers to put in their snapshots, which erases all that this one's board holds now.
+    /// Boards are from here on compared only at rest.
+    pub fn expect_wrong_snapshots(&mut self, writer: Dev, group: GroupId) -> Vec<u8> {
+        let board = group.first_board();
+        let mut copy = YrsDocument::new(0);
+        copy.apply(&self.device(writer).board_state(board).expect("the board is open").encode())
+            .expect("it is valid");
+        let ((), erasing) = copy.edit(|transaction| {
+            transaction.get_or_insert_map(MAP).clear(transaction);
+            let text = transaction.get_or_insert_text(TEXT);
+            let length = text.len(transaction);
+            text.remove_range(transaction, 0, length);
+        });
+        self.checks.is_snapshot_wrong = true;
+        erasing.expect("the board is not empty")
+    }
+
+    /// Has the member object to its open board's snapshots, and waits until it has what relays have retained.
+    #[track_caller]
+    pub fn recover(&mut self, member: Dev, group: GroupId) {
+        let board = group.first_board();
+        self.act(member, |core| core.recover_board(board)).expect("it is a member");
+        self.run_until("the board is recovered", |world| {
+            world.device(member).is_recovering(board) == Ok(false)
+        });
     }
 
     /// The last state that the author reported for an edit made with [`World::set`].

@@ -55,6 +55,8 @@ pub enum Command {
     },
     /// Merge a Yjs update into the document, and wait until that is saved
     Import(transfer::Import),
+    /// Object to the snapshots of the last day, and get back any edits that they have lost
+    Recover { group: GroupId },
     /// Erase this device's refused edits and attachments
     Discard { group: GroupId },
 }
@@ -126,6 +128,7 @@ impl Command {
                 transfer::export(session, group, output.as_deref(), with_refused).await
             }
             Command::Import(import) => import.run(session).await,
+            Command::Recover { group } => recover(session, group).await,
             Command::Discard { group } => Ok(session.client.group(group).discard_refused()?),
         }
     }
@@ -208,6 +211,11 @@ async fn outrank_unread(session: &Session, board: &Board, edit: Edit, update: &[
     session.postponed.push(board.group().id(), edit, Some(contest))?;
     let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
     Err(NotConfirmed(cause.into()).into())
+}
+
+async fn recover(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    let board = session.prepare_board(group).await?;
+    session.confirm(board.recover()).await
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tessellate_device::YrsDocument;
+use tessellate_device::{Document, YrsDocument};
 use tessellate_sdk::yrs::{Map, WriteTxn};
 use tessellate_sdk::{Board, Client, Event, GroupId, Options, Role};
 use tessellate_wire::Topic;
@@ -82,8 +82,8 @@ fn count_notices(editor: &Puppet) -> Arc<[AtomicUsize; 2]> {
     let counts = Arc::<[AtomicUsize; 2]>::default();
     let counter = counts.clone();
     editor.lock().outgoing = Box::new(move |request| {
-        if let Request::Submit { records, .. } = request {
-            let notices = records.iter().filter_map(Header::of).filter(|it| it.kind == Kind::Snapshot);
+        if let Request::Notice { record, .. } = request {
+            let notices = Header::of(record).into_iter().filter(|it| it.kind == Kind::Snapshot);
             notices.for_each(|notice| _ = counter[notice.sequence as usize].fetch_add(1, Relaxed));
         }
         true
@@ -132,6 +132,39 @@ async fn a_wrong_snapshot_is_not_confirmed_and_a_later_one_is() {
     eventually(|| trimmed(&relays) > 0);
     [faulty, checker].iter().for_each(|editor| editor.lock().is_offline = true);
     assert_eq!(read_alone(&relays, admin).await.len(), 380);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_viewer_gets_back_what_a_wrong_snapshot_has_lost_with_one_command() {
+    let mut relays = Relays::start_with(1, |node| {
+        (node.limits.snapshot_after_records, node.limits.trim_grace_s) = (10, 0)
+    });
+    let ([alice, viewer], faulty) =
+        (["alice", "viewer"].map(|name| relays.user(name)), Puppet::new_user(&relays, 0));
+    let group = alice.group_with(&[]);
+    let board = group.parse::<GroupId>().unwrap().first_board();
+    alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
+    alice.set(&group, "early", "1");
+    alice.ok(&["group", "add", &group, &faulty.user().to_string(), "--role", "admin"]);
+    faulty.lock().core.open_board(board, YrsDocument::new(1)).unwrap();
+    await_sync(&faulty, board.group);
+    alice.ok(&["group", "role", &group, &alice.user, "viewer"]);
+
+    let mut copy = YrsDocument::new(2);
+    copy.apply(&faulty.lock().core.board_state(board).unwrap().encode()).unwrap();
+    let ((), clearing) = copy.edit(|edit| edit.get_or_insert_map("board").clear(edit));
+    faulty.lock().core.spoil_snapshots(board, clearing.unwrap());
+    for key in 0..40 {
+        let (_, update) =
+            copy.edit(|edit| edit.get_or_insert_map("board").insert(edit, key.to_string(), "1"));
+        faulty.lock().core.apply_edit(board, update.unwrap()).unwrap();
+        await_sync(&faulty, board.group);
+    }
+    relays.wait_until(|report| report.core.records_trimmed >= 10);
+    let has_edit = || viewer.board(&group).get("early").is_some();
+    assert!(!has_edit(), "the snapshot is right");
+    viewer.ok(&["board", "recover", &group]);
+    assert!(has_edit(), "a saved edit is gone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -107,6 +107,7 @@ export function makeCalls(
         dropBoard(board);
       }),
     exportBoard: (board: BoardId) => openBoard(board).export(),
+    recoverBoard: (board: BoardId) => openBoard(board).recover(),
 
     storeDocument: (board: BoardId, contents: Contents) => openBoard(board).storeDocument(contents),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),

@@ -173,6 +173,17 @@ export class OpenBoard {
     return update;
   }
 
+  async recover(): Promise<void> {
+    await this.read();
+    this.reads++;
+    try {
+      this.driver.act((core) => core.recoverBoard(this.id));
+      await this.driver.until((core) => !core.isRecovering(this.id) || undefined);
+    } finally {
+      this.reads--;
+    }
+  }
+
   /** Only the board knows which attachments have been removed. A provider has it read already, or is about to. */
   async attachment(id: AttachmentId, callerGone: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
     if (!this.hasLiveViews) await this.read();

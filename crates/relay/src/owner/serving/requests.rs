@@ -213,9 +213,16 @@ impl<S: Store> Owner<S> {
             );
             let snapshots = self.shared.snapshot_notices(&topic);
             let trimmed = self.shared.trimmed_for(caller.user, topic);
+            let retained = self.shared.retained_for(caller, topic);
             let state = self.shared.topic(&topic);
-            let heads =
-                ToDevice::Heads { topic, epoch: state.epoch(), heads: state.heads(), trimmed, snapshots };
+            let heads = ToDevice::Heads {
+                topic,
+                epoch: state.epoch(),
+                heads: state.heads(),
+                trimmed,
+                snapshots,
+                retained,
+            };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
         if let Topic::Board(board) = topic {
@@ -278,7 +285,7 @@ impl<S: Store> Owner<S> {
             if let Topic::Blob(board, _) = topic {
                 self.shared.heavy_reads.check(board.group.0)?;
             }
-            self.check_record(caller, topic, bytes)?;
+            self.check_record(caller, topic, bytes, count)?;
             count += 1;
         }
         Ok(count)
@@ -298,7 +305,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn check_record(&mut self, caller: Caller, topic: Topic, bytes: &[u8]) -> Result<(), Refusal> {
+    fn check_record(&mut self, caller: Caller, topic: Topic, bytes: &[u8], nth: u64) -> Result<(), Refusal> {
         if bytes.len() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge { what: "a record".into(), limit: MAX_RECORD_BYTES as u64 });
         }
@@ -321,6 +328,10 @@ impl<S: Store> Owner<S> {
             }
             (Topic::Board(board), Kind::Snapshot) | (Topic::Blob(board, _), Kind::Chunk) if is_own => {
                 self.check_access(caller, board.group, Access::Write)
+            }
+            (Topic::Board(board), Kind::Objection) if is_own && nth == 0 => {
+                self.check_access(caller, board.group, Access::Read)?;
+                self.check_objection(caller, board, bytes)
             }
             (Topic::Intents(group), Kind::Intent) => {
                 self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))

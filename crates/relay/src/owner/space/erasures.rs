@@ -42,7 +42,7 @@ impl<S: Store> Shared<S> {
     pub(super) fn erasable_until_s(&self) -> Option<u64> {
         match self.cx.limits.keep_trimmed_s {
             0 => Some(u64::MAX),
-            keep_s => self.cx.calendar.agreed_unix_s()?.checked_sub(keep_s),
+            keep_s => Some(self.cx.calendar.agreed_unix_s()?.saturating_sub(keep_s)),
         }
     }
 

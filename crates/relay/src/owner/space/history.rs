@@ -2,11 +2,16 @@
 //!
 //! A board that keeps its history on purpose has that in its snapshots, so it needs no exception.
 
-use tessellate_group::{Roster, SeatKind};
-use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, Heads, head_of};
-use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, UserId};
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use tessellate_group::{Access, Roster, SeatKind};
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, Heads, head_of, records_under};
+use tessellate_wire::record::Header;
+use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
+
+use super::objections::Objector;
 use super::snapshot_list::Snapshot;
 use crate::owner::shared::Shared;
 
@@ -20,6 +25,16 @@ pub struct History {
     joined: Map<UserId, u64>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
+    pub objectors: Vec<Objector>,
+    /// The newest round, and the most records under any of its standing snapshots.
+    pub round: u64,
+    pub records: u64,
+    /// The rest is known only while there are objectors: the devices that have signed those snapshots,
+    pub signers: Set<DeviceId>,
+    /// the epoch since which two of the present writers have been members, or else the only one,
+    pub second_writer_joined: u64,
+    /// and each member's user.
+    users: Map<DeviceId, UserId>,
 }
 
 /// What is hidden from those who have joined since an epoch.
@@ -31,18 +46,52 @@ struct Curtain {
 }
 
 impl History {
-    fn curtains_of(&self, user: UserId) -> impl Iterator<Item = &Curtain> {
-        let joined = self.joined.get(&user).copied().unwrap_or(0);
+    pub fn joined(&self, user: UserId) -> u64 {
+        self.joined.get(&user).copied().unwrap_or(0)
+    }
+
+    pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
+        self.users.get(&device).copied()
+    }
+
+    /// A record that objects to the newest round.
+    pub fn open_objection(&self) -> Option<&Bytes> {
+        self.objectors.iter().find(|objector| objector.round == self.round).map(|objector| &objector.record)
+    }
+
+    fn curtains_since(&self, joined: u64) -> impl Iterator<Item = &Curtain> {
         self.curtains.iter().filter(move |curtain| curtain.epoch < joined)
+    }
+
+    fn curtains_of(&self, user: UserId) -> impl Iterator<Item = &Curtain> {
+        self.curtains_since(self.joined(user))
+    }
+
+    fn note_members(&mut self, roster: &Roster) {
+        let oldest = self.curtains.iter().map(|curtain| curtain.epoch).min().unwrap_or(u64::MAX);
+        self.joined = first_seatings(roster);
+        self.joined.retain(|_, joined| *joined > oldest);
+        if !self.objectors.is_empty() {
+            self.users = roster.seats().map(|(device, seat)| (device, seat.user)).collect();
+            let writers = self.users.iter().filter(|(device, _)| roster.access(**device) == Access::Write);
+            let writers: BTreeSet<(u64, UserId)> =
+                writers.map(|(_, user)| (self.joined(*user), *user)).collect();
+            self.second_writer_joined = writers.iter().take(2).next_back().map_or(0, |(joined, _)| *joined);
+        }
     }
 }
 
 impl<S: Store> Shared<S> {
-    /// Where the board's logs begin for this user.
+    /// Where the topic's logs begin for this user.
     pub(in crate::owner) fn trimmed_for(&mut self, user: UserId, topic: Topic) -> Heads {
-        let (state, Topic::Board(board)) = (self.topic(&topic), topic) else {
-            return self.topic(&topic).trimmed();
-        };
+        let Topic::Board(board) = topic else { return self.topic(&topic).trimmed() };
+        let joined = self.history(board).joined(user);
+        self.trimmed_since(joined, board)
+    }
+
+    /// The same for whoever has joined in this epoch.
+    pub(super) fn trimmed_since(&mut self, joined: u64, board: BoardId) -> Heads {
+        let state = self.topic(&Topic::Board(board));
         // A snapshot may then follow another story than the one of that name here. The liar could tell all anyway.
         if state.has_branches() {
             return state.trimmed();
@@ -50,7 +99,7 @@ impl<S: Store> Shared<S> {
         let logs = state.logs.clone();
         let history = self.history(board);
         let start = |span: &LogSpan| {
-            let hidden = history.curtains_of(user).map(|curtain| head_of(&curtain.covers, span.log));
+            let hidden = history.curtains_since(joined).map(|curtain| head_of(&curtain.covers, span.log));
             let hidden = hidden.map(|head| if head.position < span.head.position { head } else { span.head });
             hidden.chain([span.base]).max_by_key(|head| head.position).unwrap_or(Head::START)
         };
@@ -107,12 +156,27 @@ impl<S: Store> Shared<S> {
             let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
             curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.notice.covers.clone(), blobs });
         }
-        let oldest =
-            curtains.iter().map(|curtain| curtain.epoch).min().filter(|oldest| Some(*oldest) < epoch);
-        let roster = oldest.and_then(|_| self.with_epochs(|epochs, host| epochs.roster(host, board.group)));
-        let mut joined = roster.as_ref().map(first_seatings).unwrap_or_default();
-        joined.retain(|_, joined| Some(*joined) > oldest);
-        History { epoch, curtains, joined, retained_records }
+        let has_newcomers = curtains.iter().any(|curtain| Some(curtain.epoch) < epoch);
+        let objectors = retention.objectors;
+        let mut history = History { epoch, curtains, retained_records, objectors, ..History::default() };
+        let newest =
+            snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
+        history.round = newest.unwrap_or(0);
+        for snapshot in
+            snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)
+        {
+            history.records = history.records.max(records_under(&snapshot.notice.covers));
+            let headers = snapshot.records.iter().filter_map(|record| Header::of(record));
+            history
+                .signers
+                .extend(headers.map(|header| header.author).filter(|_| !history.objectors.is_empty()));
+        }
+        if (has_newcomers || !history.objectors.is_empty())
+            && let Some(roster) = self.with_epochs(|epochs, host| epochs.roster(host, board.group))
+        {
+            history.note_members(&roster);
+        }
+        history
     }
 }
 

@@ -148,6 +148,6 @@ fn is_of_oversized_edit(record: &[u8]) -> bool {
 
 fn is_of_snapshot(record: &[u8]) -> bool {
     let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
-    header.kind == Kind::Snapshot
+    matches!(header.kind, Kind::Snapshot | Kind::Objection)
         || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))
 }

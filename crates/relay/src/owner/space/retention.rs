@@ -10,6 +10,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::{BlobId, BoardId, Topic};
 
+use super::objections::Objector;
 use super::snapshot_list::Snapshot;
 use super::usage::Usage;
 use crate::owner::rows::{Table, parse};
@@ -28,6 +29,8 @@ pub struct Retention {
     /// Oldest first.
     pub trims: Vec<Trim>,
     next_number: u64,
+    pub objectors: Vec<Objector>,
+    objected_s: u64,
     /// Where the search for the blobs of erased trims goes on.
     sweep_from: Option<BlobId>,
     /// Its place among the [erasures](super::erasures).
@@ -74,9 +77,20 @@ impl Retention {
         if trimmed.position > span.base.position { trimmed } else { span.base }
     }
 
+    /// Starts each trim's day again, unless this user has done so before.
+    pub fn hold(&mut self, objector: Objector, now_s: u64) {
+        if let Some(earlier) = self.objectors.iter_mut().find(|earlier| earlier.user == objector.user) {
+            return *earlier = objector;
+        }
+        self.objectors.push(objector);
+        self.objected_s = now_s;
+        self.trims.iter_mut().for_each(|trim| trim.ended_s = trim.ended_s.max(now_s));
+    }
+
     /// The time from which its next erasure is counted.
     fn since_s(&self) -> Option<u64> {
-        self.sweep_from.map(|_| 0).or(self.trims.first().map(|trim| trim.ended_s))
+        let objected_s = self.objectors.first().map(|_| self.objected_s);
+        self.sweep_from.map(|_| 0).or(self.trims.first().map(|trim| trim.ended_s)).or(objected_s)
     }
 
     /// Returns whether it is a new one.
@@ -165,7 +179,7 @@ impl<S: Store> Shared<S> {
     }
 
     /// A full group's trims wait for nothing. If the budget is spent, what the board already had outside its quota
-    /// goes first, so that filling a group again and again takes no more of the disk.
+    /// goes first, unless an objection holds that. So filling a group again and again takes no more of the disk.
     pub(super) fn end_waiting(&mut self, board: BoardId) {
         if !self.is_over_quota(board.group) || self.heavy_reads.are_spent_on(board.group.0) {
             return;
@@ -173,7 +187,7 @@ impl<S: Store> Shared<S> {
         let mut retention = self.retention_of(board);
         let Some(first) = retention.trims.iter().position(|trim| trim.waiting > 0) else { return };
         let waiting: u64 = retention.trims.iter().map(|trim| trim.waiting).sum();
-        if !self.has_budget_for(waiting) {
+        if !self.has_budget_for(waiting) && retention.objectors.is_empty() {
             self.erase_trims(board, &mut retention, first);
         }
         for trim in retention.trims.iter_mut().filter(|trim| trim.waiting > 0) {
@@ -190,6 +204,9 @@ impl<S: Store> Shared<S> {
         let mut retention = self.retention_of(board);
         let until_s = self.erasable_until_s();
         let count = retention.trims.iter().take_while(|trim| Some(trim.ended_s) <= until_s).count();
+        if count > 0 || retention.trims.is_empty() && Some(retention.objected_s) <= until_s {
+            retention.objectors.clear();
+        }
         self.erase_trims(board, &mut retention, count);
         if let Some(from) = retention.sweep_from {
             let first_kept = retention.trims.first().map_or(u64::MAX, |trim| trim.number);

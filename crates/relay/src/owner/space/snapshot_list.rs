@@ -132,11 +132,14 @@ impl Snapshot {
         !self.is_confirmed && !self.signers.is_empty() && logs.iter().all(is_readable)
     }
 
-    /// Of two with the same contents, every relay keeps the same one.
+    /// Of two with the same contents, every relay keeps the same one. None undoes a later round.
     pub fn replaces(&self, other: &Snapshot) -> bool {
+        let [(round, blob), (other_round, other_blob)] =
+            [self, other].map(|one| (one.notice.round().number, one.notice.blob));
         !std::ptr::eq(self, other)
+            && round >= other_round
             && self.includes(other)
-            && (self.notice.blob > other.notice.blob || !other.includes(self))
+            && ((round, blob) > (other_round, other_blob) || !other.includes(self))
     }
 
     /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.
@@ -150,14 +153,11 @@ impl Snapshot {
             && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
-    /// In which it was proposed. Nothing that it covers is later.
+    /// In which it was computed. Nothing that it covers is later.
     pub fn epoch(&self) -> u64 {
-        self.records
-            .iter()
-            .filter_map(|record| Header::of(record))
-            .map(|header| header.epoch)
-            .min()
-            .unwrap_or(0)
+        let signed_in =
+            || self.records.iter().filter_map(|record| Header::of(record)).map(|header| header.epoch).min();
+        self.notice.inputs.as_ref().map(|inputs| inputs.epoch).or_else(signed_in).unwrap_or(0)
     }
 
     pub fn head_of(&self, log: LogId) -> Head {

@@ -10,7 +10,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::{Heads, head_of};
+use tessellate_wire::log::{Heads, head_of, records_under};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, Map, Time, Topic};
 
@@ -161,6 +161,12 @@ impl SnapshotQuestions {
         self.consider(shared, board);
     }
 
+    /// Whatever was asked for before would only build on the doubted snapshot.
+    pub fn handle_objection(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        self.close(board);
+        self.consider(shared, board);
+    }
+
     /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
     pub fn ask_open_boards(
         &mut self,
@@ -206,7 +212,29 @@ impl SnapshotQuestions {
     }
 }
 
+/// What an objection calls for, if a writer that is here could begin a new round or one has.
+fn weigh_objection(shared: &mut Shared<impl Store>, board: BoardId) -> Option<Need> {
+    let (topic, history) = (Topic::Board(board), shared.history(board));
+    let round = history.open_objection().map(|_| history.round)?;
+    let logs = shared.topic(&topic).logs.clone();
+    let is_answer = |one: &Snapshot| one.notice.round().number > round && one.may_be_confirmed(&logs);
+    if let Some(answer) = shared.snapshots_of(board).0.into_iter().rfind(is_answer) {
+        let later =
+            records_under(&shared.topic(&topic).heads()).saturating_sub(records_under(&answer.notice.covers));
+        let left = shared.cx.limits.snapshot_after_records.saturating_sub(later);
+        return Some(Need { left, unconfirmed: Some((answer, later)) });
+    }
+    let live = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| *seat == Seat::Live);
+    let mut live: Vec<_> = live.map(|(caller, _)| *caller).collect();
+    live.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
+    let users: Vec<_> = live.iter().map(|caller| caller.user).collect();
+    shared.can_answer_objection(board, &users).then_some(Need { left: 0, unconfirmed: None })
+}
+
 fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
+    if let Some(need) = weigh_objection(shared, board) {
+        return need;
+    }
     let (least, rank) = (shared.cx.limits.snapshot_after_records, rank(shared, board));
     let weight = record_weight(shared, board);
     let threshold = |typical: u64| {
@@ -295,6 +323,7 @@ fn ask_a_writer(
         let may_second = shared.seconders(board, *author);
         callers.retain(|caller| may_second(caller.device));
     }
+    shared.prefer_for_new_round(board, unconfirmed, &mut callers);
     let caller = callers.choose(&mut shared.cx.rng)?;
     let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
     shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { board, confirm });

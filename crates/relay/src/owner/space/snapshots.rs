@@ -110,6 +110,8 @@ impl<S: Store> Owner<S> {
         }
         if header.kind == Kind::Snapshot {
             self.note_snapshot(board, bytes, None);
+        } else if header.kind == Kind::Objection {
+            self.note_objection(board, bytes);
         } else if is_due {
             self.snapshot_questions.consider(&mut self.shared, board);
         }

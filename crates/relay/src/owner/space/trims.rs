@@ -42,7 +42,9 @@ impl Trims {
         questions: &mut SnapshotQuestions,
     ) {
         let grace = Duration::from_secs(shared.cx.limits.trim_grace_s);
-        for _ in 0..TRIMS_PER_TICK {
+        // A trim is dated, and one wrong clock must not hasten its erasure.
+        let count = if shared.erasable_until_s().is_some() { TRIMS_PER_TICK } else { 0 };
+        for _ in 0..count {
             let is_due = |(learned, ..): &mut (Time, BoardId, BlobId)| {
                 shared.cx.now() - *learned >= grace && follower.has_caught_up_since(*learned)
             };

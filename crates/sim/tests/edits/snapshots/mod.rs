@@ -50,7 +50,7 @@ pub fn await_trim(world: &mut World, group: GroupId) {
 }
 
 /// Adds a viewer that stays switched off until it is started.
-fn absent_viewer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+pub fn absent_viewer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let [viewer] = world.add_users();
     world.kill(viewer);
     world.commit(admin, group, Change::Add { users: vec![world.user(viewer)], role: Role::Viewer });

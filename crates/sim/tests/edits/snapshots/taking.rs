@@ -72,29 +72,6 @@ fn a_snapshot_that_has_lost_what_it_covers_is_never_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "a saved edit is gone")]
-fn a_wrong_snapshot_of_a_boards_only_writer_destroys_no_saved_edit() {
-    let mut world = world(1, 20);
-    let ([ann], group) = team(&mut world);
-    let newcomer = absent_viewer(&mut world, ann, group);
-    let edit = world.set(ann, group, "early", "1");
-    world.run_until("it is saved", |world| world.is_saved(edit));
-    world.act(ann, |core| {
-        let ((), clearing) = core
-            .document(group.first_board())
-            .unwrap()
-            .edit(|edit| edit.get_or_insert_map("map").clear(edit));
-        core.spoil_board(group.first_board(), clearing.unwrap());
-    });
-    write(&mut world, ann, group, 40);
-    world.run_for(Duration::from_secs(60));
-    world.start(newcomer);
-    world.open(newcomer, group);
-    await_key(&mut world, newcomer, group, "d0 39");
-    assert!(world.board(newcomer, group).contains_key("early"), "a saved edit is gone");
-}
-
-#[test]
 fn a_snapshot_with_another_value_under_the_same_id_is_never_confirmed() {
     let outcome = snapshot_after(|world, devices, group| {
         for (device, value) in devices.into_iter().zip(["wrong", "right"]) {

@@ -2,6 +2,7 @@
 
 mod keeping;
 mod newcomers;
+mod undoing;
 
 use std::time::Duration;
 

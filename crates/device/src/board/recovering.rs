@@ -1,0 +1,162 @@
+//! Getting back the edits that a wrong snapshot has lost.
+//!
+//! The device objects, so that relays hold their trims and hand out what they have retained. Once a majority has
+//! that objection, it reads the board afresh from there. Other members do so when a writer has begun a new round.
+
+use bytes::Bytes;
+use tessellate_wire::objection::Objection;
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{Topic, encode};
+
+use super::Board;
+use super::content::Content;
+use super::notices::Notices;
+use super::offers::Offers;
+use super::rounds::notice_in;
+use super::timers::SOON;
+use crate::context::Core;
+use crate::reading::cursor::{Arrival, Place};
+use crate::reading::feed::Feed;
+use crate::reading::witnesses::Witnesses;
+use crate::{Document, Store};
+
+#[derive(Default)]
+pub(super) struct Recovering {
+    /// What the relay has offered since the last turn.
+    offers: Option<Offers>,
+    must_ask: bool,
+    posted: Option<Posted>,
+}
+
+/// The own objection, until the offers that follow it have come.
+struct Posted {
+    record: Bytes,
+    notices: Notices,
+    place: Option<Place>,
+    is_witnessed: bool,
+}
+
+impl<D: Document> Board<D> {
+    pub fn recover<S: Store>(&mut self, core: &mut Core<S>) {
+        let Some(full) = &mut self.full else { return };
+        full.content.footing.change(core, self.id, |footing| footing.is_objecting = true);
+        full.recovering.must_ask = true;
+        core.context.agenda.touch(self.feed.topic);
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        let footing = self.full.as_ref().map(|full| full.content.footing).unwrap_or_default();
+        footing.is_objecting || footing.starts_earliest
+    }
+}
+
+impl Recovering {
+    pub fn handle_offers(&mut self, offers: Offers) {
+        self.offers = Some(offers);
+        self.posted.iter_mut().for_each(|posted| posted.notices.restart());
+    }
+
+    /// Whether the board must subscribe again, to hear what the relay offers now.
+    pub fn take_question(&mut self) -> bool {
+        std::mem::take(&mut self.must_ask)
+    }
+
+    pub fn handle_arrivals<D>(&mut self, content: &Content<D>, arrivals: &[Arrival]) {
+        for Arrival { record, place, .. } in arrivals {
+            match (Header::of(record).map(|header| header.kind), &mut self.posted) {
+                (Some(Kind::Objection), Some(posted)) if posted.record == *record => {
+                    posted.place = Some(*place)
+                }
+                // It may be this user's, and the relay then refuses this device's.
+                (Some(Kind::Objection), Some(posted)) => self.must_ask |= posted.place.is_none(),
+                (Some(Kind::Snapshot), _) => {
+                    self.must_ask |=
+                        notice_in(record).is_some_and(|it| it.round().number > content.footing.round)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the snapshots that the board may start from, when those have changed.
+    pub fn take_offers<S: Store, D>(
+        &mut self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+    ) -> Option<Offers> {
+        let (offers, board) = (self.offers.take()?, content.board);
+        if content.footing.is_objecting {
+            self.object(core, content, &offers);
+        }
+        // A viewer cannot object to the new round, which the same faulty writer may have made.
+        let has_objected = offers.retained.as_ref().is_some_and(|retained| retained.has_objected);
+        let is_wary = content.footing.starts_earliest || has_objected || offers.are_objected_to(core, board);
+        // The relay may have freed a large edit's blob all the same.
+        let is_wary = is_wary && !content.replica.lacks_blob;
+        Some(if is_wary { offers.earliest(0).0 } else { offers.current() })
+    }
+
+    /// Returns whether the board has just been read afresh from the earliest snapshot.
+    pub fn advance<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+        feed: &Feed,
+        witnesses: &mut Witnesses,
+    ) -> bool {
+        match self.posted.as_mut().filter(|posted| !posted.is_witnessed && feed.is_subscribed()) {
+            Some(Posted { notices, place: None, .. }) => {
+                notices.send(&mut core.context, content.board, feed.is_caught_up())
+            }
+            Some(Posted { place: Some(place), is_witnessed, .. }) if feed.cursor.is_confirmed(*place) => {
+                (*is_witnessed, self.must_ask) = (true, true)
+            }
+            Some(Posted { place: Some(place), .. }) if feed.cursor.has_read(*place) => {
+                witnesses.ask_by(core.context.now() + SOON / 4)
+            }
+            Some(_) => (self.posted, self.must_ask) = (None, true),
+            None => {}
+        }
+        let footing = content.footing;
+        let is_read =
+            footing.starts_earliest && !footing.is_void && witnesses.is_synced && content.is_complete();
+        content.footing.change(core, content.board, |footing| footing.starts_earliest &= !is_read);
+        is_read
+    }
+
+    fn object<S: Store, D>(&mut self, core: &mut Core<S>, content: &mut Content<D>, offers: &Offers) {
+        let board = content.board;
+        let is_needless = offers.notices.0.is_empty()
+            || offers.retained.as_ref().is_some_and(|retained| retained.has_objected);
+        match &self.posted {
+            Some(Posted { place: Some(_), is_witnessed: false, .. }) => {}
+            Some(Posted { place: None, .. }) if !is_needless => {}
+            None if !is_needless => self.post(core, content, offers.round().number),
+            _ => {
+                let earliest = offers.earliest(0).1;
+                self.posted = None;
+                content.footing.change(core, board, |footing| {
+                    let is_doubted = footing.records > earliest;
+                    (footing.is_void, footing.starts_earliest) =
+                        (footing.is_void || is_doubted, footing.starts_earliest || is_doubted);
+                    footing.is_objecting = false;
+                });
+            }
+        }
+    }
+
+    fn post<S: Store, D>(&mut self, core: &mut Core<S>, content: &Content<D>, round: u64) {
+        let Some(epoch) = core.epoch(content.board.group) else { return };
+        let header = Header {
+            kind: Kind::Objection,
+            epoch,
+            author: core.id,
+            stream: core.context.stream,
+            sequence: 0,
+        };
+        let record = core.sign(&Topic::Board(content.board), header, &encode(&Objection { round }));
+        let mut notices = Notices::default();
+        notices.post(record.clone());
+        self.posted = Some(Posted { record, notices, place: None, is_witnessed: false });
+    }
+}

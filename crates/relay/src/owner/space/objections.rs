@@ -1,0 +1,135 @@
+//! Members' objections to a board's snapshots. Each holds the board's trims for another day, once for each user,
+//! and has a writer compute the snapshot again from what is retained.
+//!
+//! An objection is a record of the board, so it reaches whichever node gets the records that it holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_storage::Store;
+use tessellate_wire::log::records_under;
+use tessellate_wire::objection::{Objection, Retained};
+use tessellate_wire::{BoardId, DeviceId, Refusal, Topic, UserId};
+
+use super::snapshot_list::Snapshot;
+use crate::epochs::{Access, Caller};
+use crate::owner::Owner;
+use crate::owner::shared::Shared;
+
+/// A user's latest, until the trims that it holds are erased.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Objector {
+    pub user: UserId,
+    pub round: u64,
+    pub record: Bytes,
+}
+
+impl<S: Store> Owner<S> {
+    /// Anything else would let a viewer fill the board's logs.
+    pub(in crate::owner) fn check_objection(
+        &mut self,
+        caller: Caller,
+        board: BoardId,
+        record: &[u8],
+    ) -> Result<(), Refusal> {
+        self.shared.heavy_reads.check(board.group.0)?;
+        let (_, Objection { round }) =
+            Objection::in_record(board, record).ok_or(Refusal::Malformed("this is no objection".into()))?;
+        match self.shared.has_objected(board, caller.device, caller.user, round) {
+            true => Err(Refusal::Quota("a user's objections".into())),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn note_objection(&mut self, board: BoardId, record: &[u8]) {
+        let shared = &mut self.shared;
+        if shared.heavy_reads.are_spent_on(board.group.0)
+            || shared.history(board).objectors.iter().any(|known| known.record == record)
+        {
+            return;
+        }
+        let Some((device, Objection { round })) = Objection::in_record(board, record) else { return };
+        if shared.access(board.group, device) < Access::Read {
+            return;
+        }
+        let Some(user) = shared
+            .history(board)
+            .user_of(device)
+            .or_else(|| shared.with_epochs(|epochs, host| epochs.roster(host, board.group))?.user_of(device))
+        else {
+            return;
+        };
+        if !shared.has_objected(board, device, user, round) {
+            tracing::warn!(?board, ?user, "a member objects to a snapshot");
+            let mut retention = shared.retention_of(board);
+            let objector = Objector { user, round, record: Bytes::copy_from_slice(record) };
+            retention.hold(objector, shared.cx.calendar.clock().unix_s);
+            shared.save_retention(board, retention);
+            self.snapshot_questions.handle_objection(shared, board);
+        }
+    }
+}
+
+impl<S: Store> Shared<S> {
+    pub(in crate::owner) fn retained_for(&mut self, caller: Caller, topic: Topic) -> Option<Box<Retained>> {
+        let Topic::Board(board) = topic else { return None };
+        let history = self.history(board);
+        let (round, objection) = (history.round, history.open_objection().cloned());
+        history.objectors.first()?;
+        let (retention, listed) = (self.retention_of(board), self.snapshots_of(board));
+        let replaced = listed.0.iter().filter(|one| one.is_confirmed && listed.is_replaced(one));
+        let earlier = retention.trims.iter().flat_map(|trim| &trim.earlier).chain(replaced);
+        let open = earlier.filter(|one| !self.is_hidden(caller.user, board, one.notice.blob));
+        Some(Box::new(Retained {
+            snapshots: open.flat_map(|one| &one.records).collect(),
+            objection,
+            next_from: self.next_from(caller.user, board),
+            has_objected: self.has_objected(board, caller.device, caller.user, round),
+        }))
+    }
+
+    /// Narrows down the writers that could be asked for a snapshot, or to confirm this one. A new round takes one
+    /// that may read from its start, and rather none that has stood behind the last.
+    pub(super) fn prefer_for_new_round(
+        &mut self,
+        board: BoardId,
+        unconfirmed: Option<&Snapshot>,
+        writers: &mut Vec<Caller>,
+    ) {
+        let history = self.history(board);
+        let is_due = history.open_objection().is_some()
+            && unconfirmed.is_none_or(|snapshot| snapshot.notice.round().number > history.round);
+        if !is_due {
+            return;
+        }
+        let mut keep_if_any = |is_better: &mut dyn FnMut(&Caller) -> bool| {
+            let better: Vec<Caller> = writers.iter().copied().filter(is_better).collect();
+            if !better.is_empty() {
+                *writers = better;
+            }
+        };
+        keep_if_any(&mut |writer| self.next_from(writer.user, board).is_some());
+        let history = self.history(board);
+        keep_if_any(&mut |writer| !history.signers.contains(&writer.device));
+    }
+
+    /// Whether an objection calls for a new round that one of these users could begin.
+    pub(super) fn can_answer_objection(&mut self, board: BoardId, users: &[UserId]) -> bool {
+        self.history(board).open_objection().is_some()
+            && users.iter().any(|user| self.next_from(*user, board).is_some())
+    }
+
+    /// A round starts as far back as two writers may read. One that starts from the doubted snapshot mends nothing.
+    fn next_from(&mut self, user: UserId, board: BoardId) -> Option<u64> {
+        let history = self.history(board);
+        let (joined, common, doubted) = (history.joined(user), history.second_writer_joined, history.records);
+        let from = records_under(&self.trimmed_since(common, board));
+        (records_under(&self.trimmed_since(joined, board)) <= from && from < doubted).then_some(from)
+    }
+
+    /// A writer could spoil the board anyway, so it may ask for round after round.
+    fn has_objected(&mut self, board: BoardId, device: DeviceId, user: UserId, round: u64) -> bool {
+        let is_writer = self.access(board.group, device) == Access::Write;
+        let own = self.history(board).objectors.iter().find(|objector| objector.user == user);
+        own.is_some_and(|own| !is_writer || own.round >= round)
+    }
+}
