@@ -59,6 +59,8 @@ pub(crate) struct Backstage {
     pub until: Time,
     /// When it last had a snapshot to take or check.
     pub busy_at: Time,
+    /// How many edits of other devices it had when it was opened.
+    pub seen: u64,
 }
 
 /// Work for a part of the device that the asker cannot reach. It is done in the same turn.

@@ -76,7 +76,7 @@ pub enum Event {
     Synced {
         board: BoardId,
     },
-    /// A board that is not open has new records.
+    /// A board that is not open has an edit that the app has not seen.
     Changed {
         board: BoardId,
     },

@@ -52,6 +52,8 @@ pub(crate) enum Table {
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.
     Wishes = b'W',
+    /// By board, while it is closed: whether it has an edit that the app has not seen.
+    News = b'[',
     /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
     Scarce = b']',
     /// By board: the notice of the own snapshot that is being uploaded.
@@ -116,8 +118,9 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 20] = [
+    const REPLACEABLE: [Table; 21] = [
         Table::Footing,
+        Table::News,
         Table::Scarce,
         Table::LostEdits,
         Table::Dispute,

@@ -34,7 +34,7 @@ export interface ClientEvents {
   connectivity: (connectivity: Connectivity) => void;
   /** The user's devices have changed, or this one's standing or recovery. */
   devices: () => void;
-  /** A board that no tab has open has new edits. */
+  /** A board that no tab has open has an edit of another device that the app has not seen. */
   changed: (board: BoardId) => void;
   /** A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again. */
   delayed: (reason: string) => void;

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
-use tessellate_wire::{BoardId, Topic, encode};
+use tessellate_wire::{BoardId, Map, Topic, encode};
 
 use super::replica::{Replica, StreamKey};
 use crate::Store;
@@ -39,6 +39,11 @@ struct Extent {
 pub(crate) struct Row {
     pub updates: Vec<Bytes>,
     streams: Vec<(StreamKey, u64)>,
+}
+
+/// How many edits of each stream a closed board has merged.
+pub(crate) fn stored_streams<S: Store>(rows: &Rows<S>, board: BoardId) -> Map<StreamKey, u64> {
+    rows.scan::<Row>(&Table::Journal.of_board(board)).into_iter().flat_map(|(.., row)| row.streams).collect()
 }
 
 impl Journal {

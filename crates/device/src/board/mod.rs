@@ -33,7 +33,7 @@ use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, Time, Topic};
 
 use self::content::Content;
 use self::full::Full;
-pub(crate) use self::journal::Row as JournalRow;
+pub(crate) use self::journal::{Row as JournalRow, stored_streams};
 use self::kept::Kept;
 use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
@@ -130,6 +130,11 @@ impl<D: Document> Board<D> {
 
     pub fn is_synced(&self) -> bool {
         self.is_synced
+    }
+
+    /// How far it has read, unless some edit in that has yet to be merged.
+    pub fn merged_heads(&self) -> Option<Heads> {
+        self.full.as_ref().is_none_or(|full| full.content.is_complete()).then(|| self.feed.cursor.heads())
     }
 
     pub fn claimant(&self) -> Option<RelayId> {

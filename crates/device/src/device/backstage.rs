@@ -5,13 +5,14 @@
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BoardId, Time, Topic};
+use tessellate_wire::{BoardId, DeviceId, Time, Topic};
 
 use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
+use crate::reading::news::News;
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
-use crate::{Document, Edits, Event, Store};
+use crate::{Document, Edits, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(&mut self, id: BoardId, confirm: Option<Bytes>) {
@@ -53,9 +54,15 @@ impl<S: Store, D: Document> Device<S, D> {
                 notice,
                 until: context.now() + LONGEST_BACKSTAGE,
                 busy_at: Time(0),
+                seen: 0,
             });
             let document = D::empty(context.rng.random());
             let board = Board::open(&mut self.core, &self.outbox, id, document);
+            self.core
+                .context
+                .backstage
+                .iter_mut()
+                .for_each(|it| it.seen = count_foreign(&board, self.core.id));
             self.follow_live(id, board);
         }
         can_open
@@ -72,6 +79,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let context = &mut self.core.context;
         let Some(backstage) = &mut context.backstage else { return };
+        if context.config.watch_closed_boards && count_foreign(board, self.core.id) > backstage.seen {
+            News::note_read(&mut context.rows, id, None);
+        }
         let is_busy = backstage.notice.is_some() || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;
@@ -88,13 +98,10 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn leave_backstage(&mut self, id: BoardId) {
         if self.core.context.backstage.take_if(|backstage| backstage.board == id).is_some() {
             self.close_board(id);
-            if self.core.context.config.watch_closed_boards {
-                self.core.context.emit(Event::Changed { board: id });
-            }
         }
     }
 
-    /// The edits that an open board holds. [`Event::Merged`] does not tell of those that it had when it was opened,
+    /// The edits that an open board holds. [`Event::Merged`](crate::Event::Merged) does not tell of those that it had when it was opened,
     /// which may have been merged while it was closed.
     pub fn merged_edits(&self, id: BoardId) -> Vec<Edits> {
         self.shown_board(id).map(Board::merged_edits).unwrap_or_default()
@@ -111,4 +118,9 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn shown_board(&self, id: BoardId) -> Option<&Board<D>> {
         self.boards.get(&id).filter(|_| !self.core.context.is_backstage(id))
     }
+}
+
+fn count_foreign<D: Document>(board: &Board<D>, own: DeviceId) -> u64 {
+    let foreign = board.merged_edits().into_iter().filter(|edits| edits.first.author != own);
+    foreign.map(|edits| edits.count).fold(0, u64::saturating_add)
 }

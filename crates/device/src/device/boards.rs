@@ -9,6 +9,7 @@ use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
 use crate::membership::Status;
 use crate::outbox::RefusedEdit;
+use crate::reading::news::News;
 use crate::rows::Table;
 use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Error, Store};
 
@@ -24,6 +25,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         self.core.context.rows.check()?;
         self.outbox.light.remove(&id);
+        News::note_opened(&mut self.core.context.rows, id);
         // Only the relay's answer will show how much there is to load.
         self.core.context.link.note_bulk(self.core.context.clock.now);
         self.follow_live(id, board);
@@ -48,6 +50,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(mut board) = self.boards.remove(&id) {
             self.shorthand.forget(id);
             board.close(&mut self.core, &mut self.outbox);
+            if self.watches_for_news(id) {
+                News::note_read(&mut self.core.context.rows, id, board.merged_heads());
+            }
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), false);
             self.refocus();
         }
@@ -56,6 +61,12 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Stores what open boards have read since they were last stored. Call it before the last turn.
     pub fn checkpoint(&mut self) {
         self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core));
+    }
+
+    pub(super) fn watches_for_news(&self, id: BoardId) -> bool {
+        self.core.context.config.watch_closed_boards
+            && !self.boards.contains_key(&id)
+            && !self.outbox.light.contains(&id)
     }
 
     pub fn document(&self, id: BoardId) -> Option<&D> {
@@ -253,6 +264,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn follow_live(&mut self, id: BoardId, board: Board<D>) {
+        self.news.stop(&mut self.core.context, id);
         self.boards.insert(id, board);
         self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), true);
         self.refocus();

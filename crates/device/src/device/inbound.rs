@@ -144,6 +144,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.held.clear();
         context.holdings.begin_session();
         self.closed_boards.restart();
+        self.news.restart();
         (self.shorthand, self.checks) = Default::default();
         self.scarce_blobs = ScarceBlobs::load(context);
         self.boards.values_mut().for_each(Board::resync);
@@ -173,6 +174,11 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             // An honest relay that has more sends some of it.
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
+            ToDevice::Page { topic: Topic::Board(id), runs, more } if !self.boards.contains_key(&id) => {
+                if self.news.handle_page(&mut self.core.context, self.core.id, id, &runs, more) {
+                    self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
+                }
+            }
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
             ToDevice::Date(dated) => {
@@ -253,8 +259,13 @@ impl<S: Store, D: Document> Device<S, D> {
             core.hear_of_epoch(group, epoch, Some(answer.relay));
         }
         self.outbox.handle_answer(core, &answer);
-        self.closed_boards.handle_answer(&mut core.context, &answer, board.is_some());
+        self.closed_boards.handle_answer(&core.context, &answer);
         core.membership.handle_answer(&mut core.context, &answer);
+        if let Topic::Board(id) = topic
+            && self.watches_for_news(id)
+        {
+            self.news.handle_word(&mut self.core.context, id, Some(&answer.holds.heads));
+        }
     }
 
     fn handle_heads(
@@ -285,8 +296,8 @@ impl<S: Store, D: Document> Device<S, D> {
             if epoch.is_some() && core.membership.group(id.group).is_none() {
                 core.membership.handle_invitation(&mut core.context, id.group);
             }
-        } else {
-            self.closed_boards.handle_heads(&mut core.context, id, &heads);
+        } else if self.watches_for_news(id) {
+            self.news.handle_heads(&mut self.core.context, id, &heads);
         }
         self.check_attachments(id);
     }
@@ -338,13 +349,13 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn handle_changed(&mut self, topic: Topic) {
-        let context = &mut self.core.context;
         match topic {
-            Topic::Board(id) if !self.boards.contains_key(&id) => {
-                self.closed_boards.handle_changed(context, id)
+            Topic::Board(id) if self.watches_for_news(id) => {
+                self.news.handle_word(&mut self.core.context, id, None)
             }
+            Topic::Board(id) if !self.boards.contains_key(&id) => {}
             // The device read too slowly, and catches up from the logs.
-            _ => self.subscriptions.renew(context, topic),
+            _ => self.subscriptions.renew(&mut self.core.context, topic),
         }
     }
 
@@ -373,6 +384,9 @@ impl<S: Store, D: Document> Device<S, D> {
             (Operation::Fetch, _) if refusal == Refusal::DiskFull => core.context.report(Trouble::Full),
             (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
             (Operation::Fetch, None) => {
+                if let Topic::Board(id) = topic {
+                    self.news.handle_refused(&mut core.context, id, &refusal);
+                }
                 if let (Refusal::Gone, Topic::Blob(id, blob)) = (&refusal, topic)
                     && is_only_being_checked(&core.context, id, blob)
                 {

@@ -35,6 +35,7 @@ use crate::membership::{Enrolment, Membership};
 use crate::outbox::Outbox;
 use crate::reading::closed_boards::ClosedBoards;
 use crate::reading::mailbox::Mailbox;
+use crate::reading::news::News;
 use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
 use crate::{Config, Connectivity, Document, Error, Store, learned_charter};
@@ -58,6 +59,7 @@ pub struct Device<S, D> {
     subscriptions: Subscriptions,
     boards: Map<BoardId, Board<D>>,
     closed_boards: ClosedBoards,
+    news: News,
     shorthand: tessellate_wire::shorthand::Reader,
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
@@ -229,6 +231,7 @@ impl<S: Store, D: Document> Device<S, D> {
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
             closed_boards: ClosedBoards::default(),
+            news: News::default(),
             shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),

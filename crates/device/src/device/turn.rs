@@ -264,7 +264,10 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to_board(&mut self, id: BoardId) {
-        let Some(board) = self.boards.get_mut(&id) else { return self.open_if_held_back(id) };
+        let Some(board) = self.boards.get_mut(&id) else {
+            self.news.advance(&mut self.core.context, id);
+            return self.open_if_held_back(id);
+        };
         let was_synced = board.is_synced();
         if board.advance(&mut self.core, &mut self.outbox) {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(id));

@@ -4,17 +4,14 @@
 
 use rand::seq::IteratorRandom;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::log::Heads;
-use tessellate_wire::{BoardId, Set, Time, Topic};
+use tessellate_wire::{BoardId, Time, Topic};
 
-use super::cursor::Cursor;
 use super::holdings::{Answer, Question};
 use super::timers::DELIVERY_WITHIN;
+use crate::Store;
 use crate::context::{Context, Core};
 use crate::membership::Host;
 use crate::reading::subscriptions::Subscriptions;
-use crate::rows::Table;
-use crate::{Event, Store};
 
 #[derive(Default)]
 pub(crate) struct ClosedBoards {
@@ -26,8 +23,6 @@ pub(crate) struct ClosedBoards {
     /// Until when another relay may answer it, if none has.
     awaited_until: Option<Time>,
     next_question: Option<Time>,
-    /// Those that the app has been told have news, since they were last subscribed to.
-    changed: Set<BoardId>,
 }
 
 impl ClosedBoards {
@@ -36,32 +31,12 @@ impl ClosedBoards {
         self.awaited_until = None;
     }
 
-    pub fn handle_changed<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
-        if context.config.watch_closed_boards {
-            self.changed.insert(board);
-            context.emit(Event::Changed { board });
-        }
-    }
-
-    pub fn handle_heads<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, heads: &Heads) {
-        self.changed.remove(&board);
-        if context.config.watch_closed_boards && !heads.is_empty() {
-            let read = context.rows.get(&Table::Cursor.of_topic(Topic::Board(board))).unwrap_or_default();
-            if Cursor::at(read, false).distance_to(heads) > 0 {
-                self.handle_changed(context, board);
-            }
-        }
-    }
-
-    pub fn handle_answer<S: Store>(&mut self, context: &mut Context<S>, answer: &Answer, is_open: bool) {
+    pub fn handle_answer<S: Store>(&mut self, context: &Context<S>, answer: &Answer) {
         if let Some((board, question)) = self.question
             && answer.holds.topic == Topic::Board(board)
             && answer.question >= question
             && Some(answer.relay) != context.relay()
         {
-            if !is_open && !self.changed.contains(&board) {
-                self.handle_heads(context, board, &answer.holds.heads);
-            }
             self.awaited_until = None;
         }
     }

@@ -6,6 +6,7 @@ pub mod exchange;
 pub mod feed;
 pub mod holdings;
 pub mod mailbox;
+pub mod news;
 mod page_size;
 pub mod renaming;
 pub mod subscriptions;

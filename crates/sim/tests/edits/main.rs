@@ -24,6 +24,7 @@ mod moves;
 mod names;
 mod narrow_links;
 mod new_operator;
+mod news;
 mod odd_updates;
 mod office;
 mod old_keys;

@@ -1,0 +1,212 @@
+//! Whether a closed board has an edit that the app has not seen.
+//!
+//! Longer logs do not show that, since they also take own edits, repeats, fences and notices. So the device *peeks*: it
+//! fetches what is new and reads only the headers, until one is another device's edit that the stored board lacks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::device::Request;
+use tessellate_wire::log::{Head, Heads, LogId, Run};
+use tessellate_wire::record::Kind;
+use tessellate_wire::{BoardId, DeviceId, Refusal, Set, Topic};
+
+use super::cursor::{Arrival, Cursor, Relation};
+use super::exchange::Exchange;
+use crate::board::stored_streams;
+use crate::context::Context;
+use crate::membership::Host;
+use crate::rows::{Rows, Table};
+use crate::sealing::{edits_of, parse_authored};
+use crate::{Event, Store};
+
+const PEEKS_AT_ONCE: usize = 16;
+/// The first record usually settles it. Each further page is twice as large.
+const FIRST_PAGE_BYTES: u32 = 1 << 10;
+/// A relay could send records without end.
+const MAX_PAGES: u32 = 64;
+
+/// A board's row. It has none while the app has it open.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    /// Up to these heads. They go further than the stored cursor, which witnesses have confirmed.
+    NoNews(Heads),
+    News,
+}
+
+#[derive(Default)]
+pub(crate) struct News {
+    peeks: BTreeMap<BoardId, Peek>,
+    /// Those that are fetching.
+    running: Set<BoardId>,
+    /// Those that the app has been told of, since they were last subscribed to.
+    told: Set<BoardId>,
+}
+
+struct Peek {
+    cursor: Cursor,
+    /// What relays have named. If the own one does not supply it, it counts as news.
+    target: Heads,
+    /// The relay's one hint is spent.
+    must_subscribe: bool,
+    /// The page that is on its way may be older than the target.
+    is_page_stale: bool,
+    pages: u32,
+    fetch: Exchange,
+}
+
+impl News {
+    pub fn note_opened<S: Store>(rows: &mut Rows<S>, board: BoardId) {
+        rows.delete(Table::News.of_board(board));
+    }
+
+    /// The board has merged all the edits under these heads, or with `None` it has one that the app has not seen.
+    pub fn note_read<S: Store>(rows: &mut Rows<S>, board: BoardId, heads: Option<Heads>) {
+        if !has_news(rows, board) {
+            rows.put(Table::News.of_board(board), &heads.map_or(Stored::News, Stored::NoNews));
+        }
+    }
+
+    /// A new session owes no page, and names every board's heads.
+    pub fn restart(&mut self) {
+        (self.peeks, self.running) = Default::default();
+    }
+
+    /// The answer to a subscription.
+    pub fn handle_heads<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, heads: &Heads) {
+        self.told.remove(&board);
+        self.handle_word(context, board, Some(heads));
+    }
+
+    /// A relay holds these heads, or with `None` the own one hints that it has more.
+    pub fn handle_word<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, heads: Option<&Heads>) {
+        let stored = context.rows.get(&Table::News.of_board(board));
+        let looked_at = match stored {
+            Some(Stored::News) => return self.tell(context, board),
+            Some(Stored::NoNews(heads)) => heads,
+            None if heads.is_none_or(|heads| !heads.is_empty()) && is_untouched(&context.rows, board) => {
+                return self.tell(context, board);
+            }
+            None => Heads::new(),
+        };
+        let mut cursor =
+            Cursor::at(context.rows.get(&Table::Cursor.of_board(board)).unwrap_or_default(), true);
+        let mut target = heads.cloned().unwrap_or_default();
+        target.retain(|held| !is_passed(&cursor, held) && !looked_at.contains(held));
+        if heads.is_some() && target.is_empty() {
+            return;
+        }
+        // Only its hash shows that an earlier head lies in what was looked at, which the own relay may have made up.
+        let further = Cursor::at(looked_at.clone(), false);
+        if target.iter().all(|&(log, head)| further.relation(log, head) == Relation::Ahead) {
+            cursor.skip_to(&looked_at);
+        }
+        let peek = self.peeks.entry(board).or_insert_with(|| Peek::new(cursor));
+        peek.target.extend(target);
+        peek.must_subscribe |= heads.is_none();
+        peek.is_page_stale |= peek.fetch.is_asked();
+        context.agenda.touch(Topic::Board(board));
+    }
+
+    /// Returns whether to subscribe again.
+    pub fn handle_page<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        own: DeviceId,
+        board: BoardId,
+        runs: &[Run],
+        has_more: bool,
+    ) -> bool {
+        let Some(peek) = self.peeks.get_mut(&board).filter(|peek| peek.fetch.is_asked()) else {
+            return false;
+        };
+        let mut arrivals = Vec::new();
+        // If not, what the device lacks has been trimmed, or lies in another story.
+        let do_all_fit =
+            runs.iter().all(|run| peek.cursor.read(&Topic::Board(board), run, &mut arrivals).is_ok());
+        peek.target.retain(|held| !is_passed(&peek.cursor, held));
+        peek.fetch.succeed();
+        peek.pages += 1;
+        let is_stale = std::mem::take(&mut peek.is_page_stale);
+        let is_short = has_more || !peek.target.is_empty();
+        let is_withheld = is_short && (peek.pages >= MAX_PAGES || arrivals.is_empty() && !is_stale);
+        if !do_all_fit || is_withheld || has_unseen_edit(&context.rows, own, board, &arrivals) {
+            News::note_read(&mut context.rows, board, None);
+            self.tell(context, board);
+        } else if is_short {
+            context.agenda.touch(Topic::Board(board));
+            return false;
+        } else {
+            News::note_read(&mut context.rows, board, Some(peek.cursor.heads()));
+        }
+        self.stop(context, board) && !has_news(&context.rows, board)
+    }
+
+    pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, refusal: &Refusal) {
+        match (self.peeks.get_mut(&board), refusal) {
+            (_, Refusal::NotMember { .. } | Refusal::Gone) => _ = self.stop(context, board),
+            (Some(peek), _) => peek.fetch.retry_later(context, Some(refusal)),
+            (None, _) => {}
+        }
+    }
+
+    pub fn advance<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+        let (topic, Some(peek)) = (Topic::Board(board), self.peeks.get_mut(&board)) else { return };
+        if self.running.len() < PEEKS_AT_ONCE {
+            self.running.insert(board);
+        }
+        if self.running.contains(&board) && peek.fetch.should_ask(context, topic) {
+            let max_bytes = (FIRST_PAGE_BYTES << peek.pages.min(16)).min(context.config.page_bytes);
+            context.send(Request::Fetch { topic, cursor: peek.cursor.heads(), max_bytes });
+        }
+    }
+
+    /// Ends the board's peek, and starts another's. Returns whether it had used up the relay's hint.
+    pub fn stop<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) -> bool {
+        let peek = self.peeks.remove(&board);
+        if self.running.remove(&board)
+            && let Some(&next) = self.peeks.keys().find(|next| !self.running.contains(*next))
+        {
+            self.running.insert(next);
+            context.agenda.touch(Topic::Board(next));
+        }
+        peek.is_some_and(|peek| peek.must_subscribe)
+    }
+
+    fn tell<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+        if self.told.insert(board) {
+            context.emit(Event::Changed { board });
+        }
+    }
+}
+
+impl Peek {
+    fn new(cursor: Cursor) -> Peek {
+        let (target, must_subscribe, is_page_stale, pages) = Default::default();
+        Peek { cursor, target, must_subscribe, is_page_stale, pages, fetch: Exchange::for_page() }
+    }
+}
+
+fn has_news<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+    matches!(rows.get(&Table::News.of_board(board)), Some(Stored::News))
+}
+
+/// A board begins with an edit, so a new device need not peek at the thousands that it has never read or written.
+fn is_untouched<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+    let tables = [Table::Cursor, Table::Extent, Table::Saved, Table::Outbox];
+    tables.iter().all(|table| rows.keys(&table.of_board(board)).is_empty())
+}
+
+fn is_passed(cursor: &Cursor, &(log, head): &(LogId, Head)) -> bool {
+    cursor.relation(log, head).is_covered() || cursor.logs_with(head).next().is_some()
+}
+
+fn has_unseen_edit<S: Store>(rows: &Rows<S>, own: DeviceId, board: BoardId, arrivals: &[Arrival]) -> bool {
+    let authored = arrivals.iter().filter_map(|arrival| parse_authored(&arrival.record));
+    let foreign = authored.filter(|record| record.header.kind == Kind::Edit && record.header.author != own);
+    let mut merged = None;
+    foreign.filter_map(|record| edits_of(&record)).any(|edits| {
+        let merged = merged.get_or_insert_with(|| stored_streams(rows, board));
+        merged.get(&(edits.first.author, edits.first.stream)) < Some(&edits.sequences().end)
+    })
+}

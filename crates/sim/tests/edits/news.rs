@@ -1,0 +1,130 @@
+//! A closed board has news only if it has an edit that the app has not seen.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::log::{Head, Run};
+use tessellate_wire::{GroupId, Topic};
+
+use crate::snapshots::{ask_for_snapshot, ask_to_confirm, await_trim};
+use crate::{await_key, count_events, meter, pin, request_from, snapshots, team};
+
+/// Whether the app is told, by now or after either of two restarts.
+fn has_news(world: &mut World, device: Dev, group: GroupId) -> bool {
+    let told = |world: &World| {
+        count_events(world, device, |event| *event == Event::Changed { board: group.first_board() })
+    };
+    let before = told(world);
+    for _ in 0..2 {
+        world.run_for(3 * world.device_config.idle_check_every);
+        world.restart(device);
+    }
+    world.run_for(Duration::from_secs(5));
+    told(world) > before
+}
+
+#[test]
+fn edits_that_were_made_or_seen_before_closing_are_no_news_and_cost_no_fetch() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(bob, group, "own", "1");
+    world.set(ann, group, "seen", "1");
+    await_key(&mut world, bob, group, "seen");
+    world.run_for(Duration::from_secs(1));
+    let fetches = meter(&mut world, move |packet| {
+        matches!(request_from(packet, bob), Some(Request::Fetch { topic: Topic::Board(_), .. })).into()
+    });
+    world.close(bob, group);
+    assert!(!has_news(&mut world, bob, group));
+    assert_eq!(fetches.get(), 0);
+    world.set(ann, group, "unseen", "1");
+    assert!(has_news(&mut world, bob, group));
+    assert!(has_news(&mut world, bob, group), "it stays news");
+    assert_eq!(fetches.get(), 1);
+
+    world.open(bob, group);
+    await_key(&mut world, bob, group, "unseen");
+    world.close(bob, group);
+    assert!(!has_news(&mut world, bob, group));
+}
+
+#[test]
+fn nor_are_those_that_a_device_had_merged_when_it_was_killed() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(ann, group, "seen", "1");
+    await_key(&mut world, bob, group, "seen");
+    world.run_for(Duration::from_secs(1));
+    world.kill(bob);
+    world.close(bob, group);
+    world.start(bob);
+    assert!(!has_news(&mut world, bob, group));
+}
+
+#[test]
+fn own_edits_that_leave_later_and_the_fences_of_a_removal_are_no_news_and_hide_none() {
+    let mut world = World::new(3);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.isolate(bob);
+    (0..50).for_each(|key| _ = world.set(bob, group, &key.to_string(), &"x".repeat(1_000)));
+    world.close(bob, group);
+    world.heal();
+    await_key(&mut world, ann, group, "49");
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    assert!(!has_news(&mut world, bob, group));
+
+    world.open(bob, group);
+    world.set(bob, group, "own", "1");
+    world.close(bob, group);
+    await_key(&mut world, ann, group, "own");
+    world.run_for(Duration::from_secs(1));
+    let is_told = |world: &mut World| count_events(world, bob, |it| matches!(it, Event::Changed { .. })) > 0;
+    assert!(!is_told(&mut world));
+    world.set(ann, group, "unseen", "1");
+    assert!(world.run_within(Duration::from_secs(1), is_told));
+}
+
+#[test]
+fn checking_a_snapshot_in_the_background_neither_makes_news_nor_ends_it() {
+    for is_seen in [true, false] {
+        let mut world = snapshots::world(4, 5_000);
+        let ([ann, bob], group) = team(&mut world);
+        world.set(ann, group, "first", "1");
+        await_key(&mut world, bob, group, "first");
+        world.close(bob, group);
+        if !is_seen {
+            world.set(ann, group, "second", "1");
+        }
+        world.run_for(Duration::from_secs(30));
+        ask_for_snapshot(&mut world, ann, 0, group);
+        world.run_for(Duration::from_secs(5));
+        ask_to_confirm(&mut world, bob, 1, group);
+        await_trim(&mut world, group);
+        assert_eq!(has_news(&mut world, bob, group), !is_seen);
+    }
+}
+
+/// It puts more records in the place of Ann's edit than her log has, and none is an edit.
+#[test]
+fn a_relay_cannot_hide_news_behind_records_of_its_own_making() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    pin(&mut world, bob, relay(1));
+    world.close(bob, group);
+    world.distrust(relay(1));
+    world.tamper(move |packet| {
+        if let (Message::ToDevice(ToDevice::Page { runs, .. }), true) =
+            (&mut packet.message, packet.to == bob.into())
+        {
+            let made_up =
+                |run: &Run| Run { after: Head::START, records: [[0], [1]].into_iter().collect(), ..*run };
+            *runs = runs.iter().map(made_up).collect();
+        }
+        Fate::Deliver
+    });
+    world.set(ann, group, "key", "1");
+    assert!(has_news(&mut world, bob, group));
+}
