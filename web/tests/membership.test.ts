@@ -64,7 +64,7 @@ test('a link admits as many users as its maker has said', async () => {
     const link = await board.createInvite('viewer', 60, { maxUses: 1, outlastsLeavers: true });
     const [{ usesLeft, outlastsLeavers }] = await board.invites();
     await first.join(link);
-    console.log(usesLeft, outlastsLeavers, await second.join(link).catch((error) => error.code));
+    console.log(usesLeft, outlastsLeavers, await second.join(link).catch((error) => /invite link/.test(error.message)));
     await Promise.all([host, first, second].map((client) => client.close()));`;
-  assert.deepEqual(await output(script), ['1 true refused']);
+  assert.deepEqual(await output(script), ['1 true true']);
 });

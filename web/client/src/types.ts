@@ -88,7 +88,7 @@ export interface Invite {
   expiresAt: number;
   /** How many more users may join by it, if that is limited. */
   usesLeft?: number;
-  outlastsLeavers: boolean;
+  outlastsLeavers?: boolean;
 }
 
 export interface InviteTerms {
