@@ -128,6 +128,7 @@ impl Board {
             EditState::Local => Ok(None),
             EditState::Saved => Ok(Some(())),
             EditState::Refused => Err(Error::EditRefused),
+            EditState::Unknown => Err(Error::EditUnknown),
         };
         self.shared().wait_for(|state| is_saved(&state.device)).await
     }

@@ -68,17 +68,23 @@ impl Group {
     }
 
     /// Waits until all this device's edits to the board are saved, those of earlier runs included. Fails with
-    /// [`Error::EditRefused`] while it holds refused ones that the board lacks. See [`Group::discard_refused`].
+    /// [`Error::EditRefused`] while it holds refused ones that the board lacks, or else with [`Error::EditUnknown`].
+    /// See [`Group::discard_refused`].
     pub async fn flush(&self) -> Result<()> {
         let is_flushed = |device: &Core| device.board_status(self.id.first_board()).unsaved == 0;
         self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await?;
-        if self.board_status()?.refused > 0 {
+        let outcome = || match self.board_status()? {
+            BoardStatus { refused: 1.., .. } => Err(Error::EditRefused),
+            BoardStatus { unknown: 1.., .. } => Err(Error::EditUnknown),
+            _ => Ok(()),
+        };
+        if outcome().is_err() {
             self.client.shared.act(|state| {
                 state.device.review_refused(self.id.first_board());
                 Ok(())
             })?;
         }
-        if self.board_status()?.refused > 0 { Err(Error::EditRefused) } else { Ok(()) }
+        outcome()
     }
 
     /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.

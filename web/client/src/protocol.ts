@@ -105,6 +105,7 @@ export interface ViewState {
   writable: boolean;
   outsider: boolean;
   saveState: SaveState;
+  mayBeSaved: boolean;
   /** The last of the view's edits that `saveState` covers. */
   through: number;
 }

@@ -66,7 +66,8 @@ impl Core {
             claimed: status.claimed_by.is_some(),
             caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
-            refused: status.refused + status.refused_attachments,
+            refused: status.refused + status.unknown + status.refused_attachments,
+            unknown: status.unknown,
             creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
             standing,
         })

@@ -32,7 +32,8 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
-        let refused = RefusedEdit { edits: Edits { first, count: 0 }, update: update.into(), release: None };
+        let edits = Edits { first, count: 0 };
+        let refused = RefusedEdit { edits, update: update.into(), release: None, is_unknown: false };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }
@@ -59,6 +60,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_read = board.is_synced() && (is_writer || standing == Standing::Reader);
         // A writer makes whatever its board holds count for everyone.
         let Some(state) = board.state().filter(|_| is_read || is_writer) else { return };
+        if is_read {
+            self.outbox.refuse_unknown_edits(&mut self.core.context, id, &board.merged_edits());
+        }
         let rows = &mut self.core.context.rows;
         if self.outbox.refused_edits(id) > 0 {
             let refused = RefusedEdit::all(rows, id);

@@ -12,7 +12,7 @@ use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::rows::Table;
 use crate::timers::REFUSAL_STANDS;
-use crate::{EditState, Event, Store, blob};
+use crate::{Event, Store, blob};
 
 /// Refusals in a row after which another relay is tried.
 const PATIENCE: u32 = 6;
@@ -98,6 +98,10 @@ impl Outbox {
         if !is_deleted && queue.entries.iter().all(|entry| entry.is_proof()) {
             return;
         }
+        let has_joined = core
+            .membership
+            .group(board.group)
+            .is_some_and(|info| !matches!(info.status, Status::Joining | Status::Creating));
         let context = &mut core.context;
         let mut cargo: Vec<Cargo> = queue.entries.iter().map(|entry| entry.cargo.clone()).collect();
         let saved = queue.saved;
@@ -117,10 +121,12 @@ impl Outbox {
         for cargo in cargo.drain(saved..) {
             let Cargo::Edits { edits, update, blob } = cargo else { continue };
             let release = blob.filter(|_| update.is_empty());
-            self.set_edit_aside(&mut context.rows, board, &RefusedEdit { edits, update, release });
+            let is_unknown = has_joined && self.earlier_streams.contains(&edits.first.stream);
+            let edit = RefusedEdit { edits, update, release, is_unknown };
+            self.set_edit_aside(&mut context.rows, board, &edit);
             context.rows.put(Table::Tainted.of_board(board), &());
             context.errands.push_back(Errand::Taint(board));
-            context.emit(Event::Edits { board, edits, state: EditState::Refused });
+            context.emit(Event::Edits { board, edits, state: edit.state() });
         }
         for proof in proofs.into_iter().filter(|_| !is_deleted) {
             self.push(

@@ -9,7 +9,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Standing};
 use crate::rows::{Rows, Table, or_default};
-use crate::{Edits, Event, Store, blob};
+use crate::{EditState, Edits, Event, Store, blob};
 
 /// Once it is dealt with only `edits` is left, so that their state can still be told.
 #[derive(Serialize, Deserialize)]
@@ -20,12 +20,17 @@ pub(crate) struct RefusedEdit {
     /// The attachment that it would have removed.
     #[serde(deserialize_with = "or_default")]
     pub release: Option<BlobId>,
+    /// See [`EditState::Unknown`].
+    #[serde(deserialize_with = "or_default")]
+    pub is_unknown: bool,
 }
 
 /// What is outstanding in one group.
 #[derive(Default)]
 pub(super) struct SetAside {
     edits: usize,
+    /// Of those.
+    unknown: usize,
     next_row: u64,
     uploads: BTreeSet<BlobId>,
 }
@@ -36,14 +41,48 @@ impl RefusedEdit {
         rows.scan(&Table::Refused.of_board(board)).into_iter().map(|(_, _, refused)| refused).collect()
     }
 
+    pub fn state(&self) -> EditState {
+        if self.is_unknown { EditState::Unknown } else { EditState::Refused }
+    }
+
     fn outstanding(&self) -> usize {
         if self.update.is_empty() && self.release.is_none() { 0 } else { self.edits.count.max(1) as usize }
     }
 }
 
+impl SetAside {
+    fn count(&mut self, row: u64, edit: &RefusedEdit) {
+        self.next_row = row + 1;
+        self.edits += edit.outstanding();
+        self.unknown += if edit.is_unknown { edit.outstanding() } else { 0 };
+    }
+}
+
 impl Outbox {
+    /// Those whose outcome is unknown included.
     pub fn refused_edits(&self, board: BoardId) -> usize {
         self.set_aside.get(&board).map_or(0, |aside| aside.edits)
+    }
+
+    pub fn unknown_edits(&self, board: BoardId) -> usize {
+        self.set_aside.get(&board).map_or(0, |aside| aside.unknown)
+    }
+
+    /// `merged` is all that a synced board holds. An edit that is not among them was saved by nobody.
+    pub fn refuse_unknown_edits<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        board: BoardId,
+        merged: &[Edits],
+    ) {
+        let Some(aside) = self.set_aside.get_mut(&board).filter(|aside| aside.unknown > 0) else { return };
+        for (topic, row, mut edit) in context.rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)) {
+            if edit.is_unknown && !merged.iter().any(|merged| merged.contains(edit.edits.first)) {
+                (edit.is_unknown, aside.unknown) = (false, aside.unknown - edit.outstanding());
+                context.rows.put(Table::Refused.numbered(topic, row), &edit);
+                context.emit(Event::Edits { board, edits: edit.edits, state: edit.state() });
+            }
+        }
     }
 
     pub fn refused_attachments(&self, board: BoardId) -> impl Iterator<Item = BlobId> {
@@ -60,16 +99,15 @@ impl Outbox {
     pub fn set_edit_aside<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, edit: &RefusedEdit) {
         let aside = self.set_aside.entry(board).or_default();
         rows.put(Table::Refused.numbered(Topic::Board(board), aside.next_row), edit);
-        aside.next_row += 1;
-        aside.edits += edit.outstanding();
+        aside.count(aside.next_row, edit);
     }
 
     pub fn drop_refused_edits<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
-        for (topic, row, RefusedEdit { edits, .. }) in rows.scan(&Table::Refused.of_board(board)) {
-            let outcome = RefusedEdit { edits, update: Bytes::new(), release: None };
+        for (topic, row, edit) in rows.scan(&Table::Refused.of_board(board)) {
+            let outcome = RefusedEdit { update: Bytes::new(), release: None, ..edit };
             rows.put(Table::Refused.numbered(topic, row), &outcome);
         }
-        self.set_aside.get_mut(&board).into_iter().for_each(|aside| aside.edits = 0);
+        self.set_aside.get_mut(&board).into_iter().for_each(|aside| (aside.edits, aside.unknown) = (0, 0));
     }
 
     pub fn drop_refused_attachments<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
@@ -117,7 +155,7 @@ impl Outbox {
             let Some(aside) = topic.board().map(|board| self.set_aside.entry(board).or_default()) else {
                 continue;
             };
-            (aside.edits, aside.next_row) = (aside.edits + edit.outstanding(), row + 1);
+            aside.count(row, &edit);
         }
         for key in context.rows.keys(&Table::RefusedUpload.key()) {
             let Some(Topic::Blob(board, blob)) = Topic::from_key(&key[1..]) else { continue };

@@ -43,6 +43,8 @@ pub struct Edits {
 #[derive(Debug, Clone)]
 pub struct Made {
     pub device: Dev,
+    /// Unlike `device`, never a copy.
+    maker: Dev,
     pub group: GroupId,
     pub id: EditId,
     pub mark: String,
@@ -64,6 +66,7 @@ impl Edits {
         self.updates.push(update);
         self.made.push(Made {
             device,
+            maker: device,
             group,
             id,
             mark,
@@ -182,6 +185,14 @@ impl Edits {
             if made.state != Some(EditState::Saved) {
                 made.state = Some(state);
             }
+        }
+    }
+
+    /// A device that cannot read the board has called these edits refused.
+    pub fn see_refused_by_outsider(&self, device: Dev, group: GroupId, edits: &tessellate_device::Edits) {
+        for made in self.made.iter().filter(|made| made.group == group && edits.contains(made.id)) {
+            let is_wrong = made.maker != device && made.state == Some(EditState::Saved);
+            assert!(!is_wrong, "{device:?}, a copy, calls a saved edit refused: {made:?}");
         }
     }
 

@@ -201,6 +201,11 @@ impl Checks {
         let are_boards_right = !self.epochs.are_forks_allowed && !self.is_snapshot_wrong;
         match event {
             Event::Edits { board: BoardId { group, .. }, edits, state } => {
+                let is_out =
+                    core.check_writable(group.first_board()) == Err(tessellate_device::Error::NotMember);
+                if *state == tessellate_device::EditState::Refused && is_out {
+                    self.edits.see_refused_by_outsider(device, *group, edits);
+                }
                 self.edits.see_state(device, *group, edits, *state, self.liars)
             }
             Event::Merged { board: BoardId { group, .. }, .. }

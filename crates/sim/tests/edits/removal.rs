@@ -196,9 +196,8 @@ fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
     }
 }
 
-/// A known issue: relays tell a removed device nothing more of the board.
+/// Relays tell a removed device nothing more of the board.
 #[test]
-#[should_panic(expected = "it calls a saved edit refused")]
 fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
@@ -220,4 +219,39 @@ fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() 
         0,
         "it calls a saved edit refused"
     );
+    world.kill(backup);
+    world.start(backup);
+    let device = world.device(backup);
+    assert_eq!(device.board_status(group.first_board()).unknown, 1);
+    assert!(device.has_unsaved_work() && device.refused_edits(group.first_board()).unwrap().len() == 1);
+}
+
+#[test]
+fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
+    use tessellate_device::EditState;
+    use tessellate_device::membership::Role;
+
+    for is_saved in [false, true] {
+        let mut world = World::new(2);
+        let ([ann, bob], group) = team(&mut world);
+        (0..5).for_each(|seat| world.kill(relay(seat)));
+        let edit = world.set(bob, group, "key", "1");
+        world.run_for(Duration::from_secs(1));
+        let backup = world.copy_device(bob);
+        world.kill(backup);
+        if !is_saved {
+            world.kill(bob);
+        }
+        (0..5).for_each(|seat| world.start(relay(seat)));
+        world.run_for(Duration::from_secs(30));
+        assert_eq!(world.is_saved(edit), is_saved);
+        world.destroy(bob);
+        world.commit(ann, group, Change::SetRole { user: world.user(backup), role: Role::Viewer });
+        world.start(backup);
+        world.run_for(Duration::from_secs(30));
+        let (device, board) = (world.device(backup), group.first_board());
+        let status = device.board_status(board);
+        assert_eq!((status.refused, status.unknown), (usize::from(!is_saved), 0));
+        assert_eq!(device.edit_state(board, edit) == Ok(EditState::Refused), !is_saved);
+    }
 }

@@ -110,9 +110,15 @@ impl Session {
             _ => {}
         }
         for group in self.client.groups_with_refused_work().unwrap_or_default() {
+            let is_unknown = self.client.group(group).board_status().is_ok_and(|status| status.unknown > 0);
+            let unless = if is_unknown {
+                ", unless an earlier command or a copy of the device saved them"
+            } else {
+                ""
+            };
             eprintln!(
-                "note: some of this device's edits or attachments were refused; `board export {group}` still \
-                 shows the edits, and `board discard` erases them"
+                "note: some of this device's edits or attachments were refused{unless}; `board export {group}` \
+                 still shows the edits, and `board discard` erases them"
             );
         }
         // "Kept on the device" is only true once this has succeeded.
