@@ -57,7 +57,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
         for (const [index, kind] of parameters.entries())
           for (const wrong of kinds[kind][1]) {
             const error = await target[name](...parameters.map((kind) => kinds[kind][0]).with(index, wrong)).then(() => 'none', (error) => error);
-            if (!/^TypeError: .* must be /.test(error)) console.log(name, index, String(wrong), String(error));
+            if (!/^TypeError: (expected .* for|an attachment must be)|unknown variant/.test(error)) console.log(name, index, String(wrong), String(error));
           }
     }
     const doc = new Y.Doc();
@@ -66,7 +66,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
         new TessellateProvider(client, ...rest).destroy();
         console.log('a provider took', rest.length, 'arguments');
       } catch (error) {
-        if (!/must be/.test(error)) console.log(String(error));
+        if (!/expected .* for/.test(error)) console.log(String(error));
       }
     await client.devices();
     console.log(state() === before);

@@ -1,7 +1,7 @@
 // The folder of a device in Node.js: damage, kills, a full disk, and what erasing removes.
 
 import assert from 'node:assert/strict';
-import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
+import { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 
@@ -214,6 +214,26 @@ test('a process that is killed keeps every edit that it has shown', async () => 
     const count = `${prelude} await event(provider, 'save-state'); console.log(map.size); await client.close();`;
     assert.deepEqual(await offline(() => output(count)), [String(round)]);
   }
+});
+
+test('a removed backup says that its original may have saved an edit', async () => {
+  const admin = await world.nativeUser('admin');
+  const board = await admin.command('group', 'create');
+  const run = (name: string, code: string) =>
+    output(`
+      const client = await open('${name}');
+      const provider = new TessellateProvider(client, '${board}', new Y.Doc());
+      ${code}
+      await client.close();`);
+  const [user = ''] = await run('original', 'await client.published(); console.log(client.user);');
+  await admin.command('group', 'add', board, user);
+  await run('original', "await event(provider, 'synced');");
+  await offline(() => run('original', "provider.doc.getMap('board').set('key', 'value');"));
+  cpSync(join(root, 'original'), join(root, 'backup'), { recursive: true });
+  await run('original', 'await provider.whenSaved();');
+  await admin.command('group', 'remove', board, user);
+  const asking = 'console.log(await provider.whenSaved().catch(String), provider.mayBeSaved);';
+  assert.match((await run('backup', asking)).join(), /unless .* saved them true$/);
 });
 
 test('signToken reads the key file as TOML, comments and all', async (context) => {

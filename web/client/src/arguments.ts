@@ -1,9 +1,9 @@
 // Checks what plain JavaScript passes to the public calls. WebAssembly would make something of almost any value:
-// the id 0 of `NaN`, or a trap of a number in the place of text. The core checks what the values mean.
+// the id 0 of `NaN`, or a lifetime of one second of `true`. The core checks what the values mean.
 
 function expect(isRight: boolean, name: string, kind: string): void {
   // The value is left out, since it may be a secret.
-  if (!isRight) throw new TypeError(`\`${name}\` must be ${kind}`);
+  if (!isRight) throw new TypeError(`expected ${kind} for \`${name}\``);
 }
 
 /** Each takes the arguments by their names. */
@@ -29,9 +29,6 @@ export const check = {
     'an array of strings',
     (value) => Array.isArray(value) && [...(value as unknown[])].every(isText),
   ),
-  role: checker("'viewer', 'editor' or 'admin'", (value) =>
-    ['viewer', 'editor', 'admin'].includes(value as string),
-  ),
   flag: checker('true or false', (value) => typeof value === 'boolean'),
   id: checker('a whole number', (value) => Number.isSafeInteger(value) && (value as number) >= 0),
   seconds: checker(
@@ -40,10 +37,6 @@ export const check = {
   ),
   options: checker('an object', isObject),
   token: checker('a string or a function', (value) => isText(value) || typeof value === 'function'),
-  bytes: checker(
-    'a Uint8Array or other view, an ArrayBuffer or a Blob',
-    (value) => ArrayBuffer.isView(value) || value instanceof ArrayBuffer || value instanceof Blob,
-  ),
   // Not by their classes, since an app may have two copies of Yjs.
   doc: checker('a Y.Doc', (value) => isObject(value) && 'clientID' in value && 'store' in value),
   awareness: checker('an Awareness', (value) => isObject(value) && 'setLocalState' in value),

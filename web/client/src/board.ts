@@ -27,7 +27,7 @@ export class Board {
   /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
   async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
     check.texts({ users });
-    check.role({ role });
+    check.text({ role });
     const { leftOut } = await this.client.tab.call('change', this.id, { add: [users, role] });
     return leftOut.map(([user, reason]) => ({ user, reason }));
   }
@@ -46,8 +46,7 @@ export class Board {
   }
 
   async setRole(user: UserId, role: Role): Promise<void> {
-    check.text({ user });
-    check.role({ role });
+    check.text({ user, role });
     return this.change({ setRole: [user, role] }, user);
   }
 
@@ -87,7 +86,7 @@ export class Board {
 
   /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
   async createInvite(role: Role, validForSeconds = WEEK_S, terms: InviteTerms = {}): Promise<string> {
-    check.role({ role });
+    check.text({ role });
     check.seconds({ validForSeconds });
     return this.client.tab.call('createInvite', this.id, role, validForSeconds, terms);
   }
@@ -110,7 +109,9 @@ export class Board {
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
   async addAttachment(content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
-    check.bytes({ content });
+    const given: unknown = content;
+    if (!(ArrayBuffer.isView(given) || given instanceof ArrayBuffer || given instanceof Blob))
+      throw new TypeError('an attachment must be a Uint8Array or other view, an ArrayBuffer or a Blob');
     return this.client.tab.addAttachment(this.id, content);
   }
 
