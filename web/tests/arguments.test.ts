@@ -31,6 +31,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       open: [{}, [undefined, federation, {}, ...['name', 'token', 'linkCode', 'recoveryKey'].map((key) => ({ federation, [key]: 7 }))]],
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],
+      terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
       signingOut: [{}, [null, true, { discardUnsaved: 'false' }]],
     };
     const calls = [
@@ -42,7 +43,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       }],
       [board, Board.prototype, {
         add: ['texts', 'role'], remove: ['text', 'removing'], setRole: ['text', 'role'], rename: ['text'], setName: ['text'],
-        createInvite: ['role', 'seconds'], inviteSecret: ['text'], revokeInvite: ['text'], addAttachment: ['bytes'],
+        createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'], addAttachment: ['bytes'],
         attachment: ['text'], removeAttachment: ['text'],
       }],
     ];
@@ -60,6 +61,14 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
             if (!/^TypeError: (expected .* for|an attachment must be)|unknown variant/.test(error)) console.log(name, index, String(wrong), String(error));
           }
     }
+    // These are of the right kinds, and the core turns them down.
+    for (const call of [
+      () => board.add([], 'viewer'), () => board.add([''], 'viewer'), () => board.remove(''), () => board.setRole('', 'viewer'),
+      () => board.createInvite('viewer', 1e30), () => board.createInvite('viewer', 60, { maxUses: 0 }), () => board.revokeInvite(''),
+      () => board.removeAttachment(''), () => board.attachment(''), () => client.join(''), () => client.revokeDevice(''),
+      () => client.replaceRecoveryKey(client.recoveryKey, client.recoveryKey), () => client.board('').rename('Other'), () => board.clear(),
+    ])
+      await call().then(() => console.log('done:', String(call)), () => {});
     const doc = new Y.Doc();
     for (const rest of [[7, doc], [board.id], [board.id, doc.getMap()], [board.id, doc, true], [board.id, doc, { connect: 'no' }], [board.id, doc, { awareness: {} }]])
       try {

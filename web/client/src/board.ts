@@ -88,6 +88,9 @@ export class Board {
   async createInvite(role: Role, validForSeconds = WEEK_S, terms: InviteTerms = {}): Promise<string> {
     check.text({ role });
     check.seconds({ validForSeconds });
+    check.options({ terms });
+    check.id({}, { maxUses: terms.maxUses });
+    check.flag({}, { outlastsLeavers: terms.outlastsLeavers });
     return this.client.tab.call('createInvite', this.id, role, validForSeconds, terms);
   }
 
