@@ -296,6 +296,15 @@ def tally(calls: list[Event]) -> str:
     return ", ".join(f"{outcome} x{count}" for outcome, count in sorted(counts.items()))
 
 
+def report(found: dict[str, list[str]]) -> bool:
+    """Prints each rule's verdict, and says whether all hold."""
+    for rule, problems in found.items():
+        print(f"{rule}: {f'BROKEN {len(problems)} times' if problems else 'holds'}")
+        for problem in problems[:8]:
+            print(f"    {problem}")
+    return not any(found.values())
+
+
 def events_from_arguments(description: str | None) -> list[Event]:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("records", nargs="+", type=Path, help="the clients' record, scans and recorded faults")
@@ -310,11 +319,7 @@ def main() -> None:
     found = check(events)
     if not history.of("lab"):
         del found[lab_finds_nothing.__name__], found[editors_carry_on.__name__]
-    for rule, problems in found.items():
-        print(f"{rule}: {f'BROKEN {len(problems)} times' if problems else 'holds'}")
-        for problem in problems[:8]:
-            print(f"    {problem}")
-    raise SystemExit(1 if any(found.values()) else 0)
+    raise SystemExit(0 if report(found) else 1)
 
 
 if __name__ == "__main__":

@@ -7,8 +7,9 @@ import random
 import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from common import KILLED, RELAYS, Event, Journal
@@ -30,6 +31,13 @@ class Setting:
     homes: Path
     journal: Journal
     timeout: int
+    # Of another release. Every second device of a team runs it.
+    other_program: Path | None = None
+    born: Counter[int] = field(default_factory=Counter)
+
+    def next_program(self, team: int) -> Path:
+        self.born[team] += 1
+        return self.other_program if self.other_program and self.born[team] % 2 else self.program
 
 
 class Device:
@@ -39,6 +47,7 @@ class Device:
         `what` says why that command must be refused.
         """
         self.setting, self.name, self.team = setting, name, team
+        self.program = setting.next_program(team)
         self.random = random.Random(name)
         self.phase = "setup"
         self.relay: str | None = None
@@ -152,4 +161,4 @@ class Device:
         return ["--timeout", str(self.setting.timeout), *(["--relay", relay] if relay else [])]
 
     def _command(self, words: list[str]) -> list[str]:
-        return [str(self.setting.program), "--home", str(self.setting.homes / self.name), *words]
+        return [str(self.program), "--home", str(self.setting.homes / self.name), *words]

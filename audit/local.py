@@ -19,7 +19,7 @@ def script(name: str, *words: str | Path) -> list[str]:
 
 
 @contextlib.contextmanager
-def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace) -> Iterator[None]:
+def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace, *options: str) -> Iterator[None]:
     """Devices make load throughout the block, and then take their last readings."""
     stop = folder / "stop"
     load = script(
@@ -27,7 +27,9 @@ def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace) 
     )
     load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl", *["--fragile"] * args.fragile])
     load += ["--web", str(args.web)] if args.web else []
-    with subprocess.Popen([*load, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE) as recorder:
+    with subprocess.Popen(
+        [*load, *options, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE
+    ) as recorder:
         try:
             assert recorder.stdout
             if not recorder.stdout.readline():
@@ -39,6 +41,16 @@ def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace) 
             recorder.communicate()
     if recorder.returncode:
         raise SystemExit("the record was cut short")
+
+
+def clear_away(program: Path, folder: Path) -> None:
+    """Stops the nodes, and searches what they leave."""
+    scans = Journal(folder / "scans.jsonl")
+    for path in folder.glob("nodes/*"):
+        node = Node(program, path)
+        node.stop()
+        node.forget_memory()
+        scans.write(scan(path))
 
 
 def require_plaintext(homes: Path) -> None:
@@ -80,12 +92,7 @@ def main() -> None:
             faults = Faults(operators, Journal(folder / "faults.jsonl"), 12, args.seed)
             faults.play_all(args.faults or (FULL if args.full else QUICK))
     finally:
-        scans = Journal(folder / "scans.jsonl")
-        for path in folder.glob("nodes/*"):
-            node = Node(program, path)
-            node.stop()
-            node.forget_memory()
-            scans.write(scan(path))
+        clear_away(program, folder)
     require_plaintext(folder / "homes")
     raise SystemExit(0 if verdict(folder) else 1)
 

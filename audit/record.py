@@ -16,6 +16,7 @@ from team import Team
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
+    parser.add_argument("--other-program", type=Path, help="that of another release, for every second device")
     parser.add_argument("--federation", type=Path, required=True, help="a federation file with a token")
     parser.add_argument("--homes", type=Path, required=True, help="a new folder for the devices")
     parser.add_argument("--out", type=Path, required=True)
@@ -31,6 +32,7 @@ def main() -> None:
     args.homes.mkdir(parents=True)
     journal = Journal(args.out)
     setting = Setting(args.program.resolve(), args.federation.resolve(), args.homes, journal, args.timeout)
+    setting.other_program = args.other_program
     kind = FragileTeam if args.fragile else TeamWithErrands
     hosts = [Host(setting, args.web, platform) for platform in PLATFORMS] if args.web else []
 

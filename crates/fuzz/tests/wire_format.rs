@@ -1,4 +1,4 @@
-//! Pins the exact bytes of every message. Once released, a line of `wire_format.txt` may only gain fields at its
+//! Pins the exact bytes of every message. Once released, a message in `wire_format.txt` may only gain fields at its
 //! end. `UPDATE_WIRE_FORMAT=1` rewrites the file.
 
 use serde::Serialize;
