@@ -107,6 +107,8 @@ class History {
 for (let seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
   test(`what one person placed last stays there while the other moves and undoes, seed ${seed}`, async () => {
     const [mover, placer] = seed % 2 ? both : [both[1], both[0]];
+    // A failure in the last history may have left a line cut.
+    for (const { line } of both) line.mend();
     await newBoard(...both);
     for (const { type, from, to } of SHAPES) {
       await placer.draw(type, from, to);

@@ -4,6 +4,7 @@ import assert from 'node:assert/strict';
 
 import { drag } from './canvas.js';
 import type { Person, Point, Shape } from './person.js';
+import { eventually } from './world.js';
 
 export const BLANK: Point = [980, 130];
 
@@ -11,6 +12,14 @@ export const BLANK: Point = [980, 130];
 export async function pull(person: Person, on: Point, from: Point, to: Point): Promise<void> {
   await person.page.mouse.click(...BLANK);
   await person.page.mouse.click(...on);
+  const { shapes, selected } = await person.scene();
+  const line = shapes.find(({ id, points }) => points && id === selected[0]);
+  const points = line ? await handlesOf(person, line.id) : [];
+  if (points.some(([x, y]) => Math.hypot(x - from[0], y - from[1]) < 2)) {
+    // Until Excalidraw has drawn the hover, a press takes the side of the line's frame and resizes it.
+    await person.page.mouse.move(...from);
+    await eventually(async () => assert.ok((await person.scene()).isOverPoint, 'the pointer is on no point'));
+  }
   await drag(person, from, to);
   await person.page.mouse.click(...BLANK);
 }

@@ -27,6 +27,8 @@ interface Scene {
   selected: string[];
   /** The text that is open for typing. */
   editing?: string;
+  /** Whether a press would take hold of a point of the selected line. */
+  isOverPoint: boolean;
   /** Where the canvas's (0, 0) is on the screen. */
   origin: Point;
   zoom: number;
@@ -125,6 +127,7 @@ export class Person {
             collaborators: Map<string, { username: string }>;
             selectedElementIds: object;
             editingTextElement: Shape | null;
+            selectedLinearElement: { hoverPointIndex: number } | null;
             zoom: { value: number };
           };
         } | null;
@@ -138,7 +141,17 @@ export class Person {
       const origin: Point = [state.offsetLeft + state.scrollX * zoom, state.offsetTop + state.scrollY * zoom];
       const editing = state.editingTextElement?.id;
       const selected = Object.keys(state.selectedElementIds);
-      return { shapes: fiber.stateNode.getSceneElements(), files, cursors, selected, editing, origin, zoom };
+      const isOverPoint = (state.selectedLinearElement?.hoverPointIndex ?? -1) >= 0;
+      return {
+        shapes: fiber.stateNode.getSceneElements(),
+        isOverPoint,
+        files,
+        cursors,
+        selected,
+        editing,
+        origin,
+        zoom,
+      };
     });
   }
 
