@@ -14,5 +14,6 @@ We had guessed that the second epoch was the cause. It was not, in any case that
 
 **The open one.** In the trace, one of the two healthy relays restarts, and both then put off their devices' requests for about a second. The devices try the starved relays and come back, and each return sends up to 65 saved edits again for their third receipts.
 We let those edits wait behind the unsaved ones ([the patch](scripts-that-fail-in-two-epochs.patch)). 5 of 24 runs still waited over 3 s, and the worst 4 s in place of 4.6, so it was dropped. The moves themselves are the cost.
+The healthy relays put requests off because they think that they have lost the majority, and ask for each group's epoch. Letting a starved peer be silent for 2 s more, [as was tried before](starved-node-saves-slowly.md), gave 9 such runs of 48 against 8.
 
 `editors_carry_on_through_such_restarts_in_every_run` is expected to fail.

@@ -275,20 +275,23 @@ impl Life {
             if self.check_outcome(device, change, self.roles.clone()) {
                 committed.push(new);
             } else {
-                self.assert_starts_no_device(new);
+                self.assert_starts_no_device(
+                    new,
+                    &[DeviceStanding::KeyUnconfirmed, DeviceStanding::KeyReplaced],
+                );
             }
             if self.brief.contains(&device) {
                 self.world.kill(device);
             }
         }
         [self.users[user].key] = committed.try_into().expect("just one attempt commits");
-        self.assert_starts_no_device(old);
+        self.assert_starts_no_device(old, &[DeviceStanding::KeyReplaced]);
     }
 
-    fn assert_starts_no_device(&mut self, key: RecoveryKey) {
+    fn assert_starts_no_device(&mut self, key: RecoveryKey, standings: &[DeviceStanding]) {
         let device = self.world.add_device(Enrolment::Recover(key));
         self.world.run_until("the key is turned down", |world| {
-            world.device(device).membership().standing() == DeviceStanding::KeyReplaced
+            standings.contains(&world.device(device).membership().standing())
         });
         self.world.destroy(device);
     }

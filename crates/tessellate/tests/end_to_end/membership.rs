@@ -88,6 +88,21 @@ fn a_link_admits_its_holders_with_nobody_online_until_it_is_revoked() {
 }
 
 #[test]
+fn a_link_keeps_to_its_terms() {
+    let relays = Relays::start();
+    let [alice, bob, carol, dave] = ["alice", "bob", "carol", "dave"].map(|name| relays.user(name));
+    let group = alice.group_with(&[]);
+    alice.refused(&["invite", "create", &group, "--max-uses", "0"], "at least one use");
+    let link = alice.ok(&["invite", "create", &group, "--max-uses", "2", "--outlast-leavers"]);
+    bob.ok(&["invite", "join", &link]);
+    let invites = alice.json(&["invite", "list", &group]);
+    assert_eq!((&invites[0]["uses_left"], &invites[0]["outlasts_leavers"]), (&json!(1), &json!(true)));
+    carol.ok(&["invite", "join", &link]);
+    dave.refused(&["invite", "join", &link], "used as often");
+    alice.assert_members(&group, &[&alice, &bob, &carol]);
+}
+
+#[test]
 fn a_link_expires_and_does_not_bring_back_a_removed_user() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
