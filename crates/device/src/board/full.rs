@@ -104,6 +104,9 @@ impl<D: Document> Full<D> {
             self.search_for_dependency(core, witnesses);
             if self.content.is_caught_up && outbox.held_back(board).is_none() && outbox.take_review(board) {
                 self.condense_backlog(core, outbox);
+            }
+            // At every refusal, since it may be another writer that has deleted the content.
+            if self.content.is_caught_up && outbox.has_met_quota(board) {
                 self.snapshotting.abandon_bloated_draft(core, outbox, &mut self.content);
             }
             outbox.offer_boards_room(&mut core.context, board, &self.content.replica.pending.spent);

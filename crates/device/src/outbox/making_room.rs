@@ -73,6 +73,11 @@ impl Outbox {
         queue.is_some_and(|queue| queue.room.awaits_board && queue.room.reviewed_at != queue.next_row)
     }
 
+    /// Since the board last offered room.
+    pub fn has_met_quota(&self, board: BoardId) -> bool {
+        self.queues.get(&Topic::Board(board)).is_some_and(|queue| queue.room.awaits_board)
+    }
+
     pub fn take_review(&mut self, board: BoardId) -> bool {
         let is_due = self.awaits_review(board);
         if let Some(queue) = self.queues.get_mut(&Topic::Board(board)).filter(|_| is_due) {
