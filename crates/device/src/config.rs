@@ -26,6 +26,9 @@ pub struct Config {
     pub gesture_span: Duration,
     /// Whether to take and check snapshots when a relay asks.
     pub takes_snapshots: bool,
+    /// Writers must agree on it. Only the simulator changes it.
+    #[doc(hidden)]
+    pub retire_after_logs: usize,
     /// How often to ask other relays whether the own one is hiding something about a quiet topic.
     pub idle_check_every: Duration,
     /// The size of a first page of backfill. Later ones grow as far as the link allows.
@@ -58,6 +61,7 @@ impl Config {
             merge_backlog: true,
             gesture_span: Config::GESTURE_SPAN,
             takes_snapshots: true,
+            retire_after_logs: tessellate_wire::retired::MAX_NAMED_LOGS,
             idle_check_every: Duration::from_secs(600),
             page_bytes: 64 * 1024,
             attachment_cache_bytes: 256 << 20,

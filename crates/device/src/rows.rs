@@ -62,6 +62,8 @@ pub(crate) enum Table {
     LostEdits = b'^',
     /// By board: what it owes to snapshots, and how far an objection to those has come.
     Footing = b'Z',
+    /// By board: the part of its cursor that snapshots have retired.
+    Retired = b'Y',
     /// By board: marks a board that holds rival copies of some Yjs ids.
     Dispute = b'`',
     /// By topic: attachments that may be dropped to make room.
@@ -118,7 +120,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 21] = [
+    const REPLACEABLE: [Table; 22] = [
+        Table::Retired,
         Table::Footing,
         Table::News,
         Table::Scarce,

@@ -35,6 +35,7 @@ impl Run {
         (limits.snapshot_after_records, limits.trim_grace_s, limits.keep_trimmed_s) = (8, 2, DAY_S as u64);
         limits.keep_trimmed_bytes = *[0, limits.keep_trimmed_bytes].choose(&mut rng).unwrap();
         let mut world = World::with(setup);
+        world.device_config.retire_after_logs = *[2, 64].choose(&mut rng).unwrap();
         let writers = world.add_users::<3>()[..rng.random_range(1..=3)].to_vec();
         let group = world.group_of(writers[0], &writers[1..]);
         let mut run =

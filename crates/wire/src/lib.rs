@@ -34,6 +34,7 @@ pub mod record;
 pub mod refusal;
 pub mod release;
 pub mod repair;
+pub mod retired;
 pub mod shorthand;
 pub mod tenure;
 pub mod time;

@@ -70,6 +70,8 @@ pub enum Kind {
     PresenceChange,
     /// Board: an encoded [`Objection`](crate::objection::Objection).
     Objection,
+    /// Blob: a part of a snapshot's list of [retired](crate::retired) logs, in the clear.
+    Retired,
 }
 
 /// What a relay held of a board when it learned of an epoch that takes a device's right to write.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
 
 use super::replica::{Accepted, Replica};
@@ -29,6 +30,8 @@ pub(super) struct Fold {
     /// The blobs that the bases list as redundant, in their order, and those of them that their notices release.
     inherited: Vec<BlobId>,
     released: Set<BlobId>,
+    /// The longest list of its bases.
+    retired: Retired,
     /// Whether it may come to more than a base: it has read more than notices, or that has left something open.
     pub has_news: bool,
 }
@@ -46,6 +49,7 @@ impl Fold {
             authors: Set::default(),
             inherited: Vec::new(),
             released: Set::default(),
+            retired: Retired::default(),
             has_news: false,
         }
     }
@@ -61,6 +65,11 @@ impl Fold {
         self.replica.absorb(&base.streams, base.pending);
         self.add_update(base.state);
         self.cursor.skip_to(reach);
+        // Fences name them.
+        self.cursor.retire(base.retired.0.iter().copied().filter(is_mark));
+        if base.retired.0.len() > self.retired.0.len() {
+            self.retired = base.retired;
+        }
         for (log, head) in self.covers.clone() {
             if self.cursor.relation(log, head) == Relation::Conflicts {
                 self.start_again(log);
@@ -145,7 +154,18 @@ impl Fold {
         pending.sort();
         let mut streams: Vec<_> = self.replica.streams.clone().into_iter().collect();
         streams.sort_unstable();
-        Some(Snapshot { covers: self.covers.clone(), streams, pending, state })
+        let mut retired = self.retired.clone();
+        let mut named = retired.others(&self.covers);
+        // A fence may yet have to name these.
+        named.retain(|(log, _)| unjudged.iter().all(|(waiting, _)| waiting != log));
+        // Relays may have other stories under those names.
+        let branches: Vec<LogId> =
+            self.covers.iter().map(|(log, _)| *log).filter(|log| log.is_branch()).collect();
+        named.retain(|(log, _)| branches.iter().all(|branch| !branch.is_family_of(*log)));
+        if named.len() > core.context.config.retire_after_logs {
+            retired.add(named);
+        }
+        Some(Snapshot { covers: self.covers.clone(), streams, pending, state, retired })
     }
 
     /// A repeat that counts is merged like any record, since which copy is the repeat depends on the order of reading.

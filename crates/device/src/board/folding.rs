@@ -4,6 +4,7 @@
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::objection::Round;
 use tessellate_wire::record::{Inputs, SnapshotNotice};
+use tessellate_wire::retired::is_mark;
 use tessellate_wire::{BoardId, Time};
 
 use super::fold::Fold;
@@ -20,6 +21,8 @@ pub(super) struct Folding {
     board: BoardId,
     /// The notice whose snapshot is computed again, if it is no new one.
     pub notice: Option<SnapshotNotice>,
+    /// All the heads that its snapshot covers, once that has been fetched.
+    pub covers: Heads,
     /// Whether the board has subscribed again for the relay's offers, and the answer.
     has_asked: bool,
     offers: Option<Offers>,
@@ -52,7 +55,16 @@ pub(super) enum Progress<'a> {
 impl Folding {
     pub fn new(board: BoardId, notice: Option<SnapshotNotice>, now: Time) -> Folding {
         let stalls_at = now + FOLD_STALLS_AFTER;
-        Folding { board, notice, has_asked: false, offers: None, wanted: None, reading: None, stalls_at }
+        Folding {
+            board,
+            notice,
+            covers: Heads::new(),
+            has_asked: false,
+            offers: None,
+            wanted: None,
+            reading: None,
+            stalls_at,
+        }
     }
 
     /// Whether the board must subscribe again.
@@ -80,6 +92,7 @@ impl Folding {
             self.reading.as_ref().filter(|reading| reading.bases.is_empty())?.unread().peekable();
         unread.peek()?;
         let mut cursor = Cursor::at(own.heads(), false);
+        cursor.retire(own.retired());
         unread.for_each(|(log, head)| cursor.jump(log, head));
         Some(cursor)
     }
@@ -160,7 +173,7 @@ impl Folding {
         let (board, own_epoch) = (self.board, core.epoch(self.board.group)?);
         let (mut covers, epoch) = match &self.notice {
             None => (self.witnessed_heads(core, feed, witnesses)?, own_epoch),
-            Some(notice) => (notice.covers.clone(), notice.inputs.as_ref().map_or(own_epoch, |it| it.epoch)),
+            Some(notice) => (self.covers.clone(), notice.inputs.as_ref().map_or(own_epoch, |it| it.epoch)),
         };
         if epoch > own_epoch {
             core.hear_of_epoch(board.group, epoch, None);
@@ -179,7 +192,12 @@ impl Folding {
         bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed).0));
         if self.notice.is_none() {
             let mut furthest = Cursor::at(covers, false);
-            furthest.skip_to(&start.heads());
+            // The board loads a snapshot whose mark is new to it, and so knows the retired logs.
+            let (marks, named): (Heads, Heads) = start.heads().into_iter().partition(is_mark);
+            if feed.cursor.distance_to(&marks) > 0 {
+                return None;
+            }
+            furthest.skip_to(&named);
             covers = furthest.heads();
         }
         let (confirmed, mut anchors) = (feed.cursor.confirmed(), Heads::new());
@@ -216,7 +234,7 @@ impl Folding {
         let (wanted, until) = self.wanted.as_ref()?;
         let is_witnessed = wanted.iter().all(|(log, head)| feed.cursor.is_confirmed((*log, head.position)));
         if is_witnessed || core.context.is_due(feed.topic, *until) {
-            return Some(feed.cursor.confirmed());
+            return Some(feed.cursor.confirmed().into_iter().chain(feed.cursor.retired()).collect());
         }
         witnesses.ask_by(now + SOON / 4);
         None

@@ -49,8 +49,8 @@ pub(crate) fn stored_streams<S: Store>(rows: &Rows<S>, board: BoardId) -> Map<St
 impl Journal {
     /// Also returns the stored updates, oldest first. `None` if a row is missing.
     pub fn load<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<(Journal, Cursor, Replica, Vec<Bytes>)> {
-        let stored_cursor: Heads = rows.get(&Table::Cursor.of_board(board)).unwrap_or_default();
-        let cursor = Cursor::at(stored_cursor.clone(), true);
+        let cursor = Cursor::stored(rows, board);
+        let stored_cursor = cursor.confirmed();
         let mut journal = Journal {
             board,
             unwritten: Vec::new(),
@@ -82,6 +82,7 @@ impl Journal {
             Table::Journal,
             Table::Extent,
             Table::Cursor,
+            Table::Retired,
             Table::Waiting,
             Table::Kept,
             Table::Overlaps,

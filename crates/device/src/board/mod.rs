@@ -471,7 +471,7 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.snapshotting.notices.handle_arrivals(&arrivals);
-            full.recovering.handle_arrivals(&full.content, &arrivals);
+            full.recovering.handle_arrivals(&full.content, &self.feed, &arrivals);
             full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]

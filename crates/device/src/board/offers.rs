@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::objection::Retained;
 use tessellate_wire::record::{Endorsement, Header, SnapshotNotice};
+use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
 
 use super::content::Content;
@@ -166,13 +167,22 @@ impl Offers {
     }
 
     fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
-        let saves = feed.cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
+        let mut covers = notice.covers.clone();
+        if mark_in(&covers).is_some() {
+            // A lie may have made the device step back in a retired log.
+            covers.extend(self.trimmed.iter().filter(|(log, _)| head_of(&notice.covers, *log).position == 0));
+        }
+        let saves = feed.cursor.distance_to(&reach(&covers, &self.trimmed, feed).0);
         let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
         // A record may stand for an oversized edit, so a count says little where the snapshot frees blobs.
         let saves_blobs = !notice.releases.is_empty()
             && saves > 0
             && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
+        // Relays will name the mark in place of logs.
+        let has_new_mark =
+            mark_in(&notice.covers).is_some_and(|(log, head)| !feed.cursor.has_read((log, head.position)));
         if (is_only_start && saves > 0)
+            || has_new_mark
             || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
         {
             Worth::Needed
@@ -275,6 +285,13 @@ impl Snapshot {
         blob::drop_if_scarce(&mut core.context, content.board, &self.pending.spent);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
+        if self.retired.mark().is_some() {
+            let is_followed = |(log, _): &(LogId, Head)| cursor.position(*log) > 0;
+            let retired: Heads =
+                self.retired.heads().into_iter().filter(|it| is_mark(it) || is_followed(it)).collect();
+            cursor.retire(retired);
+            cursor.store_retired(&mut core.context.rows, content.board);
+        }
         content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use tessellate_wire::objection::Objection;
 use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::retired::mark_in;
 use tessellate_wire::{Topic, encode};
 
 use super::Board;
@@ -61,7 +62,7 @@ impl Recovering {
         std::mem::take(&mut self.must_ask)
     }
 
-    pub fn handle_arrivals<D>(&mut self, content: &Content<D>, arrivals: &[Arrival]) {
+    pub fn handle_arrivals<D>(&mut self, content: &Content<D>, feed: &Feed, arrivals: &[Arrival]) {
         for Arrival { record, place, .. } in arrivals {
             match (Header::of(record).map(|header| header.kind), &mut self.posted) {
                 (Some(Kind::Objection), Some(posted)) if posted.record == *record => {
@@ -69,9 +70,12 @@ impl Recovering {
                 }
                 // It may be this user's, and the relay then refuses this device's.
                 (Some(Kind::Objection), Some(posted)) => self.must_ask |= posted.place.is_none(),
+                // The board may need this snapshot, though it has read all the records.
                 (Some(Kind::Snapshot), _) => {
-                    self.must_ask |=
-                        notice_in(record).is_some_and(|it| it.round().number > content.footing.round)
+                    self.must_ask |= notice_in(record).is_some_and(|notice| {
+                        notice.round().number > content.footing.round
+                            || feed.cursor.distance_to(&mark_in(&notice.covers).into_iter().collect()) > 0
+                    })
                 }
                 _ => {}
             }

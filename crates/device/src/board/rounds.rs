@@ -3,9 +3,10 @@
 //! Choosing checks no signature. It only narrows down the offers, and what is left is checked as ever.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Records, records_under};
+use tessellate_wire::log::{Head, LogId, Records, records_under};
 use tessellate_wire::objection::{Objection, Round};
 use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::retired::mark_in;
 use tessellate_wire::{BoardId, decode};
 
 use super::offers::Offers;
@@ -116,7 +117,12 @@ impl Offers {
     }
 
     fn is_reached_by(&self, notices: &[SnapshotNotice]) -> bool {
-        reach_of(notices).distance_to(&self.trimmed) == 0
+        let reach = reach_of(notices);
+        let has_mark = mark_in(&reach.heads()).is_some();
+        let is_reached = |&(log, base): &(LogId, Head)| {
+            reach.has_read((log, base.position)) || has_mark && reach.position(log) == 0
+        };
+        self.trimmed.iter().all(is_reached)
     }
 
     /// Endorsements stay.

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
+use tessellate_wire::retired::Retired;
 use tessellate_wire::{BlobId, BoardId, Hash, Topic, decode, encode};
 
 use super::replica::{Pending, StreamKey};
 use crate::Store;
 use crate::blob::{self, Availability};
 use crate::context::{Context, Core, Errand};
-use crate::rows::Table;
+use crate::rows::{Table, or_default};
 use crate::sealing::parse_authored;
 
 const VERSION: u8 = 1;
@@ -22,6 +23,9 @@ pub(super) struct Snapshot {
     /// Records under `covers` that are not merged travel along, so trimming cannot lose them.
     pub pending: Pending,
     pub state: Bytes,
+    /// Those of `covers` that its notice leaves out.
+    #[serde(deserialize_with = "or_default")]
+    pub retired: Retired,
 }
 
 pub(super) enum Fetched {
@@ -63,7 +67,10 @@ impl Snapshot {
     pub fn digest(&self) -> Hash {
         let mut pending = self.pending.clone();
         pending.spent.sort_unstable();
-        Hash::of("tessellate snapshot's content", &(&self.covers, &self.streams, pending, &self.state))
+        Hash::of(
+            "tessellate snapshot's content",
+            &(&self.covers, &self.streams, pending, &self.state, &self.retired),
+        )
     }
 
     pub fn fetch<S: Store>(
@@ -89,7 +96,8 @@ impl Snapshot {
         }
         match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
             Some((VERSION, Ok(snapshot)))
-                if snapshot.covers == notice.covers && snapshot.pending.is_genuine(board) =>
+                if snapshot.retired.abridge(&snapshot.covers) == notice.covers
+                    && snapshot.pending.is_genuine(board) =>
             {
                 Fetched::Ready(Box::new(snapshot))
             }

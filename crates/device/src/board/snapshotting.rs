@@ -241,7 +241,8 @@ impl Snapshotting {
                 .then(|| Snapshot::fetch(core, self.board, notice, Purpose::Check));
             match fetched {
                 Some(Fetched::Ready(snapshot)) if is_described_by(&snapshot, notice) => {
-                    self.proposed = Some(snapshot.digest())
+                    self.proposed = Some(snapshot.digest());
+                    folding.covers = snapshot.covers;
                 }
                 Some(Fetched::Ready(_) | Fetched::Unusable) => return Outcome::Failed,
                 Some(Fetched::NotYet) | None => {}
@@ -313,10 +314,10 @@ impl Snapshotting {
                 let bytes = snapshot.encode();
                 if bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
                     let notice = SnapshotNotice {
-                        blob: outbox.push_snapshot(core, board, &bytes),
+                        blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired),
                         bytes: bytes.len() as u64,
                         releases: releases_of(&snapshot),
-                        covers: snapshot.covers,
+                        covers: snapshot.retired.abridge(&snapshot.covers),
                         awaits,
                         inputs: Some(inputs),
                     };

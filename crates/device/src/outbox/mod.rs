@@ -21,11 +21,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
+use tessellate_wire::encode;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
-use tessellate_wire::record::Record;
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::retired::{ENTRIES_PER_RECORD, Retired};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
@@ -159,8 +161,25 @@ impl Outbox {
         self.push_chunks(core, board, stream, content, ChunkHome::Blob)
     }
 
-    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, content: &Bytes) -> BlobId {
-        self.push_chunks(core, board, SNAPSHOT_STREAM, content, ChunkHome::Outbox)
+    /// Relays read the list of retired logs, which goes ahead of the chunks.
+    pub fn push_snapshot<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        board: BoardId,
+        content: &Bytes,
+        retired: &Retired,
+    ) -> BlobId {
+        let name = Name { author: core.id, stream: SNAPSHOT_STREAM, salt: core.context.rng.random() };
+        let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
+        let (topic, epoch) = (Topic::Blob(board, blob), core.epoch(board.group).unwrap_or(0));
+        for (sequence, part) in (0..).zip(retired.0.chunks(ENTRIES_PER_RECORD)) {
+            let header =
+                Header { kind: Kind::Retired, epoch, author: core.id, stream: StreamId([0; 8]), sequence };
+            let record = core.sign(&topic, header, &encode(part));
+            self.push(&mut core.context, topic, Cargo::Record(record));
+        }
+        chunks.for_each(|chunk| self.push(&mut core.context, topic, chunk));
+        blob
     }
 
     fn push_oversized<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, content: &Bytes) -> BlobId {

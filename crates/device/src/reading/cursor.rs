@@ -1,13 +1,16 @@
 //! How far a device has read each log of a topic, by hashes that it computed itself.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Record;
-use tessellate_wire::{Hash, Topic};
+use tessellate_wire::retired::is_mark;
+use tessellate_wire::{BoardId, Hash, Topic};
 
+use crate::Store;
 use crate::reading::renaming::Renaming;
+use crate::rows::{Rows, Table};
 
 /// Of this many relays, one tells the truth.
 pub(crate) const WITH_ONE_HONEST: usize = 2;
@@ -38,6 +41,8 @@ pub(crate) enum Relation {
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
     logs: Vec<Log>,
+    /// The logs and marks that a snapshot has retired. They are read, and are named only to a relay that names them.
+    retired: BTreeMap<LogId, Log>,
     /// Whether hashes are kept until witnesses confirm them. If not, whatever is read counts as confirmed.
     keeps_trail: bool,
 }
@@ -59,11 +64,53 @@ impl Relation {
 impl Cursor {
     pub fn at(heads: Heads, keeps_trail: bool) -> Cursor {
         let logs = heads.into_iter().map(|(id, confirmed)| Log { id, confirmed, trail: VecDeque::new() });
-        Cursor { logs: logs.collect(), keeps_trail }
+        Cursor { logs: logs.collect(), retired: BTreeMap::new(), keeps_trail }
+    }
+
+    /// Where a board is to be read on from.
+    pub fn stored<S: Store>(rows: &Rows<S>, board: BoardId) -> Cursor {
+        let mut cursor = Cursor::at(rows.get(&Table::Cursor.of_board(board)).unwrap_or_default(), true);
+        cursor.retire(rows.get::<Heads>(&Table::Retired.of_board(board)).unwrap_or_default());
+        cursor
+    }
+
+    /// Call it in the turn in which the cursor is stored.
+    pub fn store_retired<S: Store>(&self, rows: &mut Rows<S>, board: BoardId) {
+        let retired: Heads = self.retired.values().map(|log| (log.id, log.confirmed)).collect();
+        rows.put(Table::Retired.of_board(board), &retired);
     }
 
     pub fn heads(&self) -> Heads {
         self.logs.iter().map(|log| (log.id, log.head())).filter(|(_, head)| head.position > 0).collect()
+    }
+
+    /// With the retired logs that a relay names.
+    pub fn heads_for(&self, named: &Heads) -> Heads {
+        let retired = named.iter().filter_map(|(log, _)| Some((*log, self.retired.get(log)?.confirmed)));
+        self.heads().into_iter().chain(retired.filter(|head| !is_mark(head))).collect()
+    }
+
+    /// The retired logs, without the marks.
+    pub fn retired(&self) -> impl Iterator<Item = (LogId, Head)> {
+        self.retired.values().map(|log| (log.id, log.confirmed)).filter(|head| !is_mark(head))
+    }
+
+    /// Takes these as read. A log of which more is read, or another story, stays as it is.
+    pub fn retire(&mut self, heads: impl IntoIterator<Item = (LogId, Head)>) {
+        for (id, confirmed) in heads {
+            if self.log(id).is_none_or(|log| log.head() == confirmed) {
+                self.logs.retain(|log| log.id != id);
+                self.retired.insert(id, Log { id, confirmed, trail: VecDeque::new() });
+            }
+        }
+    }
+
+    /// A log of which a relay has two stories may have to change its name, like any other.
+    pub fn revive_branched(&mut self, heads: &Heads) {
+        for (branch, _) in heads.iter().filter(|(log, _)| log.is_branch()) {
+            let family = self.retired.extract_if(.., |id, _| id.is_family_of(*branch));
+            self.logs.extend(family.map(|(_, log)| log));
+        }
     }
 
     pub fn confirmed(&self) -> Heads {
@@ -81,7 +128,7 @@ impl Cursor {
 
     /// The logs that are known to pass through this head.
     pub fn logs_with(&self, head: Head) -> impl Iterator<Item = LogId> {
-        self.logs.iter().filter(move |log| log.relation(head) == Relation::Read).map(|log| log.id)
+        self.all_logs().filter(move |log| log.relation(head) == Relation::Read).map(|log| log.id)
     }
 
     pub fn has_read(&self, (log, position): Place) -> bool {
@@ -115,7 +162,7 @@ impl Cursor {
 
     /// Whether the head may lie in a story whose hashes are forgotten.
     pub fn may_cover(&self, log: LogId, head: Head) -> bool {
-        self.logs.iter().any(|own| own.id.is_kin_of(log) && own.relation(head) == Relation::Confirmed)
+        self.all_logs().any(|own| own.id.is_kin_of(log) && own.relation(head) == Relation::Confirmed)
     }
 
     /// How many records lie between the cursor and `heads`.
@@ -243,14 +290,19 @@ impl Cursor {
                 && !witnessed.iter().any(|heads| heads.iter().any(is_branch_of_it)))
     }
 
+    fn all_logs(&self) -> impl Iterator<Item = &Log> {
+        self.logs.iter().chain(self.retired.values())
+    }
+
     fn log(&self, id: LogId) -> Option<&Log> {
-        self.logs.iter().find(|log| log.id == id)
+        self.retired.get(&id).or_else(|| self.logs.iter().find(|log| log.id == id))
     }
 
     fn log_mut(&mut self, id: LogId) -> &mut Log {
         let index = self.logs.iter().position(|log| log.id == id).unwrap_or_else(|| {
             self.logs.reserve_exact(1);
-            self.logs.push(Log { id, confirmed: Head::START, trail: VecDeque::new() });
+            let retired = self.retired.remove(&id);
+            self.logs.push(retired.unwrap_or(Log { id, confirmed: Head::START, trail: VecDeque::new() }));
             self.logs.len() - 1
         });
         &mut self.logs[index]

@@ -86,6 +86,7 @@ impl Feed {
 
     /// The caller renames the places that it holds.
     pub fn handle_heads(&mut self, heads: Heads, trimmed: &Heads) -> Renaming {
+        self.cursor.revive_branched(&heads);
         let renaming = Renaming::towards(&heads, trimmed, &self.cursor);
         self.cursor.rename(&renaming);
         self.early.iter_mut().for_each(|run| renaming.apply(&mut run.log));
@@ -203,7 +204,8 @@ impl Feed {
             context.report(Trouble::Wrong);
         }
         if self.fetch.should_ask(context, self.topic) {
-            let cursor = other.unwrap_or(&self.cursor).heads();
+            let cursor =
+                other.unwrap_or(&self.cursor).heads_for(self.target.as_ref().unwrap_or(&Heads::new()));
             let max_bytes = self.page_size.ask(self.topic, context.config.page_bytes, context.now());
             context.send(Request::Fetch { topic: self.topic, cursor, max_bytes });
         }

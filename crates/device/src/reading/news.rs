@@ -89,8 +89,7 @@ impl News {
             }
             None => Heads::new(),
         };
-        let mut cursor =
-            Cursor::at(context.rows.get(&Table::Cursor.of_board(board)).unwrap_or_default(), true);
+        let mut cursor = Cursor::stored(&context.rows, board);
         let mut target = heads.cloned().unwrap_or_default();
         target.retain(|held| !is_passed(&cursor, held) && !looked_at.contains(held));
         if heads.is_some() && target.is_empty() {

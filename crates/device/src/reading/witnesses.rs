@@ -6,6 +6,7 @@ use rand::seq::SliceRandom;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::retired::mark_in;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 
 use super::holdings::{Answer, Holdings, Question};
@@ -394,6 +395,10 @@ fn has_read_newest(holdings: &Holdings, feed: &Feed, epoch: Option<u64>, relay: 
 
 /// Once an origin has told two stories, relays may hold one under any of its names.
 fn may_hold(heads: &Heads, log: LogId, head: Head) -> bool {
+    // The device may have yet to learn what the mark stands for.
+    if mark_in(heads).is_some() && heads.iter().all(|(named, _)| *named != log) {
+        return true;
+    }
     let has_stories = log.is_branch() || heads.iter().any(|(other, _)| other.is_branch());
     heads.iter().any(|(other, held)| {
         (*other == log || has_stories && other.relay == log.relay) && held.position >= head.position

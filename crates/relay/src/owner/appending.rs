@@ -3,7 +3,7 @@
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records, Run};
-use tessellate_wire::record::{Header, Record};
+use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{Hash, Topic};
 
 use super::Owner;
@@ -84,6 +84,10 @@ impl<S: Store> Owner<S> {
                 },
                 Topic::Blob(board, blob) => {
                     Header::of(bytes).inspect(|header| {
+                        if header.kind == Kind::Retired {
+                            let state = self.shared.topic(&Topic::Board(board));
+                            (state.covered, state.history) = (None, None);
+                        }
                         self.shared.note_upload(board, blob, header, bytes);
                         self.snapshot_questions.inspect_chunk(
                             &mut self.shared,

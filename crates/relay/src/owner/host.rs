@@ -85,6 +85,7 @@ impl<S: Store> Owner<S> {
 
     fn raise_fence(&mut self, group: GroupId, epoch: u64) {
         let heads = self.shared.topic(&Topic::of_group(group)).heads();
+        let heads = self.shared.abridge(Topic::of_group(group), heads);
         if !heads.is_empty() {
             self.append_fence(Fence { board: group.first_board(), epoch, heads });
             self.publish_pledges_of(group);

@@ -16,6 +16,7 @@ use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
 use super::serving::audiences::Audiences;
 use super::space::erasures::Erasures;
+use super::space::retired_logs::RetiredLists;
 use super::space::snapshot_list::Rewrites;
 use super::topics::TopicState;
 use crate::Boot;
@@ -34,6 +35,7 @@ pub struct Shared<S> {
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
     pub(super) erasures: Erasures,
+    pub(super) retired_lists: RetiredLists,
 }
 
 impl<S: Store> Shared<S> {
@@ -46,7 +48,7 @@ impl<S: Store> Shared<S> {
             when_synced: &mut when_synced,
         };
         let epochs = Epochs::new(host, boot);
-        let (topics, last_topic, heavy_reads, rewrites) = Default::default();
+        let (topics, last_topic, heavy_reads, rewrites, retired_lists) = Default::default();
         let erasures = Erasures::open(&store);
         Shared {
             cx,
@@ -59,6 +61,7 @@ impl<S: Store> Shared<S> {
             heavy_reads,
             rewrites,
             erasures,
+            retired_lists,
         }
     }
 

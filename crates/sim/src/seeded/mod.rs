@@ -99,6 +99,7 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     world.checks.trims.may_lock_out = false;
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
+    world.device_config.retire_after_logs = plan.retire_after_logs;
     world.device_config.gesture_span = tessellate_device::Config::GESTURE_SPAN;
     world.note(format_args!("{plan:?} {:?}", world.limits));
     world

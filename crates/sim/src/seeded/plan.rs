@@ -26,6 +26,7 @@ pub struct Plan {
     /// `None` if relays keep epochs for as long as they do by default.
     pub keep_epochs_s: Option<u64>,
     pub keep_trimmed_s: u64,
+    pub retire_after_logs: usize,
 }
 
 #[derive(Debug)]
@@ -64,6 +65,7 @@ impl Plan {
             gateways: [(); RELAYS].map(|()| usize::from(is_large && rng.random_ratio(1, 4))),
             snapshot_after_records: pick(rng, &[6, 15, 5_000, 5_000]),
             keep_trimmed_s: pick(rng, &[0, 0, 3, 24 * 3600]),
+            retire_after_logs: pick(rng, &[1, 3, 64]),
         }
     }
 }

@@ -107,7 +107,8 @@ impl Backfill {
             }
             _ => {}
         }
-        let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
+        let read = |span: &LogSpan| head_of(&cursor, span.log).position.max(span.base.position);
+        let unread = |span: &LogSpan| span.head.position.saturating_sub(read(span));
         let behind: u64 = shared.topic(&topic).logs.iter().map(unread).fold(0, u64::saturating_add);
         let Backfill { gaps, urgent, gateways, .. } = self;
         let far = &mut gateways.entry(LinkNumber::of(caller.session)).or_default().fetches;

@@ -215,14 +215,9 @@ impl<S: Store> Owner<S> {
             let trimmed = self.shared.trimmed_for(caller.user, topic);
             let retained = self.shared.retained_for(caller, topic);
             let state = self.shared.topic(&topic);
-            let heads = ToDevice::Heads {
-                topic,
-                epoch: state.epoch(),
-                heads: state.heads(),
-                trimmed,
-                snapshots,
-                retained,
-            };
+            let (epoch, heads) = (state.epoch(), state.heads());
+            let [heads, trimmed] = [heads, trimmed].map(|heads| self.shared.abridge(topic, heads));
+            let heads = ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
         if let Topic::Board(board) = topic {
@@ -326,7 +321,9 @@ impl<S: Store> Owner<S> {
             {
                 Err(Refusal::Gone)
             }
-            (Topic::Board(board), Kind::Snapshot) | (Topic::Blob(board, _), Kind::Chunk) if is_own => {
+            (Topic::Board(board), Kind::Snapshot) | (Topic::Blob(board, _), Kind::Chunk | Kind::Retired)
+                if is_own =>
+            {
                 self.check_access(caller, board.group, Access::Write)
             }
             (Topic::Board(board), Kind::Objection) if is_own && nth == 0 => {

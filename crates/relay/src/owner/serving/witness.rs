@@ -10,6 +10,7 @@ use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::Holding;
+use tessellate_wire::retired::{MAX_NAMED_LOGS, is_mark};
 use tessellate_wire::{NodeId, RelaySet, RelaySigner, Topic};
 
 use crate::beats::Haste;
@@ -107,6 +108,10 @@ impl<S: Store> Owner<S> {
                 let emptied = state.logs.iter().filter(|span| span.base == span.head && state.has_branches());
                 (state.epoch(), tips(state, store, &topic), emptied.map(|span| span.log).collect())
             });
+            // Most routine questions are about idle boards, whose rows would have to be read.
+            let is_long = asker.pace != Pace::Lazy || heads.len() > MAX_NAMED_LOGS;
+            let heads =
+                if is_long && heads.len() > RELAYS { self.shared.abridge(topic, heads) } else { heads };
             let snapshots = match topic {
                 Topic::Board(group) if asker.pace != Pace::Lazy => self.shared.confirmed_snapshots(group),
                 _ => Vec::new(),
@@ -128,7 +133,11 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
         if from != self.shared.cx.id && self.shared.cx.owns(topic.shard()) {
-            let holding = Holding { topic, epoch, heads: heads.clone() };
+            let holding = Holding {
+                topic,
+                epoch,
+                heads: heads.iter().copied().filter(|head| !is_mark(head)).collect(),
+            };
             if let Some(holding) = self.copies.await_witnessed(&self.shared, from, holding) {
                 self.want_now(from, holding);
             }

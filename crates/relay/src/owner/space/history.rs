@@ -9,6 +9,7 @@ use tessellate_group::{Access, Roster, SeatKind};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, head_of, records_under};
 use tessellate_wire::record::Header;
+use tessellate_wire::retired::Retired;
 use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
 
 use super::objections::Objector;
@@ -25,6 +26,8 @@ pub struct History {
     joined: Map<UserId, u64>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
+    /// Those that devices are not told of.
+    pub erased_logs: Retired,
     pub objectors: Vec<Objector>,
     /// The newest round, and the most records under any of its standing snapshots.
     pub round: u64,
@@ -154,11 +157,12 @@ impl<S: Store> Shared<S> {
             let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
             let is_spent = |blob: &BlobId| !standing.contains(blob);
             let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
-            curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.notice.covers.clone(), blobs });
+            curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.covers().clone(), blobs });
         }
         let has_newcomers = curtains.iter().any(|curtain| Some(curtain.epoch) < epoch);
-        let objectors = retention.objectors;
-        let mut history = History { epoch, curtains, retained_records, objectors, ..History::default() };
+        let (objectors, erased_logs) = (retention.objectors, self.erased_logs(board, &logs, &snapshots));
+        let mut history =
+            History { epoch, curtains, retained_records, erased_logs, objectors, ..History::default() };
         let newest =
             snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
         history.round = newest.unwrap_or(0);

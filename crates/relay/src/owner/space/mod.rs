@@ -13,6 +13,7 @@ pub mod quota;
 pub mod reserve;
 pub mod reserve_share;
 mod retention;
+pub mod retired_logs;
 mod samples;
 pub mod shedding;
 pub mod snapshot_list;

@@ -148,6 +148,6 @@ fn is_of_oversized_edit(record: &[u8]) -> bool {
 
 fn is_of_snapshot(record: &[u8]) -> bool {
     let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
-    matches!(header.kind, Kind::Snapshot | Kind::Objection)
+    matches!(header.kind, Kind::Snapshot | Kind::Objection | Kind::Retired)
         || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))
 }

@@ -1,6 +1,7 @@
 //! The row that lists a board's snapshots, and what bounds it. Each notice reads and writes it whole.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use tessellate_wire::codec::size_of;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::record::{Header, SnapshotNotice};
+use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, DeviceId, Hash, RelayId, RelaySet, Time};
 
 use crate::owner::timers::REWRITE_BURST;
@@ -41,6 +43,9 @@ pub struct Snapshot {
     pub is_confirmed: bool,
     /// Peers that call it confirmed. Two will do when its signers have left the group since.
     pub vouchers: RelaySet,
+    /// What the mark in its notice stands for, if that is known.
+    #[serde(skip)]
+    pub retired: Option<Arc<Retired>>,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -61,8 +66,16 @@ impl Snapshots {
     /// Returns where the notice's snapshot is, which is added if need be.
     pub fn place_of(&mut self, notice: SnapshotNotice) -> usize {
         self.0.iter().position(|snapshot| snapshot.notice == notice).unwrap_or_else(|| {
-            let (records, signers, is_confirmed, vouchers, sorted_covers) = Default::default();
-            self.0.push(Snapshot { notice, records, signers, is_confirmed, vouchers, sorted_covers });
+            let (records, signers, is_confirmed, vouchers, retired, sorted_covers) = Default::default();
+            self.0.push(Snapshot {
+                notice,
+                records,
+                signers,
+                is_confirmed,
+                vouchers,
+                retired,
+                sorted_covers,
+            });
             self.0.len() - 1
         })
     }
@@ -149,7 +162,8 @@ impl Snapshot {
             outer.position > head.position || outer == *head
         };
         let mut newly_awaited = self.notice.awaits.difference(&inner.notice.awaits);
-        inner.notice.covers.iter().all(is_covered)
+        // Two that have raced have different marks for the same logs.
+        inner.covers().iter().filter(|head| inner.retired.is_none() || !is_mark(head)).all(is_covered)
             && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
@@ -160,12 +174,17 @@ impl Snapshot {
         self.notice.inputs.as_ref().map(|inputs| inputs.epoch).or_else(signed_in).unwrap_or(0)
     }
 
+    /// In order, and with the retired logs.
+    pub fn covers(&self) -> &Heads {
+        self.sorted_covers.get_or_init(|| {
+            let mut covers = self.retired.as_ref().map(|retired| retired.heads()).unwrap_or_default();
+            covers.extend(self.notice.covers.iter().rev().copied());
+            covers.into_iter().collect()
+        })
+    }
+
     pub fn head_of(&self, log: LogId) -> Head {
-        let covers = self.sorted_covers.get_or_init(|| {
-            let mut covers = self.notice.covers.clone();
-            covers.sort_by_key(|(log, _)| *log);
-            covers
-        });
+        let covers = self.covers();
         let found = covers.get(covers.partition_point(|(id, _)| *id < log));
         found.filter(|(id, _)| *id == log).map_or(Head::START, |(_, head)| *head)
     }

@@ -10,7 +10,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::{Heads, head_of, records_under};
+use tessellate_wire::log::records_under;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, Map, Time, Topic};
 
@@ -243,12 +243,12 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     };
     let state = shared.topic(&Topic::Board(board));
     let (heads, logs) = (state.heads(), state.logs.clone());
-    let since = |covers: &Heads| -> u64 {
+    let since = |snapshot: &Snapshot| -> u64 {
         let later =
-            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position));
+            heads.iter().map(|(log, head)| head.position.saturating_sub(snapshot.head_of(*log).position));
         later.fold(0, u64::saturating_add)
     };
-    let (total, is_over_quota) = (since(&Heads::new()), shared.is_over_quota(board.group));
+    let (total, is_over_quota) = (records_under(&heads), shared.is_over_quota(board.group));
     // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
     // large as the largest, so only the others are a saving.
     let edits = shared.oversized_edits(board);
@@ -257,10 +257,9 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     let has_more_to_free = total >= MAX_RELEASES as u64 && shared.has_more_to_free(board);
     let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota && !has_more_to_free;
     let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(board) };
-    let uncovered =
-        snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
-    let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
-        let later = since(&notice.covers);
+    let uncovered = snapshots.standing().map(since).min().unwrap_or(total);
+    let remaining = |snapshot @ Snapshot { notice, is_confirmed, .. }: &Snapshot| {
+        let later = since(snapshot);
         let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
         let wanted = match is_confirmed {
             true if has_more_to_free && !shared.awaits_trim(board, notice.blob) => 0,
@@ -275,13 +274,12 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
     let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
     let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || one.may_be_confirmed(&logs));
-    let best =
-        credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
+    let best = credible.max_by_key(|one| (remaining(one), Reverse(since(one)), one.is_confirmed));
     let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);
     let enough =
         enough.saturating_add(enough / 16 * rank).saturating_mul(1 << ignored.saturating_sub(1).min(16));
     let left = if oversized > enough { 0 } else { best.as_ref().map_or(first, remaining) };
-    let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
+    let later = best.as_ref().map_or(0, since);
     Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
 }
 

@@ -32,7 +32,8 @@ impl<S: Store> Shared<S> {
             && logs.iter().any(|span| span.log.is_branch())
         {
             offered.extend(snapshots.0.iter().filter(|snapshot| {
-                let is_base = |span: &LogSpan| snapshot.notice.covers.contains(&(span.log, span.base));
+                let is_base =
+                    |span: &LogSpan| snapshot.head_of(span.log) == span.base && span.base.position > 0;
                 snapshot.is_confirmed && snapshots.is_replaced(snapshot) && logs.iter().any(is_base)
             }));
         }
@@ -65,7 +66,9 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
-        self.heavy_row(Table::Snapshots, board.group, &board.to_bytes())
+        let mut snapshots: Snapshots = self.heavy_row(Table::Snapshots, board.group, &board.to_bytes());
+        snapshots.0.iter_mut().for_each(|one| one.retired = self.retired_by(board, &one.notice));
+        snapshots
     }
 
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,

@@ -115,7 +115,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
     shared.retain(board, retention, Dropped { epoch: applied.epoch(), cuts, records, earlier, blobs });
     shared.seek_endorsements(board, &mut applied);
-    let covers = applied.notice.covers.clone();
+    let covers = applied.covers().clone();
     snapshots.0.push(applied);
     shared.free_orphans(board, &covers, &snapshots);
     shared.save_snapshots(board, snapshots);
@@ -142,7 +142,7 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn is_under_snapshot(&mut self, topic: Topic, log: LogId, base: Head) -> bool {
         let covered = self.topic(&topic).covered.take().unwrap_or_else(|| match topic {
             Topic::Board(board) => {
-                self.snapshots_of(board).standing().flat_map(|one| &one.notice.covers).copied().collect()
+                self.snapshots_of(board).standing().flat_map(Snapshot::covers).copied().collect()
             }
             Topic::Intents(group) => {
                 self.cuts_of(group).into_iter().flat_map(|cut| cut.statement.bases).collect()

@@ -2,6 +2,7 @@
 
 mod keeping;
 mod newcomers;
+mod retiring;
 mod undoing;
 
 use std::time::Duration;

@@ -1,0 +1,126 @@
+//! Each crash of a node adds a log to a board. Snapshots retire those, so that nothing that devices hear grows with them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use super::{pass_hours, snapshot, world};
+use crate::snapshots::{absent_viewer, trimmed_at};
+use crate::{add_member, await_key, count_events, team};
+
+/// Every relay crashes and then takes an edit, so many times.
+fn crash(world: &mut World, writers: &[Dev; 5], group: GroupId, rounds: usize) {
+    for round in 0..rounds {
+        RelayId::ALL.into_iter().for_each(|relay| world.restart(relay));
+        for (writer, relay) in writers.iter().zip(RelayId::ALL) {
+            world.restart(*writer);
+            crate::move_to(world, *writer, relay);
+        }
+        let edits =
+            writers.map(|writer| world.set(writer, group, &format!("{writer:?}"), &round.to_string()));
+        world.run_until("they are saved", |world| edits.iter().all(|edit| world.is_saved(*edit)));
+    }
+}
+
+fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> usize {
+    world.store(world.federation().owner(relay, group.shard())).logs(&Topic::of_group(group)).len()
+}
+
+/// The longest list of heads that travels between a device and a relay from now on.
+fn longest_list(world: &mut World) -> Rc<Cell<usize>> {
+    let longest = Rc::new(Cell::new(0));
+    let seen = longest.clone();
+    world.tamper(move |packet| {
+        let length = match &packet.message {
+            Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, trimmed, .. }) => {
+                heads.len().max(trimmed.len())
+            }
+            Message::ToDevice(ToDevice::Witness(witness)) if witness.statement.topic.board().is_some() => {
+                witness.statement.heads.len()
+            }
+            Message::ToRelay(ToRelay::Request(Request::Fetch { topic: Topic::Board(_), cursor, .. })) => {
+                cursor.len()
+            }
+            Message::ToRelay(ToRelay::Request(Request::Notice { record, .. })) => record.len() / 43,
+            Message::ToDevice(ToDevice::Run { run, .. }) => (run.records.iter())
+                .map(|record| {
+                    if let Ok(Record::Fence(fence)) = Record::parse(record) {
+                        fence.statement.heads.len()
+                    } else {
+                        0
+                    }
+                })
+                .fold(0, usize::max),
+            _ => 0,
+        };
+        seen.set(seen.get().max(length));
+        Fate::Deliver
+    });
+    longest
+}
+
+#[test]
+fn notices_heads_cursors_fences_and_witnesses_do_not_grow_with_crashes() {
+    let mut world = world(1, |_| {});
+    let (writers @ [ann, bob, ..], group) = team::<5>(&mut world);
+    let [returning, behind] = [(); 2].map(|()| absent_viewer(&mut world, ann, group));
+    for (round, absent) in [behind, returning].into_iter().enumerate() {
+        crash(&mut world, &writers, group, 14);
+        world.start(absent);
+        world.open(absent, group);
+        world.run_for(ms(5_000));
+        world.kill(absent);
+        snapshot(&mut world, ann, group);
+        pass_hours(&mut world, 25);
+        assert!(logs_at(&mut world, relay(0), group) >= 70 * (round + 1));
+    }
+    world.wipe(relay(3));
+    world.start(relay(3));
+    world.run_until("it has recovered", |world| world.has_recovered(relay(3)));
+    world.run_for(Duration::from_secs(60));
+    pass_hours(&mut world, 25);
+
+    let longest = longest_list(&mut world);
+    world.restart(bob);
+    world.set(bob, group, "late", "1");
+    world.commit(ann, group, Change::Remove { user: world.user(writers[4]) });
+    let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    world.open(newcomer, group);
+    await_key(&mut world, newcomer, group, "late");
+    snapshot(&mut world, bob, group);
+    assert!(longest.get() < 20, "a list has {} heads", longest.get());
+
+    world.settle();
+    for device in world.devices() {
+        let is_needless = |event: &Event| matches!(event, Event::Rebuilt { .. } | Event::Republished { .. });
+        assert_eq!(count_events(&world, device, is_needless), 0, "{device:?} takes a retired log for lost");
+    }
+}
+
+#[test]
+fn a_retired_log_that_goes_on_is_read_and_trimmed_like_any() {
+    let mut world = world(2, |_| {});
+    world.device_config.retire_after_logs = 1;
+    let ([ann, bob], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    for round in 0..3 {
+        let before = trimmed_at(&mut world, relay(2), group);
+        world.set(bob, group, &round.to_string(), "1");
+        snapshot(&mut world, ann, group);
+        pass_hours(&mut world, 25);
+        assert!(trimmed_at(&mut world, relay(2), group) > before);
+        world.set(bob, group, &format!("after {round}"), "1");
+        world.start(viewer);
+        world.open(viewer, group);
+        await_key(&mut world, viewer, group, &format!("after {round}"));
+        world.kill(viewer);
+    }
+    world.settle();
+}
