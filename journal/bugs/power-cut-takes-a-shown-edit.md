@@ -1,14 +1,23 @@
-# A power cut can take an edit that a device has shown
+# A power cut could take an edit that a device had shown
 
 **Found by** the audit of 1d3264e, for a killed process. That was [fixed](../storing-what-is-shown.md), also [in Node.js](client-node-kill-loses-shown.md). The rest was listed under what cannot hold, until a model reviewer pointed out that its reason is a cost.
 
-**How it shows.** A device shows another member's edit, and loses power before its disk has synced. A killed browser is the same. It would read the edit again, but it is removed first, so its last copy lacks it. Members and relays keep the edit.
+**How it showed.** A device shows another member's edit, and loses power before its disk has synced. A killed browser is the same. It would read the edit again, but it is removed first, so its last copy lacks it. Members and relays keep the edit.
 
 | Option | Verdict |
 |---|---|
-| Show an edit only once it is durable | Every edit would wait for each reader's disk. The core merges and shows in one step, so it would need a queue of updates that are stored and not yet shown, which own edits and syncs must respect. |
-| Let a removed device read up to its removal | It would also get edits that it never had, and so would the thief of a store. That weakens removal to mend a copy. |
+| Show an edit only once it is durable | Every edit would wait for each reader's disk. |
+| Let a removed device read up to its removal | It would also get edits that it never had, such as a month's if it was away for that long. That weakens removal to mend a copy. |
+| Remember in memory what each session was sent | The removal may come days after the power cut. |
+| Store how far a live reader was served when it leaves, and let it fetch that far | Chosen, in the relay's `serving/last_sent.rs`. The device gets no record that was not on its way to it anyway. |
 
-Neither was built. The first is the right one, but it changes the path of every edit, and we judged that risk to be worse than the bug.
+The row also has where the logs begin for a newcomer. The first draft lacked that, and would have given a removed guest the history that was hidden from it as a member.
 
-**Test.** `a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown` is expected to fail.
+The test still failed, since the cut had also taken the device's joining, and with it the keys. A device now starts a sync of its store when it joins, and waits for nothing.
+
+**Cost.** One row of 90 bytes and about 12 more for each log, when a live reader leaves a board that was read or edited in the last five minutes. A daily pass erases those that are a week old. The first draft put the week first in the key to spare that pass, and a move of shards then left the rows behind. A removed device gets at most 64 pages.
+Whoever has a copy of a device's store can fetch, after its revocation, what the original was sent before. It opens only with keys that the copy had, and could have been fetched until then.
+
+**Still open.** Only the relay that sent the edit knows of that, and it sends no blob again, since it does not know which ones the device had. A device nearly always returns to the same relay.
+
+**Tests.** `a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown`, and `crates/sim/tests/edits/last_sent.rs`. `a_removed_device_gets_what_it_has_shown_at_another_relay` is expected to fail.

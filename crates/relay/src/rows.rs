@@ -61,6 +61,8 @@ pub enum Table {
     Retained = b'k',
     /// A date and a board that has retained something since then.
     Erasures = b'o',
+    /// A board and a device, to how far the device has been sent the board live.
+    LastSent = b'z',
     /// The log that a clean shutdown left ready to continue.
     Log = b'l',
     /// A peer, to how far its feed has been copied.
@@ -118,7 +120,7 @@ impl Table {
             }
             // It pulls the records and their notices, which lead to these.
             Cuts | Trims | Retained | Usage | Samples | Carrying => InAMove::Rebuilt,
-            Forks | Intents | Snapshots | Released | Uploads => InAMove::Noted,
+            Forks | Intents | Snapshots | Released | Uploads | LastSent => InAMove::Noted,
             // These are not in order of shard. Pledges are noted, and seatings follow from the epochs.
             Pledges | Seatings => InAMove::Apart,
             // Quotas count at each node separately.

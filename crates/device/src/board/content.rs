@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BlobId, BoardId, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, Set, Time, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
@@ -33,6 +33,7 @@ pub(super) struct Content<D> {
     pub replica: Replica,
     pub kept: Kept,
     pub premises: Premises,
+    pub hand_in_at: Option<Time>,
     pub echoes: Echoes,
     pub dispute: Option<Dispute>,
     pub footing: Footing,
@@ -95,6 +96,7 @@ impl<D: Document> Content<D> {
             state: BoardState::default(),
             document,
             replica,
+            hand_in_at: None,
             premises: Premises::new(&kept, outbox.held_back(board)),
             kept,
             echoes: Echoes::load(&core.context.rows, core.id, board),
@@ -321,6 +323,7 @@ impl<D: Document> Content<D> {
         cursor: &Cursor,
         is_synced: bool,
     ) {
+        self.hand_in_as_viewer(core);
         let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now(), is_synced);
         let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.board), at));
         self.has_given_up = is_due && is_synced;

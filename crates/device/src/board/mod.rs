@@ -7,6 +7,7 @@ mod evidence;
 mod fold;
 mod folding;
 mod full;
+mod handing_in;
 mod history;
 mod journal;
 mod kept;
@@ -29,7 +30,7 @@ mod undecided;
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
-use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 
 use self::content::Content;
 use self::full::Full;
@@ -40,6 +41,7 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::snapshot::is_only_being_checked;
 use crate::context::{Context, Core, Standing};
+use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
@@ -65,6 +67,8 @@ pub(crate) struct Board<D> {
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
     was_page_in_vain: bool,
+    /// The relays that have nothing more to send again to this device, since it has been removed.
+    has_all_sent_by: RelaySet,
     /// A sync has begun since the last turn.
     is_sync_new: bool,
 }
@@ -284,6 +288,9 @@ impl<D: Document> Board<D> {
         let is_for_fold =
             !self.feed.is_behind() && self.full.as_ref().is_some_and(|full| full.snapshotting.is_folding());
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
+        if arrivals.is_empty() && !self.feed.is_subscribed() {
+            self.note_all_sent(core);
+        }
         let has_helped =
             self.full.as_mut().is_some_and(|full| full.snapshotting.handle_page(core, &self.feed, runs))
                 || !arrivals.is_empty()
@@ -302,8 +309,16 @@ impl<D: Document> Board<D> {
         self.take(core, outbox, arrivals);
     }
 
-    pub fn handle_fetch_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
-        self.feed.end_fetch(context, false, Some(refusal));
+    pub fn handle_fetch_refused<S: Store>(&mut self, core: &mut Core<S>, refusal: &Refusal) {
+        self.feed.end_fetch(&mut core.context, false, Some(refusal));
+        if matches!(refusal, Refusal::NotMember { .. }) {
+            self.note_all_sent(core);
+        }
+    }
+
+    fn note_all_sent<S: Store>(&mut self, core: &Core<S>) {
+        let relay = core.context.relay().filter(|_| core.standing(self.id.group) == Standing::Out);
+        relay.into_iter().for_each(|relay| _ = self.has_all_sent_by.insert(relay));
     }
 
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
@@ -427,6 +442,7 @@ impl<D: Document> Board<D> {
             is_outdated: false,
             renew_at: None,
             was_page_in_vain: false,
+            has_all_sent_by: RelaySet::default(),
             is_sync_new: true,
         };
         board.resync();
@@ -434,7 +450,10 @@ impl<D: Document> Board<D> {
     }
 
     fn fetch<S: Store>(&mut self, core: &mut Core<S>, is_loading: bool) {
-        if self.feed.is_behind() && !is_loading {
+        // A power cut may have taken the last edits that it showed, and its relay sends those again.
+        let may_have_lost = core.standing(self.id.group) == Standing::Out
+            && core.context.relay().is_some_and(|relay| !self.has_all_sent_by.contains(relay));
+        if (self.feed.is_behind() || may_have_lost) && !is_loading {
             self.feed.fetch(&mut core.context, None);
         } else if let Some(cursor) =
             self.full.as_ref().and_then(|full| full.snapshotting.lagging_cursor(&self.feed.cursor))

@@ -23,6 +23,8 @@ pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(150);
 pub const ANSWER_SLACK: Duration = Duration::from_millis(50);
 /// A merged record that is in doubt is judged. The fences of the relays that are up have arrived.
 pub const FENCES_WITHIN: Duration = Duration::from_secs(3);
+/// A viewer hands in the merged records that its relay lacks, for the first time or again.
+pub const HAND_IN_AFTER: Duration = Duration::from_secs(4);
 /// A merged record that the relay lacks is lost. It would have been copied or handed in by then.
 pub const COPY_WITHIN: Duration = Duration::from_secs(20);
 /// The next state may be sent. It is a third of a relay's tick: the less a state waits here, the longer the relay can

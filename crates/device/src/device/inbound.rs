@@ -382,7 +382,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             // Sent unasked: the relay is leaving out other relays' records.
             (Operation::Fetch, _) if refusal == Refusal::DiskFull => core.context.report(Trouble::Full),
-            (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
+            (Operation::Fetch, Some(board)) => board.handle_fetch_refused(core, &refusal),
             (Operation::Fetch, None) => {
                 if let Topic::Board(id) = topic {
                     self.news.handle_refused(&mut core.context, id, &refusal);

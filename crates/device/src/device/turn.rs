@@ -165,6 +165,8 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.subscriptions.renew(&mut core.context, topic);
             }
             if matches!(event, Joined { .. }) {
+                // A removed device gets no Welcome again, and needs the keys to read what a power cut has taken.
+                core.context.sync_rows();
                 // They may have been refused for want of a seat.
                 core.context.absent_blobs.retain(|blob, _| blob.group() != Some(group));
             }

@@ -32,6 +32,7 @@ use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
+pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
 use self::second_opinion::Hold;
 pub(crate) use self::set_aside::RefusedEdit;

@@ -25,7 +25,7 @@ use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditId, EditState, Edits, Event, Store, merge_updates};
 
 /// Nothing in a submission is saved before all of it has arrived.
-const SUBMIT_BYTES: usize = 16 * 1024;
+pub(crate) const SUBMIT_BYTES: usize = 16 * 1024;
 /// A store that has to load an attachment's chunks is asked for this many at once.
 const READ_AHEAD_CHUNKS: usize = 32;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.

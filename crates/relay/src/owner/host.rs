@@ -81,6 +81,7 @@ impl<S: Store> Owner<S> {
                 self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal.clone());
             }
         }
+        self.shared.note_last_sent();
     }
 
     fn raise_fence(&mut self, group: GroupId, epoch: u64) {

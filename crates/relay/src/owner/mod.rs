@@ -78,6 +78,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     witnesses: Unsigned,
+    last_sent: serving::last_sent::Expiry,
     pub vitals: Vitals,
     backpressure: Backpressure,
     reserve: Reserve,
@@ -128,6 +129,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
+            last_sent: Default::default(),
             vitals: Vitals::new(now, boot),
             backpressure: Backpressure::default(),
             snapshot_questions: SnapshotQuestions::default(),
@@ -181,6 +183,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Up(mut frame) => {
                 let link = self.shared.audiences.links.accept(&mut self.shared.cx, from, &frame);
                 self.shared.audiences.forget_ended_links();
+                self.shared.note_last_sent();
                 if let Some(link) = link {
                     self.handle_ups(link, &mut frame.messages);
                 }
@@ -355,6 +358,7 @@ impl<S: Store> Owner<S> {
         }
         self.shared.audiences.links.keep_alive(now);
         self.shared.audiences.forget_ended_links();
+        self.shared.note_last_sent();
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
@@ -373,6 +377,7 @@ impl<S: Store> Owner<S> {
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.shared.tend_erasures();
+        self.last_sent.tick(&mut self.shared.store, self.shared.cx.clock.unix_s);
         self.tend_cuts();
         self.erasing.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);

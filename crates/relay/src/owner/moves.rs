@@ -36,5 +36,6 @@ impl<S: Store> Shared<S> {
                 self.refuse(caller.session, topic, Operation::Subscribe, Refusal::Later { retry_ms: 500 });
             }
         }
+        self.note_last_sent();
     }
 }

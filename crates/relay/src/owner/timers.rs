@@ -73,3 +73,7 @@ pub const REWRITE_BURST: Duration = Duration::from_secs(1);
 pub const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A debt that lasts longer is dropped. Nobody can overdraw this far, so it was counted by a wrong date.
 pub const LONGEST_DEBT: Duration = MONTH.saturating_mul(6);
+/// After a board's last live record or subscription: its readers have stored it, so nothing is noted when they leave.
+pub const ON_DEVICES_DISK_AFTER: Duration = Duration::from_secs(300);
+/// A removed device can no longer fetch what it was last sent.
+pub const LAST_SENT_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);

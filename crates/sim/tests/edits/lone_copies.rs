@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
-use tessellate_device::membership::Role;
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::Head;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, Refusal, Topic};
 
 use crate::snapshots::{await_trim, trimmed_at, world, write};
-use crate::{add_member, await_key, message_to, move_to, relay_of, team};
+use crate::{add_member, await_key, message_to, meter, move_to, relay_of, team};
 
 /// Relay 1 shows Eve's edit to Bob alone, and passes on Bob's as if they built on nothing. Eve is then gone.
 fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
@@ -218,7 +218,7 @@ fn a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed() {
 }
 
 /// Beyond the tolerated faults: Eve's edit is saved at two relays, Bob reads it, and then she and both disks are lost.
-fn lose_both_signers(bobs_role: Role) {
+fn lose_both_signers(bobs_role: Role, bytes: usize) {
     let mut world = World::new(1);
     let ([ann, eve], group) = team(&mut world);
     let bob = add_member(&mut world, ann, group, 0, bobs_role);
@@ -227,7 +227,7 @@ fn lose_both_signers(bobs_role: Role) {
     world.run_for(Duration::from_secs(2));
     world.kill(ann);
     (2..5).for_each(|seat| world.kill(relay(seat)));
-    let edit = world.set(eve, group, "eve's", "1");
+    let edit = world.set(eve, group, "eve's", &"1".repeat(bytes));
     world.run_until("it is saved", |world| world.is_saved(edit));
     await_key(&mut world, bob, group, "eve's");
     world.destroy(eve);
@@ -241,11 +241,53 @@ fn lose_both_signers(bobs_role: Role) {
 
 #[test]
 fn a_writer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
-    lose_both_signers(Role::Editor);
+    lose_both_signers(Role::Editor, 1);
 }
 
 #[test]
-#[should_panic(expected = "nobody has handed it in")]
 fn a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
-    lose_both_signers(Role::Viewer);
+    lose_both_signers(Role::Viewer, 1);
+}
+
+/// A known issue: relays take a blob's chunks only from writers.
+#[test]
+#[should_panic(expected = "nobody has handed it in")]
+fn a_viewer_hands_in_a_large_edit_too() {
+    lose_both_signers(Role::Viewer, 200_000);
+}
+
+#[test]
+fn a_viewer_can_hand_in_only_so_much_and_only_what_a_writer_has_signed() {
+    let mut world = World::new(2);
+    let ([ann, eve], group) = team(&mut world);
+    let viewer = add_member(&mut world, ann, group, 0, Role::Viewer);
+    let (topic, owner) = (Topic::of_group(group), world.federation().owner(relay(0), group.shard()));
+    let [anns, eves] = [ann, eve].map(|writer| {
+        let edit = world.set(writer, group, "key", &"x".repeat(10_000));
+        world.run_for(Duration::from_secs(1));
+        let store = world.store(owner);
+        let runs = store.logs(&topic).into_iter().filter_map(|span| store.read(&topic, span.log, 0, 1));
+        let records = runs.map(|run| run.records.iter().next().unwrap().to_vec());
+        records.into_iter().find(|record| Header::of(record).unwrap().author == edit.author).unwrap()
+    });
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(1));
+    let mut forged = anns.clone();
+    forged[5_000] ^= 1;
+    let mut refusals_of = |record: &[u8], times: usize, is_expected: fn(&Refusal) -> bool| {
+        let refusals = meter(&mut world, move |packet| {
+            matches!(message_to(packet, viewer), Some(ToDevice::Refused { refusal, .. }) if is_expected(refusal)).into()
+        });
+        for _ in 0..times {
+            let submit = Request::Submit { topic, records: [record].into_iter().collect(), resend: true };
+            let message = Message::ToRelay(ToRelay::Request(submit));
+            world.inject(Packet { from: viewer.into(), to: owner.into(), message });
+            world.run_for(ms(100));
+        }
+        refusals.get()
+    };
+    assert_eq!(refusals_of(&eves, 1, |refusal| matches!(refusal, Refusal::ReadOnly { .. })), 1);
+    assert_eq!(refusals_of(&forged, 1, |refusal| matches!(refusal, Refusal::Malformed(_))), 1);
+    assert_eq!(refusals_of(&anns, 190, |_| true), 0);
+    assert!(refusals_of(&anns, 30, |refusal| matches!(refusal, Refusal::Quota(_))) > 10);
 }

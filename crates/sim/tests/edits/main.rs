@@ -14,6 +14,7 @@ mod full_networks;
 mod gestures;
 mod guests;
 mod history;
+mod last_sent;
 mod late_receipts;
 mod late_relays;
 mod leaving;

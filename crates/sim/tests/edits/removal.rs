@@ -179,7 +179,6 @@ fn an_owner_that_has_not_been_told_that_its_shards_moved_serves_no_removed_devic
 
 /// A power cut keeps a random part of what is not synced, so this takes several seeds.
 #[test]
-#[should_panic(expected = "its copy lacks an edit that it has shown")]
 fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
     for seed in 0..32 {
         let mut world = World::new(seed);

@@ -164,6 +164,12 @@ impl Kept {
         self.records.iter().filter(is_missing).map(|merged| merged.record.clone()).collect()
     }
 
+    /// The records that the own relay has not delivered, and whose authors may still write.
+    pub fn orphans_of_writers(&self) -> impl Iterator<Item = &Bytes> {
+        let is_one = |merged: &&Merged| self.orphans.contains_key(&merged.digest) && merged.lost_in.is_none();
+        self.records.iter().filter(is_one).map(|merged| &merged.record)
+    }
+
     /// Drops the records that a majority holds. Of those, two honest relays will put them under a fence.
     pub fn prune_confirmed(&mut self, cursor: &Cursor) {
         self.retain(|merged, is_orphan| {

@@ -17,6 +17,7 @@ use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
 use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shard, Time, Topic, decode, encode};
 
 use crate::owner::replication::pledges::copying::{self, Pledged};
+use crate::owner::serving::last_sent::LastSent;
 use crate::owner::space::snapshot_list::Snapshots;
 use crate::owner::timers::REPAIR_TIMEOUT;
 use crate::owner::{Owner, Shared};
@@ -26,7 +27,8 @@ use crate::scheduler::LOOKUP_BYTES;
 /// A page ends after so many batches, topics or rows, or with the one that passes so many bytes.
 const PAGE_READS: usize = 512;
 const PAGE_BYTES: usize = 512 << 10;
-const TABLES: [Table; 5] = [Table::Forks, Table::Intents, Table::Snapshots, Table::Released, Table::Uploads];
+const TABLES: [Table; 6] =
+    [Table::Forks, Table::Intents, Table::Snapshots, Table::Released, Table::Uploads, Table::LastSent];
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -39,6 +41,8 @@ enum Note {
     Snapshots(BoardId, Vec<Records>),
     Released(BoardId, BlobId),
     Upload(BoardId, BlobId),
+    /// A row with its id.
+    LastSent(Vec<u8>, LastSent),
 }
 
 pub struct Question {
@@ -158,6 +162,7 @@ impl<S: Store> Owner<S> {
             }
             Note::Released(board, blob) => self.shared.release_blob(board, blob),
             Note::Upload(board, blob) => self.shared.inherit_upload(board, blob),
+            Note::LastSent(id, row) => self.shared.inherit_last_sent(&id, &row),
         }
     }
 }
@@ -263,6 +268,7 @@ fn note_of(table: Table, id: &[u8], row: &[u8]) -> Option<Note> {
         }
         Table::Released => of_blob(Note::Released)?,
         Table::Uploads => of_blob(Note::Upload)?,
+        Table::LastSent => Note::LastSent(id.to_vec(), parse(row)),
         _ => unreachable!("each of the tables has its note"),
     })
 }

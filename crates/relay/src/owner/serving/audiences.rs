@@ -13,7 +13,7 @@ use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
-use tessellate_wire::{BoardId, Map, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, Map, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -38,6 +38,8 @@ pub struct Audiences {
     ticks: Ticks,
     /// Boards that have got their first viewer, of which the other relays have yet to be told.
     pub newly_viewed: Vec<BoardId>,
+    /// Live readers that have just left, and when their board was last served.
+    pub left: Vec<(BoardId, DeviceId, Time)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,8 @@ struct Audience {
     cursors: Option<Box<Cursors>>,
     /// When records last left for the listeners.
     delivered_at: Time,
+    /// When a record last came, or a live reader.
+    served_at: Time,
 }
 
 #[derive(Default)]
@@ -130,6 +134,10 @@ impl Audiences {
         }
     }
 
+    pub fn note_served(&mut self, topic: &Topic, now: Time) {
+        self.by_topic.get_mut(topic).into_iter().for_each(|audience| audience.served_at = now);
+    }
+
     pub fn unsubscribe(&mut self, topic: Topic, session: u64) {
         if self.by_session.get_mut(&session).is_some_and(|topics| topics.subscribed.remove(&topic)) {
             self.vacate(topic, session);
@@ -163,6 +171,7 @@ impl Audiences {
 
     pub fn deliver(&mut self, index: usize, run: &Run, author: Option<u64>, now: Time) {
         let (&topic, audience) = self.by_topic.get_index_mut(index).expect("it has just been found");
+        audience.served_at = now;
         if std::mem::take(&mut audience.has_untold) {
             let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
             for (caller, seat) in &mut audience.listeners {
@@ -283,7 +292,8 @@ impl Audiences {
         let Some(index) = audience.listeners.iter().position(|(caller, _)| caller.session == session) else {
             return;
         };
-        if audience.listeners.swap_remove(index).1 == Seat::Live {
+        if let (caller, Seat::Live) = audience.listeners.swap_remove(index) {
+            self.left.extend(topic.board().map(|board| (board, caller.device, audience.served_at)));
             audience.release(&mut self.links, topic);
             let link = LinkNumber::of(session);
             audience.live_links.retain_mut(|(known, count)| {

@@ -8,6 +8,7 @@ pub mod downlinks;
 mod fetches;
 mod intents;
 mod keys_mail;
+pub mod last_sent;
 pub mod listings;
 pub mod lookup;
 mod pacing;

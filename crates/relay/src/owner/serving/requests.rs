@@ -6,7 +6,7 @@ use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
@@ -14,7 +14,7 @@ use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::revocations::SUSPENDED;
-use crate::owner::space::allowances::charge_group;
+use crate::owner::space::allowances::{charge_group, charge_handed_in};
 use crate::owner::topics::is_of_further_board;
 use crate::timers::RATE_BURST;
 
@@ -46,6 +46,7 @@ impl<S: Store> Owner<S> {
                     (own, digests) = digests.split_at(hashed_ahead(records));
                 }
                 self.handle_up(link, message, own);
+                self.shared.note_last_sent();
             }
         }
     }
@@ -119,13 +120,14 @@ impl<S: Store> Owner<S> {
             Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
-            Request::Fetch { topic, cursor, max_bytes } => {
-                self.check_reader(caller, topic)?;
-                match topic {
-                    Topic::Inbox(_) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
-                    _ => self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?,
+            Request::Fetch { topic, cursor, max_bytes } => match (self.check_reader(caller, topic), topic) {
+                (Err(refusal @ Refusal::NotMember { .. }), Topic::Board(board)) => {
+                    self.shared.send_again(caller, board, cursor, max_bytes, refusal)?
                 }
-            }
+                (Err(refusal), _) => return Err(refusal),
+                (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
+                _ => self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?,
+            },
             Request::AskWitnesses { topic, nonce, relays, is_routine } => {
                 self.check_reader(caller, topic)?;
                 self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
@@ -211,6 +213,9 @@ impl<S: Store> Owner<S> {
                 caller,
                 if is_live { Seat::Live } else { Seat::Hint { is_told: false } },
             );
+            if is_live {
+                self.shared.audiences.note_served(&topic, self.shared.cx.now());
+            }
             let snapshots = self.shared.snapshot_notices(&topic);
             let trimmed = self.shared.trimmed_for(caller.user, topic);
             let retained = self.shared.retained_for(caller, topic);
@@ -315,6 +320,11 @@ impl<S: Store> Owner<S> {
         };
         let is_own = record.header.author == caller.device;
         match (topic, record.header.kind) {
+            (Topic::Board(board), Kind::Edit)
+                if !is_own && self.shared.access(board.group, caller.device) == Access::Read =>
+            {
+                self.check_handed_in(caller, board, &record, bytes.len())
+            }
             (Topic::Board(board), Kind::Edit) => self.check_access(caller, board.group, Access::Write),
             (Topic::Blob(board, blob), _)
                 if self.shared.would_alter_snapshot(board, blob, &record.header) =>
@@ -337,6 +347,27 @@ impl<S: Store> Owner<S> {
             (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
             _ => Err(misplaced()),
         }
+    }
+
+    /// A viewer may have the only copy of a saved edit. It may hand in what the author could still send itself.
+    fn check_handed_in(
+        &mut self,
+        caller: Caller,
+        board: BoardId,
+        record: &Authored,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        let (topic, author) = (Topic::Board(board), record.header.author);
+        self.check_reader(caller, topic)?;
+        self.check_access(Caller { device: author, ..caller }, board.group, Access::Write).map_err(
+            |refusal| match refusal {
+                Refusal::NotMember { epoch: Some(epoch) } => Refusal::ReadOnly { epoch },
+                refusal => refusal,
+            },
+        )?;
+        charge_handed_in(&mut self.shared, caller, board.group, bytes)?;
+        let forged = || Refusal::Malformed("an edit that is handed in is not its author's".into());
+        record.is_signed_for(&topic).then_some(()).ok_or_else(forged)
     }
 
     pub(in crate::owner) fn serve_fetches(&mut self) {

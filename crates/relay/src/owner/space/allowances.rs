@@ -21,6 +21,8 @@ const SMALL_INBOX_RECORDS: u64 = 1_000;
 const FLOODED_INBOX_RECORDS: u64 = 200_000;
 const FLOODED_WEIGHT: u64 = 200;
 const MAX_INVITATION_BYTES: usize = 512;
+/// A device keeps about half as much. Each record counts as at least 512 bytes, since its signature is checked.
+const HANDED_IN_BYTES_PER_MONTH: u64 = 2 << 20;
 const KEYS_RECORDS_PER_MONTH: u64 = 200_000;
 /// Most users write a little every few seconds, and looking one up again costs more than storing the edit.
 const KEPT_FOR_SWEEPS: u8 = 4;
@@ -48,6 +50,7 @@ enum Account {
     Groups,
     KeysRecords,
     InvitationsTo(UserId),
+    HandedInTo(GroupId),
 }
 
 impl Allowances {
@@ -123,6 +126,21 @@ pub fn charge_proofs(
     Ok(())
 }
 
+/// A viewer could otherwise fill its group's quota with copies of old edits.
+pub fn charge_handed_in(
+    shared: &mut Shared<impl Store>,
+    caller: Caller,
+    group: GroupId,
+    bytes: usize,
+) -> Result<(), Refusal> {
+    let (user, account) = (Payer::of(shared, caller), Account::HandedInTo(group));
+    if is_spent(shared, user, account) {
+        return Err(refusal(shared, "the edits that one viewer may hand in in a month"));
+    }
+    spend(shared, user, account, (bytes as u64).max(HANDED_IN_BYTES_PER_MONTH / 4096));
+    Ok(())
+}
+
 pub fn charge_group(shared: &mut Shared<impl Store>, caller: Caller) -> Result<(), Refusal> {
     let user = Payer::of(shared, caller);
     if is_spent(shared, user, Account::Groups) {
@@ -186,6 +204,7 @@ fn limit(shared: &Shared<impl Store>, account: Account) -> u64 {
         Account::Bytes => limits.user_bytes_per_month,
         Account::Groups => limits.user_groups_per_month,
         Account::KeysRecords => KEYS_RECORDS_PER_MONTH,
+        Account::HandedInTo(_) => HANDED_IN_BYTES_PER_MONTH,
         Account::InvitationsTo(_) => limits.invitations_per_month,
     };
     limit.max(1)
@@ -223,6 +242,7 @@ impl Account {
             Account::Groups => user.key(b"g"),
             // Stores may have a plain count under `k`.
             Account::KeysRecords => user.key(b"r"),
+            Account::HandedInTo(group) => user.key(&[b"h", &group.0[..]].concat()),
             Account::InvitationsTo(recipient) => user.key(&[b"i", &recipient.0[..]].concat()),
         }
     }

@@ -93,7 +93,7 @@ impl<S: Store> Shared<S> {
     }
 
     /// The same for whoever has joined in this epoch.
-    pub(super) fn trimmed_since(&mut self, joined: u64, board: BoardId) -> Heads {
+    pub(in crate::owner) fn trimmed_since(&mut self, joined: u64, board: BoardId) -> Heads {
         let state = self.topic(&Topic::Board(board));
         // A snapshot may then follow another story than the one of that name here. The liar could tell all anyway.
         if state.has_branches() {

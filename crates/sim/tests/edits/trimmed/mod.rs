@@ -1,7 +1,7 @@
 //! What becomes of the records and blobs that a snapshot has made redundant.
 
 mod keeping;
-mod newcomers;
+pub mod newcomers;
 mod retiring;
 mod undoing;
 
@@ -16,14 +16,14 @@ use crate::snapshots::{ask_for_snapshot, write};
 const HOUR_S: i64 = 3600;
 
 /// Relays keep what they trim for as long as they do by default, and ask for no snapshot by themselves.
-fn world(seed: u64, adjust: impl FnOnce(&mut Limits)) -> World {
+pub fn world(seed: u64, adjust: impl FnOnce(&mut Limits)) -> World {
     let mut limits = Limits { trim_grace_s: 2, ..Limits::default() };
     adjust(&mut limits);
     World::with(Setup { limits, ..Setup::new(seed) })
 }
 
 /// Returns once relays have trimmed by it.
-fn snapshot(world: &mut World, writer: Dev, group: GroupId) {
+pub fn snapshot(world: &mut World, writer: Dev, group: GroupId) {
     write(world, writer, group, 3);
     world.run_for(ms(1_000));
     let seat = crate::relay_of(world, writer).unwrap().index();
@@ -31,7 +31,7 @@ fn snapshot(world: &mut World, writer: Dev, group: GroupId) {
     world.run_for(Duration::from_secs(40));
 }
 
-fn pass_hours(world: &mut World, hours: i64) {
+pub fn pass_hours(world: &mut World, hours: i64) {
     world.places().into_iter().for_each(|place| world.jump_clock(place, hours * HOUR_S, ms(0)));
     world.run_for(Duration::from_secs(10));
 }

@@ -12,7 +12,7 @@ use super::{add_attachment, pass_hours, remove_attachment, snapshot, world};
 use crate::{add_member, await_key, message_to, meter, move_to, relay_of, team};
 
 /// How many edits or chunks its relay hands a device that asks for all of a topic, as changed code might.
-fn pry(world: &mut World, device: Dev, topic: Topic) -> usize {
+pub fn pry(world: &mut World, device: Dev, topic: Topic) -> usize {
     let handed = meter(world, move |packet| match message_to(packet, device) {
         Some(ToDevice::Page { topic: of, runs, .. }) if *of == topic => {
             let headers = runs.iter().flat_map(|run| run.records.iter()).filter_map(Header::of);

@@ -1,0 +1,92 @@
+//! A removed device gets again what it was sent as a member, and nothing else.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::{GroupId, Topic};
+
+use crate::trimmed::{newcomers::pry, snapshot};
+use crate::{add_member, await_key, team, trimmed};
+
+/// Bob is shown one edit and loses power. Ann makes one more while he is a member, and one after she has removed him.
+fn remove_after_a_power_cut(seed: u64) -> (World, Dev, GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    world.slow_disk(bob, Duration::from_secs(1));
+    world.set(ann, group, "shown", "1");
+    await_key(&mut world, bob, group, "shown");
+    world.power_off(bob);
+    world.run_for(Duration::from_secs(200));
+    world.set(ann, group, "unsent", "1");
+    world.run_for(Duration::from_secs(1));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.set(ann, group, "secret", "1");
+    world.run_for(Duration::from_secs(1));
+    (world, bob, group)
+}
+
+fn start_and_read(world: &mut World, device: Dev, group: GroupId) -> Vec<String> {
+    world.start(device);
+    world.run_for(Duration::from_secs(30));
+    world.board(device, group).into_keys().collect()
+}
+
+#[test]
+fn it_gets_no_edit_that_was_made_after_its_session_had_ended() {
+    for seed in 0..8 {
+        let (mut world, bob, group) = remove_after_a_power_cut(seed);
+        world.restart(relay(1));
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(start_and_read(&mut world, bob, group), ["shown"]);
+        assert_eq!(pry(&mut world, bob, Topic::of_group(group)), 1);
+        world.settle();
+    }
+}
+
+#[test]
+fn it_gets_only_so_many_pages_and_none_after_a_week() {
+    let (mut world, bob, group) = remove_after_a_power_cut(1);
+    start_and_read(&mut world, bob, group);
+    let pages: usize = (0..70).map(|_| pry(&mut world, bob, Topic::of_group(group))).sum();
+    assert!((1..64).contains(&pages), "it got {pages} pages");
+
+    let (mut world, bob, group) = remove_after_a_power_cut(1);
+    trimmed::pass_hours(&mut world, 8 * 24);
+    start_and_read(&mut world, bob, group);
+    assert_eq!(pry(&mut world, bob, Topic::of_group(group)), 0);
+    let owner = world.federation().owner(relay(1), group.shard());
+    let id = world.device_id(bob).0;
+    let rows = tessellate_storage::Store::scan(world.store(owner), &b"z"[..]..&b"{"[..], usize::MAX);
+    assert!(rows.iter().all(|(key, _)| !key.windows(id.len()).any(|part| part == id)));
+}
+
+#[test]
+fn a_removed_newcomer_gets_nothing_from_before_it_joined() {
+    let mut world = trimmed::world(2, |_| {});
+    let ([ann], group) = team(&mut world);
+    snapshot(&mut world, ann, group);
+    let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.open(guest, group);
+    world.set(ann, group, "key", "1");
+    await_key(&mut world, guest, group, "key");
+    world.commit(ann, group, Change::Remove { user: world.user(guest) });
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 1);
+}
+
+/// A known issue: only the relay that has sent it knows of that.
+#[test]
+#[should_panic(expected = "its copy lacks an edit that it has shown")]
+fn a_removed_device_gets_what_it_has_shown_at_another_relay() {
+    for seed in 0..32 {
+        let (mut world, bob, group) = remove_after_a_power_cut(seed);
+        world.kill(relay(1));
+        assert_eq!(
+            start_and_read(&mut world, bob, group),
+            ["shown"],
+            "its copy lacks an edit that it has shown"
+        );
+    }
+}
