@@ -130,7 +130,7 @@ impl Driver {
             self.take_turn(now, &events);
             self.rest(now);
             if let Some(exit) = self.exit() {
-                self.parts.trunks.close(Instant::now());
+                self.parts.trunks.close(Instant::now(), exit == Exit::Stop);
                 // Dropping the store waits for its last sync.
                 drop(self.core.stop());
                 return Ok(exit);
@@ -222,6 +222,7 @@ impl Driver {
         let mut charters = Vec::new();
         self.parts.trunks.receive(now, |arrival| match arrival {
             Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
+            Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
             Arrival::Charter(charter) => charters.push(charter),
         });
         charters.iter().for_each(|charter| self.learn(now, charter));

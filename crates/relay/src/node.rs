@@ -158,6 +158,14 @@ impl<S: Store> Node<S> {
         }
     }
 
+    /// The node has said that it is stopping. It counts as silent from now, and not only after a timeout.
+    pub fn handle_peer_stopped(&mut self, node: NodeId) {
+        let cx = &mut self.owner.shared.cx;
+        cx.peers.note_stopped(node);
+        self.gateway.uplinks.handle_stopped(cx, node);
+        self.gateway.restart_unlinked(cx);
+    }
+
     /// Gives up on batches for now, as when one has waited too long.
     pub fn fall_behind(&mut self) {
         self.owner.fall_behind();

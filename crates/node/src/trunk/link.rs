@@ -23,6 +23,9 @@ use super::timers::{BULK_MEMORY, UNUSED};
 use crate::report::TrunkReport;
 use crate::timers::ANNOUNCEMENT;
 
+/// A reason for closing that the peer acts on, so every release gives it in these words.
+pub const STOPPING: &str = "stopping";
+
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -52,6 +55,7 @@ framed!(LinkMessage);
 
 pub enum Heard<'a> {
     Connected,
+    Stopped(NodeId),
     Message(LinkMessage),
     Frame(NodeId, Lane, &'a [u8]),
 }
@@ -276,7 +280,14 @@ impl Link {
         match event {
             _ if self.farewell_ends.is_some() => {}
             Event::Connected => deliver(Heard::Connected),
-            Event::ConnectionLost { reason } => self.log_loss(&reason),
+            Event::ConnectionLost { reason } => {
+                self.log_loss(&reason);
+                if let (ConnectionError::ApplicationClosed(close), Some(peer)) = (reason, self.peer)
+                    && close.reason == STOPPING
+                {
+                    deliver(Heard::Stopped(peer));
+                }
+            }
             Event::Stream(StreamEvent::Opened { .. }) => {
                 while let Some(id) = self.connection.streams().accept(Dir::Uni) {
                     self.read(id, deliver)?;

@@ -34,7 +34,7 @@ use self::timers::LONGEST_READING;
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
 use dial::Dial;
-use link::{Heard, Link, LinkMessage};
+use link::{Heard, Link, LinkMessage, STOPPING};
 use socket::{Inbox, Socket};
 use turn_length::TurnLength;
 
@@ -61,6 +61,8 @@ pub enum Arrival<'a> {
     Frame(NodeId, Lane, &'a [u8]),
     /// Said to be newer than ours, and not verified.
     Charter(Box<Charter>),
+    /// The node has closed its trunk because it is stopping.
+    Stopped(NodeId),
 }
 
 pub struct Trunks {
@@ -124,6 +126,7 @@ impl Trunks {
                 Heard::Frame(from, lane, frame) => deliver(Arrival::Frame(from, lane, frame)),
                 Heard::Message(LinkMessage::Charter(charter)) => deliver(Arrival::Charter(charter)),
                 Heard::Message(message) => messages.push((*handle, Some(message))),
+                Heard::Stopped(peer) => deliver(Arrival::Stopped(peer)),
                 Heard::Connected => messages.push((*handle, None)),
             });
         }
@@ -212,11 +215,11 @@ impl Trunks {
         }
     }
 
-    /// Tells every peer at once, so that none waits for a timeout.
-    pub fn close(&mut self, now: Instant) {
+    /// Tells every peer at once, so that none waits for a timeout. One that starts over is back before they could move.
+    pub fn close(&mut self, now: Instant, stays_away: bool) {
         for link in self.links.values_mut() {
             link.flush(now, &mut self.socket);
-            link.close(now, "stopping");
+            link.close(now, if stays_away { STOPPING } else { "starting over" });
             link.flush(now, &mut self.socket);
         }
     }

@@ -49,6 +49,12 @@ struct Uplink {
 }
 
 impl Uplink {
+    /// Returns whether that is news.
+    fn fall_silent(&mut self, cx: &mut Context) -> bool {
+        self.end = open(cx);
+        !std::mem::replace(&mut self.is_silent, true)
+    }
+
     fn is_quiet(&self, cx: &Context) -> bool {
         !self.is_silent && cx.now() - self.end.heard_at > OWNER_QUIET
     }
@@ -146,6 +152,15 @@ impl Uplinks {
         }
     }
 
+    pub fn handle_stopped(&mut self, cx: &mut Context, node: NodeId) {
+        let is_home =
+            node.relay == cx.id.relay && cx.federation.node(node).is_some_and(|node| !node.shards.is_empty());
+        if node != cx.id && (is_home || self.links.remote.contains_key(&node)) {
+            self.has_news |= self.links.open(cx, node).fall_silent(cx);
+            self.broken.push(node);
+        }
+    }
+
     /// Ends the links to owners whose shards have changed.
     pub fn handle_new_maps(&mut self, cx: &Context, earlier: &Federation) {
         let shards =
@@ -160,8 +175,7 @@ impl Uplinks {
             link.end.owes_frame = true;
             self.has_news |= link.is_quiet(cx);
             if cx.now() - link.end.heard_at > OWNER_SILENCE {
-                self.has_news |= !std::mem::replace(&mut link.is_silent, true);
-                link.end = open(cx);
+                self.has_news |= link.fall_silent(cx);
                 self.broken.push(*owner);
             }
         }

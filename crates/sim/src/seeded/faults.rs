@@ -174,7 +174,7 @@ impl Faults {
                 }
                 return vec![Repair::Start(device.into())];
             }
-            Fault::ShutDown => world.shut_down(node),
+            Fault::ShutDown => world.terminate(node),
             Fault::Kill => world.kill(server),
             Fault::KillMidStep => world.kill_after_steps(node, rng.random_range(0..40)),
             Fault::PowerOff => world.power_off(server),

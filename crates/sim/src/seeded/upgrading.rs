@@ -31,7 +31,8 @@ impl Upgrading {
     pub fn end(mut self, world: &mut World, writer: Dev, group: GroupId) {
         let left_behind = pick(&mut self.0, &[None, None, Some(0), Some(3)]).map(|seat| RelayId::ALL[seat]);
         for node in world.nodes() {
-            world.shut_down(node);
+            world.terminate(node);
+            world.run_for(ms(pick(&mut self.0, &[0, 50, 500])));
             world.install(node, Some(node.relay) != left_behind);
             world.start(node);
             world.run_for(ms(self.0.random_range(0..300)));

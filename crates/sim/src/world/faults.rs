@@ -78,6 +78,17 @@ impl World {
         self.kill(node);
     }
 
+    /// The same on an operator's signal, which the node tells those that it can reach.
+    pub fn terminate(&mut self, node: NodeId) {
+        let was_running = self.is_running(node);
+        self.shut_down(node);
+        for other in self.nodes().into_iter().filter(|_| was_running) {
+            if !self.is_cut(node.into(), other.into()) && self.machine(other).host.held.is_none() {
+                self.feed_node(other, |core| core.handle_peer_stopped(node));
+            }
+        }
+    }
+
     /// Starts whatever is not running there.
     pub fn start(&mut self, place: impl Into<Place>) {
         for place in self.hosts_of(place) {

@@ -141,3 +141,17 @@ fn when_a_boards_owner_is_down_at_several_relays_whose_other_nodes_are_up() {
         assert!(unseen <= Duration::from_secs(3), "an edit stayed unseen for {unseen:?} without {down:?}");
     }
 }
+
+#[test]
+fn at_once_when_their_owner_says_that_it_is_stopping() {
+    let (mut world, pair, group) =
+        viewer_and_author(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(86_000_020) });
+    let [owner, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    world.terminate(owner);
+    world.run_for(ms(250));
+    assert!(world.status(peer).unwrap().peers.iter().all(|peer| peer.is_up == (peer.node != owner)));
+    assert!(type_for(&mut world, pair, group, 5) < 3);
+    world.start(owner);
+    assert!(type_for(&mut world, pair, group, 5) < 3);
+    world.settle();
+}

@@ -1,0 +1,9 @@
+# A node that had stopped counted as up
+
+**Fixed.** A node closed its trunks on SIGTERM, and only the driver at the other end noticed. Peers waited 1.2 s for its heartbeats, and gateways 1.5 s for their link, so each step of a rolling upgrade was a short outage.
+`scripts/mixed-releases` showed it once its nodes stayed down for 2 s: nearly every command in the first second took 0.75 s, and some took 2.1 s. In the simulator, a viewer whose gateway had lost its owner saw no edit for over half a second.
+
+The driver now tells the core, which treats the node as it would after those timeouts. A node that only starts over gives another reason, since it is back before a stand-in could answer. What a removal waits for still goes by when a peer was last heard.
+
+Test: `at_once_when_their_owner_says_that_it_is_stopping`. Seeds stop nodes in this way too.
+In one run of the script before the fix and one after, on a loaded machine, the slowest `board set` took 2.1 s and 1.2 s. A command also syncs first, and the rest of its wait was not traced.

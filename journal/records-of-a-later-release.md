@@ -1,0 +1,24 @@
+# Records of a later release
+
+## The problem
+
+A device passed over a record that it could not parse, and took an edit with an unknown payload as an empty one. That was right while all devices were of one release, since every member skipped it alike.
+With mixed releases, the older device would call the board synced without the edit. Two such writers would confirm a snapshot without it, and relays would then drop it for everyone.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Wait for every record that cannot be read | One relay could put two bytes in its log, and no device would ever call that board synced or snapshot it again. No upgrade would help. |
+| Wait only if the federation has a feature that the device lacks | Nobody can harm a device that is up to date. But the device then relies on having heard of the feature, from the relay that may be lying. |
+| Tie payloads to the group's rules | Every member judges alike. But each new payload would need new rules, and relays' own kinds of record belong to no group's rules. |
+| Wait if the device lacks a feature, or a present writer has signed the record | Chosen. A relay can forge neither, and a faulty writer is cured by removing it. |
+
+The record stays among the waiting ones, which are stored, so an upgrade merges it with no second download. One flag of the replica, `has_unreadable`, is all that syncs and snapshots look at.
+
+## What is left
+
+A device that lacks a feature cannot check a relay's own kind of record, so a lying relay can keep a board unsynced for it until it is upgraded.
+A device skips a real later record if its writer has been removed and the device has not heard of the feature. That takes a relay that withholds the charter, for the whole time from the activation to the removal.
+
+The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. No test has a real later payload merged after an upgrade, since the simulator has one release's code.
