@@ -41,7 +41,7 @@ use crate::rows::{Rows, Table};
 use crate::{Config, Connectivity, Document, Error, Store, learned_charter};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
-const STORE_VERSION: u32 = 4;
+const STORE_VERSION: u32 = 5;
 /// The first version whose rows have checksums.
 const CHECKSUMMED: u32 = 3;
 
@@ -99,7 +99,7 @@ impl<S: Store, D: Document> Device<S, D> {
             found @ 1..STORE_VERSION => {
                 if found < CHECKSUMMED {
                     context.rows.add_checksums();
-                } else {
+                } else if found == CHECKSUMMED {
                     context.rows.check_keys();
                 }
                 context.rows.set_version(STORE_VERSION);

@@ -91,7 +91,7 @@ pub enum OpenError {
 }
 
 /// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const FORMAT_NAME: &str = "tessellate-store ";
 /// Written when damage is found at run time, so that the next start sets the store aside.
 const DAMAGE_NOTE: &str = "damage";

@@ -70,7 +70,7 @@ fn the_stores_of_every_release_open_and_work() {
         }
         // So that the release which wrote them refuses them from now on.
         let format = std::fs::read_to_string(relays.node(0).data_dir().join("store/format")).unwrap();
-        assert!(format.ends_with("4\n"), "{format}");
+        assert!(format.ends_with("5\n"), "{format}");
     }
 }
 
