@@ -154,3 +154,26 @@ test('a folder’s second client can add a Blob, and closing waits for it', asyn
     await first.close();`;
   assert.deepEqual(await output(script), ['hello']);
 });
+
+test('WebAssembly folds updates to the bytes that native writers do', async () => {
+  const vectors = readFileSync(
+    new URL('../../crates/device/src/document/folds.txt', import.meta.url),
+    'utf8',
+  );
+  const lines = vectors.split('\n').filter((text) => /^[0-9a-f]/.test(text));
+  const script = `
+    const client = await open('folds');
+    for (const updates of ${JSON.stringify(lines.map((text) => text.split(' ').slice(0, -1)))}) {
+      const board = await client.createBoard();
+      const provider = new TessellateProvider(client, board, new Y.Doc());
+      if (!provider.synced) await event(provider, 'synced');
+      for (const update of updates) Y.applyUpdate(provider.doc, Buffer.from(update, 'hex'));
+      await provider.whenSaved();
+      console.log(Buffer.from(await client.board(board).export()).toString('hex'));
+    }
+    await client.close();`;
+  assert.deepEqual(
+    await output(script),
+    lines.map((text) => text.split(' ').at(-1)),
+  );
+});

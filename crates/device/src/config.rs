@@ -24,11 +24,14 @@ pub struct Config {
     pub merge_backlog: bool,
     /// How long the later edits of a drag wait to share a record. Longer costs relays less; see `journal/gestures.md`.
     pub gesture_span: Duration,
-    /// Whether to take and check snapshots when a relay asks.
+    /// Whether to take and check snapshots.
     pub takes_snapshots: bool,
     /// Writers must agree on it. Only the simulator changes it.
     #[doc(hidden)]
     pub retire_after_logs: usize,
+    /// The least time from a deletion to the snapshot that keeps the deleted content from newcomers. A large board waits
+    /// longer, and one that is being shared does not wait.
+    pub renews_after: Duration,
     /// How often to ask other relays whether the own one is hiding something about a quiet topic.
     pub idle_check_every: Duration,
     /// The size of a first page of backfill. Later ones grow as far as the link allows.
@@ -62,6 +65,7 @@ impl Config {
             gesture_span: Config::GESTURE_SPAN,
             takes_snapshots: true,
             retire_after_logs: tessellate_wire::retired::MAX_NAMED_LOGS,
+            renews_after: Duration::from_secs(600),
             idle_check_every: Duration::from_secs(600),
             page_bytes: 64 * 1024,
             attachment_cache_bytes: 256 << 20,

@@ -18,6 +18,7 @@ use crate::attachment_cache::AttachmentCache;
 use crate::blob::Absence;
 use crate::calendar::Calendar;
 use crate::carrier::Carrier;
+use crate::device::Sharing;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::reading::holdings::{Holdings, Question};
@@ -47,6 +48,8 @@ pub struct Context<S> {
     pub(crate) awaiting_rows: Set<Topic>,
     /// Groups with an unsaved edit or attachment, and whether a change waits for that.
     pub(crate) sending: Map<GroupId, bool>,
+    pub(crate) sharing: Map<BoardId, Sharing>,
+    pub(crate) differing_folds: u64,
     pub(crate) stream: StreamId,
     pub(crate) backstage: Option<Backstage>,
 }
@@ -237,6 +240,10 @@ impl<S: Store> Host for Context<S> {
 
     fn is_sending(&mut self, group: GroupId) -> bool {
         self.sending.get_mut(&group).map(|is_awaited| *is_awaited = true).is_some()
+    }
+
+    fn may_share(&mut self, group: GroupId, wish: u64) -> bool {
+        self.may_share_board(group.first_board(), wish)
     }
 
     fn follow(&mut self, topic: Topic) {

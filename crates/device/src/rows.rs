@@ -54,6 +54,10 @@ pub(crate) enum Table {
     Wishes = b'W',
     /// By board, while it is closed: whether it has an edit that the app has not seen.
     News = b'[',
+    /// By board: whether newcomers could read deleted content of it, and when a snapshot is to end that.
+    Residue = b'X',
+    /// By board: that date, if the deletions are this device's own.
+    Renewals = b'\\',
     /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
     Scarce = b']',
     /// By board: the notice of the own snapshot that is being uploaded.
@@ -120,10 +124,12 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 22] = [
+    const REPLACEABLE: [Table; 24] = [
         Table::Retired,
         Table::Footing,
         Table::News,
+        Table::Residue,
+        Table::Renewals,
         Table::Scarce,
         Table::LostEdits,
         Table::Dispute,

@@ -47,3 +47,7 @@ pub const LINGER: Duration = Duration::from_secs(3);
 pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The app is told of an epoch that no relay has released. No honest relay withholds one for longer.
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
+/// An add or a link has waited for a new snapshot of its board: it goes ahead without one.
+pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
+/// The same while too few relays are in reach for a snapshot.
+pub const MAJORITY_WITHIN: Duration = Duration::from_secs(1);

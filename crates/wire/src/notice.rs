@@ -26,6 +26,8 @@ pub struct SnapshotNotice {
     pub awaits: BTreeSet<(LogId, u64)>,
     /// `None` in a notice of release 0.5 or earlier, whose snapshot is a copy of its author's board.
     pub inputs: Option<Inputs>,
+    /// The board is about to be shared, so relays turn at once to writers that have it closed.
+    pub is_urgent: bool,
 }
 
 /// What a snapshot was computed from, besides the records that it covers.
@@ -51,9 +53,10 @@ impl SnapshotNotice {
 /// A notice keeps the form that it was signed, endorsed and stored in.
 impl Serialize for SnapshotNotice {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs } = self;
+        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs, is_urgent } = self;
         if let Some(inputs) = inputs {
-            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs)).serialize(serializer);
+            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs, is_urgent))
+                .serialize(serializer);
         }
         // The first form lists awaited places after the covered heads, with no hash.
         let awaited = awaits.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
@@ -81,14 +84,22 @@ impl<'de> Visitor<'de> for EitherForm {
         let too_short = || A::Error::invalid_length(0, &self);
         let blob: BlobId = parts.next_element()?.ok_or_else(too_short)?;
         if blob == SECOND_FORM {
-            let (blob, bytes, covers, releases, awaits, inputs) =
+            let (blob, bytes, covers, releases, awaits, inputs, is_urgent) =
                 parts.next_element()?.ok_or_else(too_short)?;
-            return Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: Some(inputs) });
+            return Ok(SnapshotNotice {
+                blob,
+                bytes,
+                covers,
+                releases,
+                awaits,
+                inputs: Some(inputs),
+                is_urgent,
+            });
         }
         let (bytes, mut covers, releases): (u64, Heads, _) = parts.next_element()?.ok_or_else(too_short)?;
         let awaited = covers.extract_if(.., |(_, head)| head.hash == Hash::ZERO && head.position > 0);
         let awaits = awaited.map(|(log, head)| (log, head.position)).collect();
-        Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: None })
+        Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: None, is_urgent: false })
     }
 }
 
@@ -107,17 +118,19 @@ mod tests {
             releases: vec![BlobId::Short([6; 16])],
             awaits: [(log, 7)].into(),
             inputs: None,
+            is_urgent: false,
         };
         let inputs =
             Some(Inputs { bases: vec![Hash([8; 32])], epoch: 10, round: Round { number: 11, from: 12 } });
-        let second = SnapshotNotice { inputs, ..first.clone() };
+        let second = SnapshotNotice { inputs, is_urgent: true, ..first.clone() };
         let log: &[u8] = &[1, 2, 0, 0, 0, 0, 0, 0, 0];
         let id = |byte: u8| [&[16][..], &[byte; 16]].concat();
         let hash = |byte: u8| [&[32][..], &[byte; 32]].concat();
         let (covered, releases) = ([log, &[9], &hash(5)].concat(), [&[1][..], &id(6)].concat());
         let old = [&id(3)[..], &[4, 2], &covered, log, &[7], &hash(0), &releases].concat();
         let mark: &[u8] = b"\x10snapshot notice2";
-        let new = [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10, 11, 12]];
+        let new =
+            [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10, 11, 12, 1]];
         for (notice, bytes) in [(first, old), (second, new.concat())] {
             assert_eq!(encode(&notice), bytes);
             assert_eq!(decode::<SnapshotNotice>(&bytes).unwrap(), notice);

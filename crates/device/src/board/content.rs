@@ -12,6 +12,7 @@ use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, Unchecked, stream_of};
+use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
 use crate::document::add_all;
@@ -35,6 +36,7 @@ pub(super) struct Content<D> {
     pub premises: Premises,
     pub hand_in_at: Option<Time>,
     pub echoes: Echoes,
+    pub residue: Residue,
     pub dispute: Option<Dispute>,
     pub footing: Footing,
     /// The document holds edits that no other member will merge.
@@ -91,6 +93,7 @@ impl<D: Document> Content<D> {
             Journal::erase(&mut core.context.rows, board);
             return Content::load(core, outbox, board, document);
         };
+        let echoes = Echoes::load(&core.context.rows, core.id, board);
         let mut content = Content {
             board,
             state: BoardState::default(),
@@ -99,7 +102,8 @@ impl<D: Document> Content<D> {
             hand_in_at: None,
             premises: Premises::new(&kept, outbox.held_back(board)),
             kept,
-            echoes: Echoes::load(&core.context.rows, core.id, board),
+            residue: Residue::load(&mut core.context, outbox, &echoes, board, &cursor),
+            echoes,
             dispute: core.context.rows.get(&Table::Dispute.of_board(board)),
             footing: Footing::load(core, board),
             is_tainted,
@@ -184,6 +188,9 @@ impl<D: Document> Content<D> {
         self.replica.note_own(edits);
         self.echoes.note_own(edits);
         self.keep_own_deletions(core, &update);
+        if leaves_residue(&update, self.state.keeps_history()) {
+            self.residue.add_own(&mut core.context, edits.first);
+        }
         self.add_and_store(core, update, is_shown);
     }
 
@@ -231,7 +238,7 @@ impl<D: Document> Content<D> {
         let is_merged =
             |digest: &_| outbox.sent_record(digest).is_some() || self.kept.has_lately_merged(digest);
         for accepted in self.replica.offer(core, arrivals, is_merged) {
-            let (sequence, arrival) = self.take(accepted);
+            let (sequence, arrival) = self.take(core, accepted);
             self.kept.push(cursor, arrival, sequence);
         }
         for snapshot in std::mem::take(&mut self.replica.confirmed_snapshots) {
@@ -270,7 +277,7 @@ impl<D: Document> Content<D> {
                 self.may_need_doubtful = true;
                 let is_behind_kept =
                     self.kept.has_doubts() && self.kept.has_stream(stream_of(&accepted.edits));
-                let (sequence, arrival) = self.take(accepted);
+                let (sequence, arrival) = self.take(core, accepted);
                 let authority = parse_authored(&arrival.record)
                     .map(|record| core.authority(self.board.group, &record.header));
                 if is_behind_kept
@@ -401,7 +408,14 @@ impl<D: Document> Content<D> {
         self.replica.sift_repeats(core, |updates| self.state.has_all(updates))
     }
 
-    fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> (u64, Arrival) {
+    fn take<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        Accepted { edits, epoch, update, arrival }: Accepted,
+    ) -> (u64, Arrival) {
+        if leaves_residue(&update, self.state.keeps_history()) {
+            self.residue.add(&mut core.context, arrival.place, edits.first.author == core.id);
+        }
         self.queue(edits, epoch, update);
         (edits.first.sequence, arrival)
     }

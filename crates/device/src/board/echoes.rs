@@ -15,7 +15,7 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::renaming::Renaming;
 use crate::rows::{Rows, Table};
 use crate::sealing::{edits_of, parse_authored};
-use crate::{Edits, Store};
+use crate::{EditId, Edits, Store};
 
 /// The edits of one stream that have come back.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -81,6 +81,19 @@ impl Echoes {
             self.missed.retain(|(digest, _)| *digest != arrival.digest);
             self.unconfirmed.push((edits.first.stream, edits.sequences(), arrival.clone()));
         }
+    }
+
+    /// Whether an own edit has come back in the confirmed part of a log.
+    pub fn is_confirmed(&self, edit: EditId) -> bool {
+        self.confirmed.get(&edit.stream).is_none_or(|echoed| {
+            edit.sequence < echoed.count || echoed.beyond.iter().any(|range| range.contains(&edit.sequence))
+        })
+    }
+
+    pub fn has_come_back(&self, edit: EditId) -> bool {
+        let mut echoes = self.unconfirmed.iter().rev();
+        self.is_confirmed(edit)
+            || echoes.any(|(stream, range, _)| *stream == edit.stream && range.contains(&edit.sequence))
     }
 
     /// The records that the own relay lacks, and that the outbox will not send again.

@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
-use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
 
 use super::replica::{Accepted, Replica};
+use super::rounds::notice_in;
 use super::snapshot::Snapshot;
 use crate::context::Core;
 use crate::document::{self, outline};
@@ -34,6 +35,10 @@ pub(super) struct Fold {
     retired: Retired,
     /// Whether it may come to more than a base: it has read more than notices, or that has left something open.
     pub has_news: bool,
+    /// The size of the largest snapshot that a notice in the prefix names.
+    pub largest_proposed: u64,
+    /// Whether a base is from release 0.5 or earlier.
+    pub has_copied_base: bool,
 }
 
 impl Fold {
@@ -51,17 +56,20 @@ impl Fold {
             released: Set::default(),
             retired: Retired::default(),
             has_news: false,
+            largest_proposed: 0,
+            has_copied_base: false,
         }
     }
 
     /// Takes a snapshot in place of the records up to `reach`. Call it before reading any.
-    pub fn add_base(&mut self, mut base: Snapshot, reach: &Heads, releases: &[BlobId]) {
+    pub fn add_base(&mut self, mut base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
+        self.has_copied_base |= notice.inputs.is_none();
         base.pending.keep_places(|(log, _)| head_of(reach, log).position > 0);
         let headers = base.pending.waiting_records().filter_map(|record| Header::of(record));
         self.authors.extend(headers.map(|header| (header.author, header.epoch)));
         self.inherited.extend(&base.pending.spent);
-        self.released.extend(releases);
-        self.has_news |= releases.len() >= MAX_RELEASES || !base.pending.waiting.is_empty();
+        self.released.extend(&notice.releases);
+        self.has_news |= notice.releases.len() >= MAX_RELEASES || !base.pending.waiting.is_empty();
         self.replica.absorb(&base.streams, base.pending);
         self.add_update(base.state);
         self.cursor.skip_to(reach);
@@ -110,6 +118,11 @@ impl Fold {
         arrivals.retain(|arrival| match Header::of(&arrival.record) {
             Some(header) if header.kind == Kind::Edit => {
                 (self.authors.insert((header.author, header.epoch)), true).1
+            }
+            Some(header) if header.kind == Kind::Snapshot => {
+                let bytes = notice_in(&arrival.record).map_or(0, |notice| notice.bytes);
+                self.largest_proposed = self.largest_proposed.max(bytes);
+                false
             }
             header => header.is_none_or(|header| header.kind == Kind::Objection),
         });

@@ -127,6 +127,11 @@ impl Folding {
         let (Some(reading), Some(offers)) = (&mut self.reading, &self.offers) else {
             return Progress::Pending;
         };
+        let is_witnessed =
+            reading.anchors.iter().all(|(log, head)| feed.cursor.is_confirmed((*log, head.position)));
+        if !is_witnessed && !witnesses.is_asking() {
+            witnesses.ask_by(core.context.now() + SOON / 4);
+        }
         while let Some(notice) = reading.bases.last() {
             let mut base = match Snapshot::fetch(core, self.board, notice, Purpose::Fold) {
                 Fetched::Ready(base) => base,
@@ -139,7 +144,7 @@ impl Folding {
             };
             let (reach, renaming) = reach(&base.covers, &offers.trimmed, feed);
             base.pending.rename(&renaming);
-            reading.fold.add_base(*base, &reach, &notice.releases);
+            reading.fold.add_base(*base, &reach, notice);
             reading.bases.pop();
             self.stalls_at = core.context.now() + FOLD_STALLS_AFTER;
         }
@@ -152,8 +157,7 @@ impl Folding {
             |(log, head): &(LogId, Head)| reading.onward.relation(*log, *head) == Relation::Read;
         if !reading.fold.is_on_course() || !reading.anchors.iter().all(is_borne_out) {
             return Progress::Failed;
-        } else if !reading.anchors.iter().all(|(log, head)| feed.cursor.is_confirmed((*log, head.position))) {
-            witnesses.ask_by(core.context.now() + SOON / 4);
+        } else if !is_witnessed {
             return Progress::Pending;
         }
         Progress::Read(&mut reading.fold, &reading.inputs)
@@ -236,7 +240,9 @@ impl Folding {
         if is_witnessed || core.context.is_due(feed.topic, *until) {
             return Some(feed.cursor.confirmed().into_iter().chain(feed.cursor.retired()).collect());
         }
-        witnesses.ask_by(now + SOON / 4);
+        if !witnesses.is_asking() {
+            witnesses.ask_by(now + SOON / 4);
+        }
         None
     }
 

@@ -6,6 +6,7 @@ use tessellate_wire::{Time, Topic};
 use super::content::Content;
 use super::offers::Offers;
 use super::recovering::Recovering;
+use super::renewing::Renewing;
 use super::snapshotting::{LEAST_CONDENSED_BYTES, Snapshotting};
 use super::timers::{DEPENDENCY_WITHIN, GAP_WITHIN, SOON};
 use crate::agenda::doubled;
@@ -13,6 +14,7 @@ use crate::blob::MAX_BLOB_BYTES;
 use crate::context::{Core, Standing};
 use crate::link::Trouble;
 use crate::outbox::Outbox;
+use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
@@ -30,6 +32,7 @@ pub(super) struct Full<D> {
     pub are_offers_fresh: bool,
     pub snapshotting: Snapshotting,
     pub recovering: Recovering,
+    pub renewing: Renewing,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
@@ -41,6 +44,7 @@ impl<D: Document> Full<D> {
     pub fn new<S: Store>(core: &Core<S>, content: Content<D>) -> Full<D> {
         Full {
             snapshotting: Snapshotting::load(core, content.board),
+            renewing: Renewing::default(),
             content,
             recovering: Recovering::default(),
             offers: Offers::default(),
@@ -48,6 +52,36 @@ impl<D: Document> Full<D> {
             waiting: 0,
             gap_check: None,
             search: None,
+        }
+    }
+
+    /// Work on snapshots goes on, since none of it rests on the board's content.
+    pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Full<D>, Cursor) {
+        self.snapshotting.restart_fold();
+        let (content, cursor) = self.content.rebuild(core, outbox);
+        (
+            Full { snapshotting: self.snapshotting, renewing: self.renewing, ..Full::new(core, content) },
+            cursor,
+        )
+    }
+
+    pub fn handle_arrivals<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        feed: &Feed,
+        arrivals: Vec<Arrival>,
+    ) {
+        self.snapshotting.notices.handle_arrivals(&arrivals);
+        self.recovering.handle_arrivals(&self.content, feed, &arrivals);
+        let notices: Vec<_> =
+            arrivals.iter().filter_map(|it| self.content.residue.handle_arrival(core, it)).collect();
+        self.content.handle_arrivals(core, outbox, &feed.cursor, arrivals);
+        // They may cover edits that have come with them.
+        for (stance, mut notice) in notices {
+            self.snapshotting.spell_out(&mut notice);
+            self.content.residue.handle_notice(&mut core.context, stance, &notice);
+            self.renewing.handle_notice(core.context.now(), stance, &notice);
         }
     }
 
@@ -88,6 +122,7 @@ impl<D: Document> Full<D> {
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
+            self.content.residue.handle_caught_up(&mut core.context, &self.content.echoes, &feed.cursor);
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
         }
         self.content.advance_premises(core, outbox, feed);
@@ -110,6 +145,9 @@ impl<D: Document> Full<D> {
                 self.snapshotting.abandon_bloated_draft(core, outbox, &mut self.content);
             }
             outbox.offer_boards_room(&mut core.context, board, &self.content.replica.pending.spent);
+            if witnesses.is_synced {
+                self.renewing.advance(&mut core.context, &self.content, &mut self.snapshotting);
+            }
             self.snapshotting.advance(core, outbox, &mut self.content, feed, witnesses);
         } else {
             self.snapshotting.stop(core);

@@ -89,7 +89,6 @@ impl Journal {
             Table::Tainted,
             Table::Gaps,
             Table::Echoes,
-            Table::Draft,
             Table::LostEdits,
         ] {
             rows.delete_all(&table.of_board(board));

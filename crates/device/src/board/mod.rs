@@ -18,7 +18,9 @@ mod offers;
 mod premises;
 mod presence;
 mod recovering;
+mod renewing;
 mod replica;
+mod residue;
 mod restoring;
 mod rounds;
 mod signatures;
@@ -39,6 +41,7 @@ use self::kept::Kept;
 use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
+pub(crate) use self::residue::{has_come, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
 use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
@@ -149,6 +152,21 @@ impl<D: Document> Board<D> {
         self.full.as_ref().is_some_and(|full| full.snapshotting.is_busy())
     }
 
+    pub fn is_renewal_due<S: Store>(&self, context: &mut Context<S>) -> bool {
+        self.full.as_ref().is_some_and(|full| full.renewing.is_due(context, &full.content))
+    }
+
+    /// Returns whether nothing more can be done to keep deleted content from a newcomer.
+    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        let Some(full) = &mut self.full else { return true };
+        self.is_caught_up
+            && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
+    }
+
+    pub fn end_share(&mut self) {
+        self.full.iter_mut().for_each(|full| full.renewing.end_share());
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up
     }
@@ -207,8 +225,7 @@ impl<D: Document> Board<D> {
 
     /// The caller subscribes again.
     pub fn rebuild<S: Store>(self, core: &mut Core<S>, outbox: &Outbox) -> Board<D> {
-        let rebuilt = self.full.map(|full| full.content.rebuild(core, outbox));
-        Board::with(self.id, rebuilt.map(|(content, cursor)| (Full::new(core, content), cursor)))
+        Board::with(self.id, self.full.map(|full| full.rebuild(core, outbox)))
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
@@ -285,8 +302,7 @@ impl<D: Document> Board<D> {
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        let is_for_fold =
-            !self.feed.is_behind() && self.full.as_ref().is_some_and(|full| full.snapshotting.is_folding());
+        let is_for_fold = !self.feed.is_behind() && self.lagging_fold().is_some();
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
         if arrivals.is_empty() && !self.feed.is_subscribed() {
             self.note_all_sent(core);
@@ -296,13 +312,17 @@ impl<D: Document> Board<D> {
                 || !arrivals.is_empty()
                 || self.feed.has_retreated
                 || !(self.feed.is_behind() || is_for_fold);
+        // A log that has been trimmed whole leaves no run that could fail to fit.
+        let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped);
         match has_helped && do_all_fit {
+            // It may have been asked for by a fold that this one has replaced.
+            false if is_for_fold && !was_in_vain && do_all_fit => {
+                self.feed.end_fetch(&mut core.context, true, None)
+            }
             // What follows a snapshot may be trimmed by now, or lie under other names at this relay.
             false if is_for_fold => self.feed.postpone_fetch(&mut core.context),
             is_of_use => self.feed.end_fetch(&mut core.context, is_of_use, None),
         }
-        // A log that has been trimmed whole leaves no run that could fail to fit.
-        let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped && !is_for_fold);
         if !do_all_fit || (self.was_page_in_vain && !was_in_vain) {
             self.renew_at = Some(core.context.retry_time(None, 0));
         }
@@ -455,9 +475,7 @@ impl<D: Document> Board<D> {
             && core.context.relay().is_some_and(|relay| !self.has_all_sent_by.contains(relay));
         if (self.feed.is_behind() || may_have_lost) && !is_loading {
             self.feed.fetch(&mut core.context, None);
-        } else if let Some(cursor) =
-            self.full.as_ref().and_then(|full| full.snapshotting.lagging_cursor(&self.feed.cursor))
-        {
+        } else if let Some(cursor) = self.lagging_fold() {
             self.feed.fetch(&mut core.context, Some(&cursor));
         }
     }
@@ -469,6 +487,11 @@ impl<D: Document> Board<D> {
             && self.witnesses.is_synced
             && !self.witnesses.is_asking()
             && (self.tally.is_skimming() || self.feed.is_caught_up())
+    }
+
+    /// What to fetch from for a fold that needs records.
+    fn lagging_fold(&self) -> Option<Cursor> {
+        self.full.as_ref()?.snapshotting.lagging_cursor(&self.feed.cursor)
     }
 
     pub fn cancel_fold(&mut self) {
@@ -489,9 +512,7 @@ impl<D: Document> Board<D> {
             self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {
-            full.snapshotting.notices.handle_arrivals(&arrivals);
-            full.recovering.handle_arrivals(&full.content, &self.feed, &arrivals);
-            full.content.handle_arrivals(core, outbox, &self.feed.cursor, arrivals);
+            full.handle_arrivals(core, outbox, &self.feed, arrivals);
         } else {
             #[cfg(feature = "light")]
             arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.id, &arrival.record));

@@ -174,10 +174,8 @@ impl Offers {
         }
         let saves = feed.cursor.distance_to(&reach(&covers, &self.trimmed, feed).0);
         let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
-        // A record may stand for an oversized edit, so a count says little where the snapshot frees blobs.
-        let saves_blobs = !notice.releases.is_empty()
-            && saves > 0
-            && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
+        // The records under it may hold content that has been deleted since, or stand for oversized edits.
+        let is_first = saves > 0 && feed.cursor.heads().is_empty();
         // Relays will name the mark in place of logs.
         let has_new_mark =
             mark_in(&notice.covers).is_some_and(|(log, head)| !feed.cursor.has_read((log, head.position)));
@@ -186,7 +184,7 @@ impl Offers {
             || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
         {
             Worth::Needed
-        } else if saves_blobs || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
+        } else if is_first || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
             Worth::Quicker
         } else {
             Worth::Nothing
@@ -292,6 +290,7 @@ impl Snapshot {
             cursor.retire(retired);
             cursor.store_retired(&mut core.context.rows, content.board);
         }
+        content.residue.handle_covered(&mut core.context, &reach);
         content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);

@@ -44,7 +44,7 @@ pub(super) enum Purpose {
 }
 
 /// A notice's sequence number, which tells a sole writer's two notices apart.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Stance {
     Proposes = 0,
     Confirms = 1,
@@ -132,4 +132,55 @@ pub(crate) fn is_only_being_checked<S: Store>(context: &Context<S>, board: Board
 pub(super) fn parse_notice(board: BoardId, record: &[u8]) -> Option<(Header, SnapshotNotice)> {
     let record = parse_authored(record).filter(|record| record.header.kind == Kind::Snapshot)?;
     record.is_signed_for(&Topic::Board(board)).then_some((record.header, decode(record.body).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::log::{Head, LogId};
+    use tessellate_wire::{DeviceId, RelayId, StreamId};
+
+    use super::*;
+    use crate::document::fold;
+
+    /// Each line has some updates and last their fold. The package's tests give the same file to its WebAssembly.
+    const VECTORS: &str = include_str!("../document/folds.txt");
+
+    fn vectors() -> impl Iterator<Item = (Vec<Bytes>, Bytes)> {
+        VECTORS.lines().filter(|line| !line.starts_with('#')).map(|line| {
+            let mut updates: Vec<Bytes> =
+                line.split(' ').map(|part| hex::decode(part).unwrap().into()).collect();
+            let state = updates.pop().unwrap();
+            (updates, state)
+        })
+    }
+
+    /// Writers on different releases confirm each other's snapshots only while this holds.
+    #[test]
+    fn folds_keep_their_bytes() {
+        for (mut updates, state) in vectors() {
+            assert_eq!(hex::encode(fold(&mut updates)), hex::encode(&state));
+            assert_eq!(fold(&mut vec![state.clone()]), state);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_keeps_its_bytes() {
+        let mut pending = Pending::default();
+        pending.spent = vec![BlobId::Long([5; 32]), BlobId::Short([4; 16])];
+        let snapshot = Snapshot {
+            covers: vec![(
+                LogId { relay: RelayId::ALL[1], run: 2 },
+                Head { position: 300, hash: Hash([1; 32]) },
+            )],
+            streams: vec![((DeviceId([2; 32]), StreamId([3; 8])), 1 << 33)],
+            pending,
+            state: Bytes::from_static(&[0, 0]),
+            retired: Retired::default(),
+        };
+        let pinned = "0101010200000000000000ac022001010101010101010101010101010101010101010101010101010101010101010120\
+            020202020202020202020202020202020202020202020202020202020202020208030303030303030380808080200000\
+            000002200505050505050505050505050505050505050505050505050505050505050505100404040404040404040404\
+            04040404040002000000";
+        assert_eq!(hex::encode(snapshot.encode()), pinned);
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::limits::MAX_AWAITED;
-use tessellate_wire::log::Run;
+use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
 
@@ -35,10 +35,14 @@ pub(super) struct Snapshotting {
     /// The digest of the snapshot that is being checked, once it has been fetched.
     proposed: Option<Hash>,
     is_wanted: bool,
+    /// The board is about to be shared.
+    is_urgent: bool,
     /// The own snapshot, until its notice is in a log. Relays free only one that a notice names, so it is stored.
     draft: Option<Draft>,
     /// The notice of the last fold, which need not be computed again.
     computed: Option<SnapshotNotice>,
+    /// The last own snapshot, with all that it covers. Its notice leaves out retired logs.
+    made: Option<(BlobId, Heads)>,
     /// Until then it proposes no snapshot in place of one that it cannot check, or two writers could do so for ever.
     replaces_from: Time,
     #[cfg(feature = "faults")]
@@ -80,8 +84,10 @@ impl Snapshotting {
             folding: None,
             proposed: None,
             is_wanted: false,
+            is_urgent: false,
             draft: draft.map(|notice| Draft { notice, is_posted: false }),
             computed: None,
+            made: None,
             replaces_from: Time(0),
             #[cfg(feature = "faults")]
             faults: Faults::default(),
@@ -101,12 +107,20 @@ impl Snapshotting {
         }
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.is_wanted || self.folding.is_some() || self.draft.is_some() || !self.notices.is_empty()
+    /// Makes a snapshot that no relay has asked for.
+    pub fn renew(&mut self, is_urgent: bool) {
+        (self.is_wanted, self.is_urgent) = (true, is_urgent);
     }
 
-    pub fn is_folding(&self) -> bool {
-        self.folding.is_some()
+    /// Puts back the retired logs, if the snapshot is the own.
+    pub fn spell_out(&self, notice: &mut SnapshotNotice) {
+        if let Some((_, covers)) = self.made.as_ref().filter(|(blob, _)| *blob == notice.blob) {
+            notice.covers = covers.clone();
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_wanted || self.folding.is_some() || self.draft.is_some() || !self.notices.is_empty()
     }
 
     pub fn cancel(&mut self) {
@@ -263,10 +277,6 @@ impl Snapshotting {
         if fold.is_outdated(core) || checked_round.is_some_and(|round| round != inputs.round) {
             return Outcome::Overtaken;
         }
-        // Relays cannot tell notices from edits by their number, and would ask for one snapshot after another.
-        if is_new && !fold.has_news && inputs.bases.len() == 1 {
-            return Outcome::Failed;
-        }
         // Folding hides rivals that only a missing edit would show.
         if content.state.may_have_rivals()
             || content.state.history_wish().is_some()
@@ -287,6 +297,13 @@ impl Snapshotting {
         {
             return Outcome::Failed;
         }
+        // Relays cannot tell notices from edits by their number, and would ask for one snapshot after another. But
+        // only the next trim frees a large snapshot that was proposed too late.
+        let frees_another = fold.largest_proposed > (size_of(&snapshot) + LEAST_CONDENSED_BYTES) as u64;
+        if is_new && !fold.has_news && !frees_another && inputs.bases.len() == 1 {
+            content.residue.handle_covered(&mut core.context, &snapshot.covers);
+            return Outcome::Failed;
+        }
         let awaits = fold.replica.awaited_places(core);
         match &folding.notice {
             None => Outcome::Computed { snapshot: Box::new(snapshot), awaits, inputs },
@@ -295,7 +312,10 @@ impl Snapshotting {
             }
             // Snapshots forget the hashes that late fences are checked against, so a base can make a difference.
             Some(notice) if notice.inputs != Some(inputs) => Outcome::Overtaken,
-            Some(_) => Outcome::Failed,
+            Some(_) => {
+                core.context.differing_folds += 1;
+                Outcome::Failed
+            }
         }
     }
 
@@ -320,9 +340,11 @@ impl Snapshotting {
                         covers: snapshot.retired.abridge(&snapshot.covers),
                         awaits,
                         inputs: Some(inputs),
+                        is_urgent: std::mem::take(&mut self.is_urgent),
                     };
                     core.context.rows.put(Table::Draft.of_board(board), &notice);
                     self.computed = Some(notice.clone());
+                    self.made = Some((notice.blob, snapshot.covers));
                     self.draft = Some(Draft { notice, is_posted: false });
                 }
             }
@@ -360,6 +382,12 @@ fn supply_what_is_lacking<S: Store, D: Document>(
     fold: &Fold,
     snapshot: &Snapshot,
 ) -> bool {
+    if fold.has_copied_base {
+        // Release 0.4 left some removals of attachments out of its snapshots.
+        let mut spent = content.replica.pending.spent.clone();
+        spent.retain(|blob| !snapshot.pending.has_spent(*blob));
+        spent.into_iter().for_each(|blob| content.release(core, outbox, blob));
+    }
     // These rest on a fence that nobody who starts from a snapshot can check.
     let unchecked = fold.replica.unchecked.iter().map(|unchecked| unchecked.update.clone());
     let lacking: Vec<Bytes> =

@@ -34,3 +34,10 @@ pub const SEND_EVERY: Duration = Duration::from_millis(30);
 pub const EDIT_WITHIN: Duration = Duration::from_millis(60);
 /// A base may be asked for again, or sent again.
 pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// A proposal has not been confirmed: the board is shared all the same. A writer that has it closed takes about a
+/// third of this.
+pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
+/// Renewals of a board take no more than this on average, by the size of its snapshot. See `journal/renewing-snapshots.md`.
+pub const RENEWAL_BYTES_PER_S: u64 = 64;
+/// However large the board. Writers wait up to three times this, so what is removed is trimmed within a day.
+pub const LONGEST_RENEWAL_WAIT: Duration = Duration::from_secs(6 * 3600);

@@ -1,4 +1,4 @@
-//! Opening a board that the app has closed, to check another writer's snapshot or what own edits build on.
+//! Opening a board that the app has closed, for a snapshot or to check what own edits build on.
 //!
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
@@ -37,9 +37,18 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Only an open board can find out that relays hold what its edits build on, or condense edits that a quota keeps out.
     pub(super) fn open_if_held_back(&mut self, id: BoardId) {
         let is_needed = self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id);
-        if is_needed && !self.open_backstage(id, None) {
+        if is_needed {
+            self.open_backstage_or_retry(id);
+        }
+    }
+
+    /// Returns whether it could. If not, the board is soon attended to again.
+    pub(super) fn open_backstage_or_retry(&mut self, id: BoardId) -> bool {
+        let is_open = self.open_backstage(id, None);
+        if !is_open {
             self.core.context.agenda.wake(Topic::Board(id), self.core.context.now() + TRY_AGAIN_AFTER);
         }
+        is_open
     }
 
     /// Returns whether it could.
@@ -78,11 +87,12 @@ impl<S: Store, D: Document> Device<S, D> {
             self.core.context.agenda.touch(Topic::Board(id));
         }
         let context = &mut self.core.context;
+        let is_renewing = context.is_sharing(id) || board.is_renewal_due(context);
         let Some(backstage) = &mut context.backstage else { return };
         if context.config.watch_closed_boards && count_foreign(board, self.core.id) > backstage.seen {
             News::note_read(&mut context.rows, id, None);
         }
-        let is_busy = backstage.notice.is_some() || board.is_busy_with_snapshot();
+        let is_busy = backstage.notice.is_some() || is_renewing || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;
         }
@@ -112,6 +122,12 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn unshown_document(&self) -> Option<(BoardId, &D)> {
         let id = self.core.context.backstage.as_ref()?.board;
         Some((id, self.boards.get(&id)?.document()?))
+    }
+
+    /// For the simulator's checks: how often it has computed another snapshot than a writer with the same inputs.
+    #[doc(hidden)]
+    pub fn differing_folds(&self) -> u64 {
+        self.core.context.differing_folds
     }
 
     /// The board, if it is the app that has opened it.

@@ -5,7 +5,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
-use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
+use crate::board::{self, Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
 use crate::membership::Status;
 use crate::outbox::RefusedEdit;
@@ -255,15 +255,15 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
-    /// after the next snapshot.
+    /// after the snapshot that this leads to.
     pub fn remove_attachment(&mut self, id: BoardId, blob: BlobId) -> Result<EditId, Error> {
         self.check_writable(id)?;
         blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
         let edits = self.outbox.push_release(&mut self.core, id, blob);
-        self.boards
-            .get_mut(&id)
-            .into_iter()
-            .for_each(|board| board.note_own(&mut self.core, &edits, Bytes::new(), Some(blob), true));
+        match self.boards.get_mut(&id) {
+            Some(board) => board.note_own(&mut self.core, &edits, Bytes::new(), Some(blob), true),
+            None => self.note_closed_edit(id, &[]),
+        }
         Ok(edits.first)
     }
 
@@ -287,7 +287,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let (edits, blob) = self.outbox.push_edit(&mut self.core, id, update.clone());
         match self.boards.get_mut(&id) {
             Some(board) => board.note_own(&mut self.core, &edits, update, blob, is_shown),
-            None => self.hold_back_unchecked(id, edits.first),
+            None => {
+                self.note_closed_edit(id, &update);
+                self.hold_back_unchecked(id, edits.first)
+            }
         }
         edits.first
     }
@@ -303,6 +306,12 @@ impl<S: Store, D: Document> Device<S, D> {
             state.check(update).and_then(|()| state.check_ids(update))?;
         }
         Ok(())
+    }
+
+    fn note_closed_edit(&mut self, id: BoardId, update: &[u8]) {
+        if !self.outbox.light.contains(&id) {
+            board::note_closed_edit(&mut self.core.context, id, update);
+        }
     }
 
     /// An edit of a closed board may build on any record that is kept for it.

@@ -10,6 +10,7 @@ mod inbound;
 mod lost_attachments;
 mod recovering;
 mod refused;
+mod renewals;
 mod scarce_blobs;
 mod tokens;
 mod turn;
@@ -26,6 +27,7 @@ use tessellate_wire::{
     BoardId, Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
 };
 
+pub(crate) use self::renewals::Sharing;
 use crate::blob::Download;
 use crate::board::Board;
 use crate::calendar::Calendar;
@@ -68,6 +70,8 @@ pub struct Device<S, D> {
     scarce_blobs: scarce_blobs::ScarceBlobs,
     withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
+    /// When a closed board may next be opened for a renewal of its snapshot.
+    renewal_retries: Map<BoardId, Time>,
     reported: Connectivity,
     /// The date of the last word from the relay in use, if that has a majority.
     in_touch_at: Option<u64>,
@@ -197,6 +201,8 @@ impl<S: Store, D: Document> Device<S, D> {
             cache: Default::default(),
             awaiting_rows: Default::default(),
             sending: Default::default(),
+            sharing: Default::default(),
+            differing_folds: 0,
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             holdings: Default::default(),
@@ -222,6 +228,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(learned) = learned_charter::load(&context.rows) {
             context.follow_charter(&learned);
         }
+        context.wake_for_renewals();
         let outbox = Outbox::load(&mut context);
         context.rows.check()?;
         Ok(Device {
@@ -239,6 +246,7 @@ impl<S: Store, D: Document> Device<S, D> {
             scarce_blobs: Default::default(),
             withheld: BTreeMap::new(),
             renewal: Default::default(),
+            renewal_retries: Map::default(),
             reported: Connectivity::Offline,
             in_touch_at: None,
             has_failed: false,

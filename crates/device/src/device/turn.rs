@@ -233,6 +233,7 @@ impl<S: Store, D: Document> Device<S, D> {
         match topic {
             Topic::Board(id) => {
                 self.attend_to_board(id);
+                self.advance_renewals(id);
                 permit = self.permit(id);
             }
             Topic::Blob(id, blob) => {

@@ -55,6 +55,9 @@ pub trait Host {
     fn withdraw(&mut self, topic: Topic, digest: Hash);
     /// Whether an edit or attachment to the board is unsaved. If so, the group is synced once none is.
     fn is_sending(&mut self, group: GroupId) -> bool;
+    /// Whether all has been done to keep deleted content from whoever this wish lets in. If not,
+    /// [`super::Membership::resume_wishes`] follows.
+    fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.

@@ -181,6 +181,10 @@ impl Membership {
         group.sync();
     }
 
+    pub(crate) fn resume_wishes(&mut self, group: GroupId) {
+        self.groups.touch(group);
+    }
+
     /// Forgets a group that the device has left, or that was deleted. The caller erases its rows.
     pub(crate) fn clear_group(&mut self, host: &mut impl Host, group: GroupId) -> Result<(), Error> {
         let Some(status) = self.group(group).map(|info| info.status) else { return Ok(()) };

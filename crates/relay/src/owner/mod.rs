@@ -381,6 +381,7 @@ impl<S: Store> Owner<S> {
         self.tend_cuts();
         self.erasing.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);
+        self.note_deferred_snapshots();
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.shared.store, now);

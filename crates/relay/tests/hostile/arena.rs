@@ -122,6 +122,7 @@ impl Arena {
         let releases = (0..releases).map(|_| BlobId::Long(rng.random())).collect();
         let body = encode(&SnapshotNotice {
             inputs: None,
+            is_urgent: false,
             blob: BlobId::Long(rng.random()),
             bytes: 1000,
             covers,

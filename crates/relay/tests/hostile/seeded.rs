@@ -145,6 +145,7 @@ impl Attacker {
                 let (blob, bytes) = (BlobId::Long(self.arena.rig.rng.random()), self.number());
                 let notice = encode(&SnapshotNotice {
                     inputs: None,
+                    is_urgent: false,
                     blob,
                     bytes,
                     covers: self.heads(topic, 900),

@@ -41,6 +41,8 @@ pub struct Checks {
     pub do_lies_last: bool,
     /// Until it is undone, those who start from it hold another board.
     pub is_snapshot_wrong: bool,
+    /// No writer gets snapshots wrong on purpose, and no relay gives logs other names or keeps blobs back.
+    pub must_folds_agree: bool,
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
@@ -58,6 +60,7 @@ impl Checks {
         Checks {
             liars,
             do_lies_last: false,
+            must_folds_agree: false,
             epochs,
             is_snapshot_wrong: false,
             edits: Edits::default(),
@@ -187,6 +190,10 @@ impl Checks {
 
     /// Before the turn's events. A board that the app has closed reports no merges, but own edits build on them.
     pub fn see_turn(&mut self, device: Dev, core: &SimDevice) {
+        assert!(
+            !self.must_folds_agree || core.differing_folds() == 0,
+            "{device:?} computes another snapshot from the same inputs"
+        );
         if let Some((board, document)) = core.unshown_document() {
             let text = read_text(document);
             self.edits.see_merged(

@@ -1,5 +1,6 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
 
+mod erasing;
 mod faults;
 mod forgery;
 mod mischief;
@@ -95,8 +96,10 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     let mut world = World::with(setup);
     world.device_config.membership.checkpoint_every = plan.checkpoint_every;
     world.checks.do_lies_last = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
+    world.checks.must_folds_agree = plan.liar.is_none();
     world.checks.trims.may_trim = plan.keep_epochs_s.is_some();
     world.checks.trims.may_lock_out = false;
+    world.device_config.renews_after = Duration::from_secs(plan.renews_after_s);
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
     world.device_config.retire_after_logs = plan.retire_after_logs;

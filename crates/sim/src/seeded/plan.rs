@@ -27,6 +27,7 @@ pub struct Plan {
     pub keep_epochs_s: Option<u64>,
     pub keep_trimmed_s: u64,
     pub retire_after_logs: usize,
+    pub renews_after_s: u64,
 }
 
 #[derive(Debug)]
@@ -66,6 +67,7 @@ impl Plan {
             snapshot_after_records: pick(rng, &[6, 15, 5_000, 5_000]),
             keep_trimmed_s: pick(rng, &[0, 0, 3, 24 * 3600]),
             retire_after_logs: pick(rng, &[1, 3, 64]),
+            renews_after_s: pick(rng, &[1, 600]),
         }
     }
 }

@@ -6,7 +6,7 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, LinkTerms, Role};
 use tessellate_wire::{BoardId, GroupId, RelayId, Rng, Topic, UserId};
 
-use super::{Plan, pick};
+use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World, ms};
 
@@ -99,9 +99,14 @@ impl Work {
         let groups: Vec<_> =
             self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
-        for group in groups.into_iter().copied() {
+        let groups: Vec<GroupId> = groups.into_iter().copied().collect();
+        erasing::write_and_erase(world, self.founder, groups[0]);
+        let mut waits = Vec::new();
+        for group in groups {
             let users = vec![world.user(self.latecomer)];
+            let began = world.now();
             world.commit(self.founder, group, Change::Add { users, role: Role::Editor });
+            waits.push(world.now() - began);
             world.open(self.latecomer, group);
             world.run_until("the latecomer may write", |world| {
                 world.is_member(self.latecomer, group)
@@ -111,6 +116,7 @@ impl Work {
             world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
         }
         world.settle();
+        erasing::check(world, self.latecomer, waits[0]);
         self.fetch_attachments(world);
     }
 

@@ -133,6 +133,10 @@ impl World {
         &handset.core.as_ref().map_or(&handset.disk, |core| core.store()).history
     }
 
+    pub fn has_ever_stored(&self, device: Dev, text: &str) -> bool {
+        memchr::memmem::find(self.disk_history(device), text.as_bytes()).is_some()
+    }
+
     pub(super) fn feed_device<T>(
         &mut self,
         device: Dev,

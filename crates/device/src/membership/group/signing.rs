@@ -33,6 +33,7 @@ impl Group {
         let own_user = context.account.identity().user();
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
+        let last_removal = self.wishes.iter().rfind(|(_, wish)| wish.goal.is_removal()).map(|(id, _)| *id);
         for (id, wish) in &self.wishes {
             let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
                 let follows =
@@ -46,7 +47,18 @@ impl Group {
             let awaits_outbox = wish.intent.is_none()
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
-            if wish.intent.is_none() && !is_held_back && !awaits_removal && !awaits_outbox {
+            // A removal does not wait for a snapshot, and must still end a link that was asked for before it.
+            let mut awaits_snapshot = || {
+                matches!(wish.goal, Goal::Add { .. } | Goal::Invite { .. })
+                    && last_removal < Some(*id)
+                    && !context.host.may_share(self.id(), *id)
+            };
+            if wish.intent.is_none()
+                && !is_held_back
+                && !awaits_removal
+                && !awaits_outbox
+                && !awaits_snapshot()
+            {
                 ready.push(*id);
             }
         }

@@ -89,7 +89,8 @@ impl<S: Store> Owner<S> {
         let may_propose = (has_removal
             || frees_space && proposed.clone().all(|(author, _)| author != device))
             && snapshots.iter().all(|one| !shared.awaits_trim(board, one.notice.blob));
-        let to_confirm = proposed.rfind(|(author, _)| shared.seconders(board, *author)(device));
+        let to_confirm =
+            proposed.rfind(|(author, one)| shared.seconders(board, *author, &one.notice)(device));
         if may_propose || to_confirm.is_some() {
             freed.insert(Topic::Board(board));
             let kept = to_confirm.filter(|_| !may_propose).map(|(_, snapshot)| snapshot.notice.blob);

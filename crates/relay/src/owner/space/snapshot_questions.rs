@@ -35,6 +35,8 @@ const NOTICES: u64 = 2;
 pub struct SnapshotQuestions {
     open: Map<BoardId, Question>,
     timers: BTreeSet<(Time, BoardId)>,
+    /// Notices from logs that came in a turn with no time left for them.
+    pub(super) deferred: Vec<(BoardId, Vec<u8>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +74,8 @@ pub struct SnapshotWatch {
     patience: u64,
     /// Whether no edit has come since a new snapshot was last asked for.
     is_quiet: bool,
+    /// Whether the list has a snapshot that is not confirmed, if that has been looked up since it changed.
+    pub has_proposal: Option<bool>,
 }
 
 impl SnapshotQuestions {
@@ -174,7 +178,10 @@ impl SnapshotQuestions {
         board: BoardId,
         unconfirmed: Option<&Snapshot>,
     ) {
-        let asked = ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live);
+        let asked = ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live).or_else(|| {
+            let urgent = unconfirmed.filter(|snapshot| snapshot.notice.is_urgent)?;
+            ask_a_writer(shared, board, Some(urgent), |seat| seat != Seat::Waiting)
+        });
         if let Some(snapshot) = unconfirmed {
             // A writer at another relay may be checking it, at about a megabyte a second.
             let extra_s = rank(shared, board) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
@@ -256,6 +263,8 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
     let has_more_to_free = total >= MAX_RELEASES as u64 && shared.has_more_to_free(board);
     let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota && !has_more_to_free;
+    // Writers propose unasked after deletions.
+    let is_young = is_young && (total == 0 || !has_proposal(shared, board));
     let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(board) };
     let uncovered = snapshots.standing().map(since).min().unwrap_or(total);
     let remaining = |snapshot @ Snapshot { notice, is_confirmed, .. }: &Snapshot| {
@@ -281,6 +290,13 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {
     let left = if oversized > enough { 0 } else { best.as_ref().map_or(first, remaining) };
     let later = best.as_ref().map_or(0, since);
     Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
+}
+
+fn has_proposal(shared: &mut Shared<impl Store>, board: BoardId) -> bool {
+    let topic = Topic::Board(board);
+    let known = shared.topic(&topic).snapshots.has_proposal;
+    let has = known.unwrap_or_else(|| shared.snapshots_of(board).0.iter().any(|one| !one.is_confirmed));
+    *shared.topic(&topic).snapshots.has_proposal.insert(has)
 }
 
 /// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
@@ -317,8 +333,8 @@ fn ask_a_writer(
     let fit = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| is_fit(*seat));
     let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
-    if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
-        let may_second = shared.seconders(board, *author);
+    if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
+        let may_second = shared.seconders(board, *author, &snapshot.notice);
         callers.retain(|caller| may_second(caller.device));
     }
     shared.prefer_for_new_round(board, unconfirmed, &mut callers);

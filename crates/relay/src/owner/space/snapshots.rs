@@ -17,6 +17,7 @@ use crate::owner::shared::Shared;
 
 /// Room for the standing snapshots, and for the one that each retained trim starts from.
 const MAX_NOTICES_FROM_PEER: usize = 160;
+const MAX_DEFERRED_NOTICES: usize = 64;
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
@@ -72,11 +73,13 @@ impl<S: Store> Shared<S> {
     }
 
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
-    /// else another device, and else the author itself, with a second record.
+    /// else another device, and else the author itself, with a second record. A user who writes alone and is about
+    /// to share the board does not wait for its other devices.
     pub(super) fn seconders(
         &mut self,
         board: BoardId,
         author: DeviceId,
+        notice: &SnapshotNotice,
     ) -> impl Fn(DeviceId) -> bool + use<S> {
         let is_alone = self.group(board.group).standing.is_some_and(|standing| standing.writers == 1);
         let roster =
@@ -86,9 +89,10 @@ impl<S: Store> Shared<S> {
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
             writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
         });
+        let is_urgent = notice.is_urgent;
         move |device| match &shared {
             Some(roster) => roster.user_of(device) != roster.user_of(author),
-            None => is_alone || device != author,
+            None => is_alone || is_urgent || device != author,
         }
     }
 
@@ -97,6 +101,7 @@ impl<S: Store> Shared<S> {
             self.release_blob(board, blob);
         }
         self.topics.entry(Topic::Board(board)).and_modify(|state| {
+            state.snapshots.has_proposal = None;
             (state.confirmed_snapshots, state.covered, state.history) = (None, None, None)
         });
         Table::Snapshots.put(&mut self.store, &board.to_bytes(), &snapshots);
@@ -112,11 +117,28 @@ impl<S: Store> Owner<S> {
             self.run_epochs(|epochs, host| epochs.catch_up(host, board.group, None));
         }
         if header.kind == Kind::Snapshot {
-            self.note_snapshot(board, bytes, None);
+            self.note_or_defer_snapshot(board, bytes);
         } else if header.kind == Kind::Objection {
             self.note_objection(board, bytes);
         } else if is_due {
             self.snapshot_questions.consider(&mut self.shared, board);
+        }
+    }
+
+    /// A node that missed a confirmation would give newcomers what the snapshot keeps from them.
+    fn note_or_defer_snapshot(&mut self, board: BoardId, bytes: &[u8]) {
+        if !self.shared.heavy_reads.are_spent_on(board.group.0) {
+            self.note_snapshot(board, bytes, None);
+        } else if self.snapshot_questions.deferred.len() < MAX_DEFERRED_NOTICES {
+            self.snapshot_questions.deferred.push((board, bytes.to_vec()));
+        }
+    }
+
+    pub(in crate::owner) fn note_deferred_snapshots(&mut self) {
+        for (board, bytes) in std::mem::take(&mut self.snapshot_questions.deferred) {
+            if self.shared.cx.owns(board.group.shard()) {
+                self.note_or_defer_snapshot(board, &bytes);
+            }
         }
     }
 
@@ -148,7 +170,7 @@ impl<S: Store> Owner<S> {
             || snapshot
                 .signers
                 .first()
-                .is_some_and(|(first, _)| !self.shared.seconders(board, *first)(author))
+                .is_some_and(|(first, _)| !self.shared.seconders(board, *first, &snapshot.notice)(author))
         {
             return;
         }

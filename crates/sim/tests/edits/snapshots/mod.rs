@@ -6,6 +6,7 @@ mod loose_ends;
 mod questions;
 mod reading;
 mod removals;
+mod renewing;
 mod seconding;
 mod taking;
 mod withheld_blobs;

@@ -1,0 +1,110 @@
+//! Starting a renewal of a board's snapshot: when its [residue](super::residue) is due, or before it is shared.
+
+use std::time::Duration;
+
+use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::{Time, Topic};
+
+use super::content::Content;
+use super::residue::covers;
+use super::snapshot::Stance;
+use super::snapshotting::Snapshotting;
+use super::timers::CONFIRMED_WITHIN;
+use crate::context::Context;
+use crate::reading::cursor::Place;
+use crate::{EditId, Store};
+
+/// The first may meet a fold that began too early, or a removal.
+const ATTEMPTS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Renewing {
+    /// A renewal that is due is not tried again before then.
+    retry_at: Time,
+    /// When the last proposal was read, or the wait for an earlier one began.
+    proposed_at: Option<Time>,
+    share: Option<Share>,
+}
+
+/// The residue as it was when the device was asked to share the board. Later edits do not hold that up.
+struct Share {
+    unechoed: Option<EditId>,
+    /// Known once that edit has come back.
+    places: Option<Vec<Place>>,
+    is_proposed: bool,
+    attempts: u32,
+}
+
+impl Renewing {
+    /// Call it while the board is synced.
+    pub fn advance<S: Store, D>(
+        &mut self,
+        context: &mut Context<S>,
+        content: &Content<D>,
+        snapshotting: &mut Snapshotting,
+    ) {
+        if !snapshotting.is_busy() && self.is_due(context, content) {
+            self.retry_at = context.now() + context.config.renews_after;
+            snapshotting.renew(false);
+        }
+    }
+
+    pub fn is_due<S: Store, D>(&self, context: &mut Context<S>, content: &Content<D>) -> bool {
+        context.config.takes_snapshots
+            && content.residue.is_due(context)
+            && context.is_due(Topic::Board(content.board), self.retry_at)
+    }
+
+    pub fn handle_notice(&mut self, now: Time, stance: Stance, notice: &SnapshotNotice) {
+        let share = self.share.as_mut().filter(|share| share.places.is_some());
+        let share = share.filter(|share| covers(&notice.covers, share.places.iter().flatten().copied()));
+        match (stance, share) {
+            (Stance::Proposes, share) => {
+                self.proposed_at = Some(now);
+                share.into_iter().for_each(|share| share.is_proposed = true);
+            }
+            (Stance::Confirms, share) => share.into_iter().for_each(|share| share.places = Some(Vec::new())),
+        }
+    }
+
+    pub fn end_share(&mut self) {
+        self.share = None;
+    }
+
+    /// Call it while the board is caught up. Returns whether nothing more can be done before it is shared.
+    pub fn prepare_share<S: Store, D>(
+        &mut self,
+        context: &mut Context<S>,
+        content: &Content<D>,
+        snapshotting: &mut Snapshotting,
+    ) -> bool {
+        let (residue, now) = (&content.residue, context.now());
+        let new = || Share { unechoed: residue.unechoed, places: None, is_proposed: false, attempts: 0 };
+        let share = self.share.get_or_insert_with(new);
+        if residue.is_empty() {
+            return true;
+        } else if share.unechoed.is_some_and(|edit| !content.echoes.has_come_back(edit)) {
+            return false;
+        }
+        if share.places.get_or_insert_with(|| residue.places().collect()).is_empty() {
+            return true;
+        }
+        if share.is_proposed || residue.is_proposed() {
+            // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
+            let wait =
+                context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
+            let is_overdue =
+                context.is_due(Topic::Board(content.board), *self.proposed_at.get_or_insert(now) + wait);
+            return is_overdue && !snapshotting.is_busy();
+        }
+        if !snapshotting.is_busy() {
+            share.attempts += 1;
+            if share.attempts > ATTEMPTS {
+                return true;
+            }
+            snapshotting.renew(true);
+            context.agenda.touch(Topic::Board(content.board));
+        }
+        false
+    }
+}

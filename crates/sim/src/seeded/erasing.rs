@@ -1,0 +1,30 @@
+//! The founder deletes a text just before it adds the last newcomer, which must not get that text.
+
+use std::time::Duration;
+
+use tessellate_wire::GroupId;
+
+use crate::checks::PLAINTEXT;
+use crate::{Dev, World};
+
+const ERASED: &str = "an erased plaintext";
+/// An add waits at least this long for a writer to confirm the snapshot. Then it may go ahead without.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
+
+pub fn write_and_erase(world: &mut World, founder: Dev, group: GroupId) {
+    world.open(founder, group);
+    for value in [ERASED, PLAINTEXT] {
+        let edit = world.set(founder, group, "erased", value);
+        world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
+    }
+}
+
+/// A relay that lies may hand out whatever it holds.
+pub fn check(world: &World, newcomer: Dev, add_took: Duration) {
+    assert!(
+        !world.has_ever_stored(newcomer, ERASED)
+            || add_took >= CONFIRMED_WITHIN
+            || !world.checks.liars.is_empty(),
+        "{newcomer:?} was given text that was deleted before it joined"
+    );
+}

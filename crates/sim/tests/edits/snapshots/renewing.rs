@@ -1,0 +1,239 @@
+//! Deleted content and removed attachments lead to a snapshot, so that newcomers get the board as it stands.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Setup, World, ms};
+use tessellate_wire::{GroupId, Time};
+
+use super::{blobs, notice_from, notices_from, trimmed, write};
+use crate::space::{attach, remove};
+use crate::{await_key, meter, team};
+
+const SECRET: &str = "the salary";
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Relays ask for no snapshot by themselves, and keep what they trim.
+fn world(seed: u64) -> World {
+    World::with(Setup { limits: tessellate_relay::Limits::default(), ..Setup::new(seed) })
+}
+
+fn type_and_delete(world: &mut World, writer: Dev, group: GroupId) {
+    let edit = world.set(writer, group, "note", SECRET);
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.set(writer, group, "note", "for everyone");
+}
+
+/// Returns the newcomer, which has opened the board as soon as it could, and how long the add took.
+fn add(world: &mut World, admin: Dev, group: GroupId, [newcomer]: [Dev; 1], role: Role) -> (Dev, Duration) {
+    let began: Time = world.now();
+    world.open(newcomer, group);
+    world.commit(admin, group, Change::Add { users: vec![world.user(newcomer)], role });
+    (newcomer, world.now() - began)
+}
+
+fn has_read_secret(world: &mut World, newcomer: Dev, group: GroupId) -> bool {
+    await_key(world, newcomer, group, "note");
+    world.run_for(ms(5_000));
+    assert_eq!(world.board(newcomer, group)["note"], "for everyone");
+    world.has_ever_stored(newcomer, SECRET)
+}
+
+#[test]
+fn a_sole_writer_shares_its_board_without_what_it_has_just_deleted() {
+    for (role, is_closed) in [(Role::Viewer, false), (Role::Editor, false), (Role::Editor, true)] {
+        let mut world = world(1);
+        let (([ann], group), guest) = (team(&mut world), world.add_users());
+        type_and_delete(&mut world, ann, group);
+        if is_closed {
+            world.close(ann, group);
+            world.run_for(ms(100));
+            world.restart(ann);
+        }
+        let (guest, took) = add(&mut world, ann, group, guest, role);
+        assert!(!has_read_secret(&mut world, guest, group), "{role:?} reads deleted text");
+        assert!(took < ms(3_000), "the add took {took:?}");
+        world.settle();
+    }
+}
+
+#[test]
+fn so_does_a_user_whose_other_device_is_switched_off() {
+    let mut world = world(2);
+    let (([ann], group), guest) = (team(&mut world), world.add_users());
+    let phone = world.link_device(ann);
+    world.run_until("it has a seat", |world| world.is_member(phone, group));
+    world.kill(phone);
+    type_and_delete(&mut world, ann, group);
+    let (guest, _) = add(&mut world, ann, group, guest, Role::Editor);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn a_link_leads_to_the_board_as_it_stands() {
+    let mut world = world(3);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    type_and_delete(&mut world, ann, group);
+    let made = world.act(ann, |core| {
+        core.with_membership(|groups, host| groups.create_invite(host, group, Role::Viewer, 10 * MINUTE))
+    });
+    let (link, change) = made.unwrap();
+    world.await_outcome(ann, change).unwrap();
+    world.kill(ann);
+    world.act(guest, |core| core.with_membership(|groups, host| groups.accept_invite(host, &link))).unwrap();
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn an_admin_keeps_back_what_another_writer_deleted_while_both_had_the_board_closed() {
+    let mut world = world(4);
+    let (([ann, bob], group), guest) = (team(&mut world), world.add_users());
+    world.close(ann, group);
+    type_and_delete(&mut world, bob, group);
+    world.close(bob, group);
+    world.run_for(ms(2_000));
+    let (guest, _) = add(&mut world, ann, group, guest, Role::Editor);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn a_writer_that_goes_on_deleting_does_not_hold_up_an_add() {
+    let mut world = world(5);
+    let (([ann, _], group), [guest]) = (team(&mut world), world.add_users());
+    type_and_delete(&mut world, ann, group);
+    world.open(guest, group);
+    let began = world.now();
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    while world.outcome(ann, change).is_none() {
+        write(&mut world, ann, group, 1);
+    }
+    assert!(world.now() - began < ms(4_000), "the add took {:?}", world.now() - began);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return() {
+    let mut world = world(6);
+    let (([ann, bob], group), [early, late]) = (team(&mut world), world.add_users());
+    world.kill(bob);
+    type_and_delete(&mut world, ann, group);
+    let proposals = meter(&mut world, notices_from(ann));
+    let (early, took) = add(&mut world, ann, group, [early], Role::Viewer);
+    assert!(took < ms(5_000), "the add took {took:?}");
+    assert!(has_read_secret(&mut world, early, group), "one user has shortened the board alone");
+    world.run_for(600 * MINUTE);
+    assert_eq!(proposals.get(), 1, "proposals pile up");
+    world.start(bob);
+    world.run_for(MINUTE);
+    let (late, _) = add(&mut world, ann, group, [late], Role::Viewer);
+    assert!(!has_read_secret(&mut world, late, group));
+    assert_eq!(proposals.get(), 1);
+}
+
+#[test]
+fn a_removal_still_ends_a_link_that_was_asked_for_just_before_it() {
+    let mut world = world(7);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    type_and_delete(&mut world, ann, group);
+    let made = world.act(ann, |core| {
+        core.with_membership(|groups, host| groups.create_invite(host, group, Role::Editor, 10 * MINUTE))
+    });
+    world.run_for(ms(10));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_for(MINUTE);
+    world.start(bob);
+    world.run_for(ms(5_000));
+    let link = made.unwrap().0;
+    _ = world.act(bob, |core| core.with_membership(|groups, host| groups.accept_invite(host, &link)));
+    world.run_for(MINUTE);
+    assert!(!world.is_member(bob, group), "the link outlives the removal");
+}
+
+#[test]
+fn a_deletion_leads_to_one_snapshot_also_after_its_board_is_closed() {
+    for is_closed in [false, true] {
+        let mut world = World::new(8);
+        let ([ann, bob, cat], group) = team(&mut world);
+        type_and_delete(&mut world, bob, group);
+        if is_closed {
+            [ann, bob, cat].into_iter().for_each(|device| world.close(device, group));
+            world.run_for(ms(1_000));
+            world.restart(bob);
+        }
+        world.run_for(9 * MINUTE);
+        assert_eq!(blobs(&mut world, group), 0, "it comes too soon");
+        world.run_for(15 * MINUTE);
+        assert!(trimmed(&mut world, group).0 > 0, "it does not come");
+        world.run_for(120 * MINUTE);
+        assert_eq!(blobs(&mut world, group), 1);
+    }
+}
+
+#[test]
+fn another_writer_renews_the_snapshot_if_the_one_that_deleted_has_gone() {
+    let mut world = World::new(9);
+    let ([_, bob, _], group) = team(&mut world);
+    type_and_delete(&mut world, bob, group);
+    world.run_for(ms(1_000));
+    world.kill(bob);
+    assert!(world.run_within(35 * MINUTE, |world| trimmed(world, group).0 > 0));
+}
+
+#[test]
+fn a_board_without_deletions_gets_no_snapshot_and_nor_does_one_that_keeps_history() {
+    for keeps_history in [false, true] {
+        let mut world = world(10);
+        let (([ann], group), guest) = (team(&mut world), world.add_users());
+        if keeps_history {
+            world.act(ann, |core| core.keep_history(group.first_board())).unwrap();
+            type_and_delete(&mut world, ann, group);
+        } else {
+            world.set(ann, group, "note", "for everyone");
+        }
+        let (guest, _) = add(&mut world, ann, group, guest, Role::Viewer);
+        assert_eq!(has_read_secret(&mut world, guest, group), keeps_history);
+        world.run_for(60 * MINUTE);
+        assert_eq!(blobs(&mut world, group), 0);
+    }
+}
+
+#[test]
+fn a_removed_attachment_is_freed_on_a_quiet_board() {
+    for is_closed in [false, true] {
+        let mut world = World::new(11);
+        let ([ann, bob], group) = team(&mut world);
+        let blob = attach(&mut world, ann, group, 100_000);
+        if is_closed {
+            [ann, bob].into_iter().for_each(|device| world.close(device, group));
+        }
+        remove(&mut world, ann, group, blob);
+        world.run_for(25 * MINUTE);
+        for node in world.nodes() {
+            let topic = tessellate_wire::Topic::Blob(group.first_board(), blob);
+            assert!(world.store(node).logs(&topic).is_empty(), "{node:?} still has it");
+        }
+    }
+}
+
+#[test]
+fn renewals_of_a_large_board_keep_to_their_budget() {
+    const BOARD_BYTES: u64 = 400_000;
+    let mut world = world(12);
+    let ([ann, _], group) = team(&mut world);
+    world.set(ann, group, "large", &"x".repeat(BOARD_BYTES as usize));
+    let proposals = meter(&mut world, move |packet| {
+        notice_from(packet, ann)
+            .and_then(tessellate_wire::record::Header::of)
+            .is_some_and(|it| it.sequence == 0)
+            .into()
+    });
+    let minutes = 8 * 60;
+    for _ in 0..minutes {
+        write(&mut world, ann, group, 1);
+        world.run_for(MINUTE);
+    }
+    let after_first = proposals.get() as u64 - 1;
+    assert!(after_first > 0 && after_first * BOARD_BYTES <= 64 * 60 * minutes, "{after_first} renewals");
+}
