@@ -12,6 +12,8 @@ The guarantees listed this under what cannot hold. A model reviewer noted that t
 | Keep them, and let an admin go back to an older snapshot | It would work for whoever notices in time. It is a new feature. |
 | Have viewers confirm too | A sole writer's board would not be trimmed while its viewers are away, and one more colluder defeats it. |
 
-None was built.
+None was built for release 0.5.
 
-**Test.** `a_wrong_snapshot_of_a_boards_only_writer_destroys_no_saved_edit` is expected to fail.
+**Fix.** The second, for any member: relays retain what they trim for a day, and an objection [undoes the snapshot](../undoing-a-snapshot.md).
+
+**Test.** `a_wrong_snapshot_of_a_boards_only_writer_destroys_no_saved_edit`, in which the viewer now objects, the other scripts in `crates/sim/tests/edits/trimmed/`, and `undo_seeds.rs`.

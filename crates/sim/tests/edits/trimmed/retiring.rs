@@ -70,7 +70,8 @@ fn longest_list(world: &mut World) -> Rc<Cell<usize>> {
 fn notices_heads_cursors_fences_and_witnesses_do_not_grow_with_crashes() {
     let mut world = world(1, |_| {});
     let (writers @ [ann, bob, ..], group) = team::<5>(&mut world);
-    let [returning, behind] = [(); 2].map(|()| absent_viewer(&mut world, ann, group));
+    let [returning, behind] = [(); 2].map(|()| add_member(&mut world, ann, group, 0, Role::Editor));
+    [returning, behind].into_iter().for_each(|absent| world.kill(absent));
     for (round, absent) in [behind, returning].into_iter().enumerate() {
         crash(&mut world, &writers, group, 14);
         world.start(absent);
