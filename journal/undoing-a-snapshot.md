@@ -45,6 +45,7 @@ The snapshot counts from the epoch in which it was computed, and not confirmed. 
 - On real nodes the objector got its edit back, and lost it again at the next command. The faulty sole writer had answered the objection with another wrong snapshot, which was quicker to load than the records. A viewer that has objected now reads the records all day.
 - One of the first 200 undo seeds lost an edit: two refilled nodes had erased early. The test had given each new machine a clock that was days behind, so most likely the agreed date was wrong. The test now sets those clocks.
   Reading for the cause showed a real gap beside it. A node that had no agreed date stamped trims by its own clock, and it now waits.
+- The planted bug that keeps no earlier snapshot first passed all 16 undo seeds, since few of them had erased any record before the wrong snapshot. Two thirds now do.
 
 ## What stays
 

@@ -110,6 +110,11 @@ impl Run {
         (0..self.rng.random_range(0..STEPS / 2)).for_each(|_| self.step());
         self.edit();
         self.world.settle();
+        // Only once records have been erased does undoing need an earlier snapshot.
+        if self.rng.random_ratio(2, 3) {
+            self.world.run_for(ms(20_000));
+            self.pass(DAY_S + 3600);
+        }
         self.viewers.iter().for_each(|viewer| self.world.close(*viewer, group));
 
         self.spare_s = DAY_S - 3600;
