@@ -19,6 +19,10 @@ The list is in the clear at the start of the snapshot's own blob. A blob of its 
 **What failed.** Seeds that retire after one or three logs failed in 8 of 500 runs, all with a lying relay. A lie makes a reader step back in a log, and it then needs the snapshot again, but the notice no longer named that log. Retired logs also could not take a branch's name.
 After both were mended, 700 of 700 passed, those 500 among them.
 
+Two of 200 undo seeds then failed, after many relays had lost their disks. Such a relay learns of old snapshots from the notices in the retained logs, though their blobs are long freed, and with them their lists.
+Nothing could be shown to include a mark without its list, so that snapshot stood for good, and readers waited for its blob. A snapshot whose list has not come by the time of its trim now counts as freed.
+A relay also begins no round unless it has the snapshot to start from.
+
 **Result.** With 140 logs, the longest list between a device and a relay has under 20 heads: `notices_heads_cursors_fences_and_witnesses_do_not_grow_with_crashes`.
 
 **What still grows** with each crash: 80 bytes in each relay's store, 43 in relays' lists during repair, and about 130 in the snapshot. A fold compares lists of logs pairwise, so its time grows with their square.

@@ -75,14 +75,12 @@ impl<S: Store> Shared<S> {
         let history = self.history(board);
         let (round, objection) = (history.round, history.open_objection().cloned());
         history.objectors.first()?;
-        let (retention, listed) = (self.retention_of(board), self.snapshots_of(board));
-        let replaced = listed.0.iter().filter(|one| one.is_confirmed && listed.is_replaced(one));
-        let earlier = retention.trims.iter().flat_map(|trim| &trim.earlier).chain(replaced);
-        let open = earlier.filter(|one| !self.is_hidden(caller.user, board, one.notice.blob));
+        let earlier = self.earlier_snapshots(board);
+        let open = earlier.iter().filter(|one| !self.is_hidden(caller.user, board, one.notice.blob));
         Some(Box::new(Retained {
             snapshots: open.flat_map(|one| &one.records).collect(),
             objection,
-            next_from: self.next_from(caller.user, board),
+            next_from: self.next_from(board).filter(|from| self.may_read_from(caller.user, board, *from)),
             has_objected: self.has_objected(board, caller.device, caller.user, round),
         }))
     }
@@ -107,7 +105,8 @@ impl<S: Store> Shared<S> {
                 *writers = better;
             }
         };
-        keep_if_any(&mut |writer| self.next_from(writer.user, board).is_some());
+        let from = self.next_from(board);
+        keep_if_any(&mut |writer| from.is_some_and(|from| self.may_read_from(writer.user, board, from)));
         let history = self.history(board);
         keep_if_any(&mut |writer| !history.signers.contains(&writer.device));
     }
@@ -115,15 +114,36 @@ impl<S: Store> Shared<S> {
     /// Whether an objection calls for a new round that one of these users could begin.
     pub(super) fn can_answer_objection(&mut self, board: BoardId, users: &[UserId]) -> bool {
         self.history(board).open_objection().is_some()
-            && users.iter().any(|user| self.next_from(*user, board).is_some())
+            && self
+                .next_from(board)
+                .is_some_and(|from| users.iter().any(|user| self.may_read_from(*user, board, from)))
     }
 
     /// A round starts as far back as two writers may read. One that starts from the doubted snapshot mends nothing.
-    fn next_from(&mut self, user: UserId, board: BoardId) -> Option<u64> {
+    fn next_from(&mut self, board: BoardId) -> Option<u64> {
         let history = self.history(board);
-        let (joined, common, doubted) = (history.joined(user), history.second_writer_joined, history.records);
-        let from = records_under(&self.trimmed_since(common, board));
-        (records_under(&self.trimmed_since(joined, board)) <= from && from < doubted).then_some(from)
+        let (common, doubted) = (history.second_writer_joined, history.records);
+        let starts = self.trimmed_since(common, board);
+        let has_start = || self.earlier_snapshots(board).iter().any(|one| one.lies_under(&starts));
+        Some(records_under(&starts)).filter(|from| *from < doubted && (*from == 0 || has_start()))
+    }
+
+    fn may_read_from(&mut self, user: UserId, board: BoardId, from: u64) -> bool {
+        records_under(&self.trimmed_for(user, Topic::Board(board))) <= from
+    }
+
+    /// The replaced ones whose blobs are here.
+    fn earlier_snapshots(&self, board: BoardId) -> Vec<Snapshot> {
+        let (trims, listed) = (self.retention_of(board).trims, self.snapshots_of(board));
+        let is_replaced: Vec<bool> =
+            listed.0.iter().map(|one| one.is_confirmed && listed.is_replaced(one)).collect();
+        let replaced =
+            listed.0.into_iter().zip(is_replaced).filter_map(|(one, is_replaced)| is_replaced.then_some(one));
+        let mut earlier: Vec<Snapshot> = trims.into_iter().flat_map(|trim| trim.earlier).collect();
+        earlier.iter_mut().for_each(|one| one.retired = self.retired_by(board, &one.notice));
+        earlier.extend(replaced);
+        earlier.retain(|one| !self.store.logs(&Topic::Blob(board, one.notice.blob)).is_empty());
+        earlier
     }
 
     /// A writer could spoil the board anyway, so it may ask for round after round.

@@ -150,15 +150,17 @@ impl<S: Store> Shared<S> {
             return;
         }
         let now_s = self.cx.calendar.clock().unix_s;
+        let starts = retention.trims.iter().rev().nth(1).map(|before| before.bases.clone());
+        let starts = starts.unwrap_or_else(|| self.topic(&Topic::Board(board)).trimmed());
         let is_new = retention.open_trim(epoch, now_s, self.cx.limits.keep_trimmed_s);
         let trim = retention.trims.last_mut().expect("one has been opened");
         (trim.epoch, trim.ended_s) = (trim.epoch.min(epoch), trim.ended_s.max(now_s));
         cuts.into_iter().for_each(|cut| trim.advance(cut));
-        if is_new {
-            trim.earlier = earlier;
-        } else {
-            earlier.iter().for_each(|snapshot| self.release_blob(board, snapshot.notice.blob));
-        }
+        // A node that is being filled may hear late of the snapshot that a trim starts from.
+        let is_start = |old: &Snapshot| is_new || old.lies_under(&starts);
+        let (kept, passed): (Vec<_>, Vec<_>) = earlier.into_iter().partition(is_start);
+        trim.earlier.extend(kept);
+        passed.iter().for_each(|snapshot| self.release_blob(board, snapshot.notice.blob));
         for blob in blobs {
             let topic = Topic::Blob(board, blob);
             if !self.is_dropped(board, blob) {

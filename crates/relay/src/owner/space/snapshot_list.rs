@@ -9,7 +9,7 @@ use tessellate_storage::LogSpan;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::log::{Head, Heads, LogId, records_under};
 use tessellate_wire::record::{Header, SnapshotNotice};
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, DeviceId, Hash, RelayId, RelaySet, Time};
@@ -46,6 +46,9 @@ pub struct Snapshot {
     /// What the mark in its notice stands for, if that is known.
     #[serde(skip)]
     pub retired: Option<Arc<Retired>>,
+    /// Its list will never come, since peers have replaced it and freed its blob.
+    #[serde(skip)]
+    pub is_freed: bool,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -66,7 +69,8 @@ impl Snapshots {
     /// Returns where the notice's snapshot is, which is added if need be.
     pub fn place_of(&mut self, notice: SnapshotNotice) -> usize {
         self.0.iter().position(|snapshot| snapshot.notice == notice).unwrap_or_else(|| {
-            let (records, signers, is_confirmed, vouchers, retired, sorted_covers) = Default::default();
+            let (records, signers, is_confirmed, vouchers, retired, is_freed, sorted_covers) =
+                Default::default();
             self.0.push(Snapshot {
                 notice,
                 records,
@@ -74,6 +78,7 @@ impl Snapshots {
                 is_confirmed,
                 vouchers,
                 retired,
+                is_freed,
                 sorted_covers,
             });
             self.0.len() - 1
@@ -150,9 +155,10 @@ impl Snapshot {
         let [(round, blob), (other_round, other_blob)] =
             [self, other].map(|one| (one.notice.round().number, one.notice.blob));
         !std::ptr::eq(self, other)
+            && !self.is_freed
             && round >= other_round
             && self.includes(other)
-            && ((round, blob) > (other_round, other_blob) || !other.includes(self))
+            && ((round, blob) > (other_round, other_blob) || other.is_freed || !other.includes(self))
     }
 
     /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.
@@ -163,7 +169,8 @@ impl Snapshot {
         };
         let mut newly_awaited = self.notice.awaits.difference(&inner.notice.awaits);
         // Two that have raced have different marks for the same logs.
-        inner.covers().iter().filter(|head| inner.retired.is_none() || !is_mark(head)).all(is_covered)
+        let needs_mark = inner.retired.is_none() && !inner.is_freed;
+        inner.covers().iter().filter(|head| needs_mark || !is_mark(head)).all(is_covered)
             && newly_awaited.all(|(log, position)| inner.head_of(*log).position < *position)
     }
 
@@ -181,6 +188,11 @@ impl Snapshot {
             covers.extend(self.notice.covers.iter().rev().copied());
             covers.into_iter().collect()
         })
+    }
+
+    pub fn lies_under(&self, heads: &Heads) -> bool {
+        let logs = self.covers().iter().filter(|head| !is_mark(head));
+        logs.map(|(_, head)| head.position).fold(0, u64::saturating_add) <= records_under(heads)
     }
 
     pub fn head_of(&self, log: LogId) -> Head {

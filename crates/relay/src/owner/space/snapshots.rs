@@ -6,6 +6,7 @@ use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, Run, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
+use tessellate_wire::retired::mark_in;
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
 use super::snapshot_list::{Snapshot, Snapshots};
@@ -68,7 +69,12 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
         let mut snapshots: Snapshots = self.heavy_row(Table::Snapshots, board.group, &board.to_bytes());
-        snapshots.0.iter_mut().for_each(|one| one.retired = self.retired_by(board, &one.notice));
+        for one in snapshots.0.iter_mut().filter(|one| mark_in(&one.notice.covers).is_some()) {
+            one.retired = self.retired_by(board, &one.notice);
+            // A trim waits until this node has all that three others had.
+            one.is_freed =
+                one.is_confirmed && one.retired.is_none() && !self.awaits_trim(board, one.notice.blob);
+        }
         snapshots
     }
 
