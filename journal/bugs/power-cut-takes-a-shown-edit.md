@@ -21,3 +21,6 @@ Whoever has a copy of a device's store can fetch, after its revocation, what the
 **Still open.** Only the relay that sent the edit knows of that, and it sends no blob again, since it does not know which ones the device had. A device nearly always returns to the same relay.
 
 **Tests.** `a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown`, and `crates/sim/tests/edits/last_sent.rs`. `a_removed_device_gets_what_it_has_shown_at_another_relay` is expected to fail.
+
+**A false alarm.** Seed 81010353 said that a removed device was handed a later record. That record had been forged and sent to it live before the removal, and a writer handed it in again afterwards.
+The check had not dated forged records, so it took the second sending for the first. It now dates them, and so also checks them.

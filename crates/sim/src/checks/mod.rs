@@ -143,6 +143,7 @@ impl Checks {
 
     /// Votes, certificates and records count whoever sends them.
     pub fn see_forgery(&mut self, packet: &Packet) {
+        self.removals.see_submission(packet);
         if packet.from.relay().is_some_and(|relay| self.liars.contains(relay)) {
             self.removals.see_from_liar(packet, self.edits.made.len());
         }

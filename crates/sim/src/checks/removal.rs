@@ -41,14 +41,19 @@ pub struct Removals {
 }
 
 impl Removals {
-    pub fn see(&mut self, packet: &Packet, epochs: &Epochs) {
+    /// A forged record is dated too, or it would seem to be as new as its first handing in.
+    pub fn see_submission(&mut self, packet: &Packet) {
         self.tick += 1;
-        match (&packet.message, packet.from, packet.to) {
-            (Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })), ..) => {
-                for record in records.iter() {
-                    self.submitted.entry(Record::digest(topic, record)).or_insert(self.tick);
-                }
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })) = &packet.message {
+            for record in records.iter() {
+                self.submitted.entry(Record::digest(topic, record)).or_insert(self.tick);
             }
+        }
+    }
+
+    pub fn see(&mut self, packet: &Packet, epochs: &Epochs) {
+        self.see_submission(packet);
+        match (&packet.message, packet.from, packet.to) {
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node), _) => match *message {
                 EpochPeerMessage::Holds { group, epoch, .. } => {
                     self.held.entry((node, group)).or_default().push((self.tick, epoch))
