@@ -58,4 +58,5 @@ The browser-only reader is now the reader of all messages. No code speaks protoc
 ## What the tests found
 
 The further bytes moved the simulator's timing, and two tests that were expected to fail on one seed passed. The one for five slow disks now plays six seeds.
+With the real release 0.5.0, each side named the other's protocol version. An edit that the old device made meanwhile went out once it was upgraded, and 0.5.0 refused both kinds of store afterwards.
 The first real upgrade under load passed with nodes that were back in 0.1 s. With 2 s it showed that [nobody heard a node say that it was stopping](bugs/stopped-node-counts-as-up.md).
