@@ -50,3 +50,7 @@ The patch also weakens the check that guards saved edits: an unsaved edit that p
 
 A model tester suspected that small edits stall after a condensed backlog. The real programs did not show that in 64 edits, but `sync` exited with 3 in all 8 homes until some command had opened the board. Only an open board condenses.
 A device whose edits are refused for the quota now opens the board by itself, once for each growth of the backlog, as it does to confirm a snapshot. `a_backlog_past_the_quota_is_saved_while_its_board_is_closed` shows it.
+
+## Later
+
+Snapshots became [folds of the logs](../snapshots-as-folds.md), so a writer confirms one whatever it has yet to send. `a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot` passes.
