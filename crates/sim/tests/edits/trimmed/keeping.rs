@@ -44,6 +44,22 @@ fn records_snapshots_and_attachments_are_erased_a_day_after_their_trim_and_no_so
 }
 
 #[test]
+fn an_attachment_that_is_removed_from_a_quiet_board_is_erased_a_day_after_its_writers_were_online() {
+    let mut world = world(5, |_| {});
+    let ([ann, bob], group) = team(&mut world);
+    let attachment = add_attachment(&mut world, ann, group, 100_000);
+    world.close(bob, group);
+    remove_attachment(&mut world, ann, group, attachment);
+    world.close(ann, group);
+    world.run_for(Duration::from_secs(3600));
+    assert!(retained_bytes(&world, group).iter().all(|bytes| *bytes > 100_000), "it is not trimmed");
+    [ann, bob].into_iter().for_each(|writer| world.kill(writer));
+    assert_eq!(relays_with(&mut world, group, attachment), 5);
+    pass_hours(&mut world, 24);
+    assert_eq!(relays_with(&mut world, group, attachment), 0);
+}
+
+#[test]
 fn of_snapshots_in_quick_succession_only_the_first_and_the_last_are_kept() {
     let mut world = world(2, |_| {});
     let ([ann], group) = team(&mut world);
