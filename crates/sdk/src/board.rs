@@ -218,7 +218,7 @@ impl Board {
     }
 
     /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
-    /// after the next snapshot.
+    /// a day after the next snapshot.
     pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
         self.shared().act(|state| {
             let edit = state.device.remove_attachment(self.id().first_board(), blob)?;
