@@ -50,3 +50,4 @@ Each seed now ends by deleting a text and adding a member, whose store must neve
 - A relay passed over a confirmation in a turn whose budget of reads was spent, and then served the newcomer the records. Such notices now wait for the next turn.
 - The confirmation of an older snapshot cleared the account, if its proposal had been read last. The row now names the proposal that covers it.
 - The two causes in [the fold's entry](snapshots-as-folds.md) made confirmers late.
+- A share gave up after two folds, which took only a second if confirmations displaced them. It now goes on trying for 3 s.

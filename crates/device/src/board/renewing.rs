@@ -9,13 +9,10 @@ use super::content::Content;
 use super::residue::covers;
 use super::snapshot::Stance;
 use super::snapshotting::Snapshotting;
-use super::timers::CONFIRMED_WITHIN;
+use super::timers::{CONFIRMED_WITHIN, SOON};
 use crate::context::Context;
 use crate::reading::cursor::Place;
 use crate::{EditId, Store};
-
-/// The first may meet a fold that began too early, or a removal.
-const ATTEMPTS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Renewing {
@@ -32,7 +29,8 @@ struct Share {
     /// Known once that edit has come back.
     places: Option<Vec<Place>>,
     is_proposed: bool,
-    attempts: u32,
+    /// When the first renewal for it began, and the last.
+    attempts: Option<(Time, Time)>,
 }
 
 impl Renewing {
@@ -79,7 +77,7 @@ impl Renewing {
         snapshotting: &mut Snapshotting,
     ) -> bool {
         let (residue, now) = (&content.residue, context.now());
-        let new = || Share { unechoed: residue.unechoed, places: None, is_proposed: false, attempts: 0 };
+        let new = || Share { unechoed: residue.unechoed, places: None, is_proposed: false, attempts: None };
         let share = self.share.get_or_insert_with(new);
         if residue.is_empty() {
             return true;
@@ -97,14 +95,21 @@ impl Renewing {
                 context.is_due(Topic::Board(content.board), *self.proposed_at.get_or_insert(now) + wait);
             return is_overdue && !snapshotting.is_busy();
         }
-        if !snapshotting.is_busy() {
-            share.attempts += 1;
-            if share.attempts > ATTEMPTS {
-                return true;
-            }
-            snapshotting.renew(true);
-            context.agenda.touch(Topic::Board(content.board));
+        // A fold may give way to a confirmation, or meet a removal or a trim. It is tried for as long as a
+        // confirmation is waited for.
+        let topic = Topic::Board(content.board);
+        if snapshotting.is_busy()
+            || share.attempts.is_some_and(|(_, last)| !context.is_due(topic, last + SOON / 2))
+        {
+            return false;
         }
-        false
+        let first = share.attempts.map_or(now, |(first, _)| first);
+        let has_given_up = now >= first + context.patience(CONFIRMED_WITHIN);
+        if !has_given_up {
+            share.attempts = Some((first, now));
+            snapshotting.renew(true);
+            context.agenda.touch(topic);
+        }
+        has_given_up
     }
 }

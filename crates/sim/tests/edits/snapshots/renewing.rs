@@ -6,7 +6,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Setup, World, ms};
 use tessellate_wire::{GroupId, Time};
 
-use super::{blobs, notice_from, notices_from, trimmed, write};
+use super::{ask_for_snapshot, ask_to_confirm, blobs, notice_from, notices_from, trimmed, write};
 use crate::space::{attach, remove};
 use crate::{await_key, meter, team};
 
@@ -129,6 +129,25 @@ fn no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return() 
     let (late, _) = add(&mut world, ann, group, [late], Role::Viewer);
     assert!(!has_read_secret(&mut world, late, group));
     assert_eq!(proposals.get(), 1);
+}
+
+#[test]
+fn an_add_waits_for_its_snapshot_although_requests_to_confirm_another_displace_the_fold() {
+    let mut world = world(13);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    write(&mut world, ann, group, 1);
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(ms(3_000));
+    type_and_delete(&mut world, ann, group);
+    world.open(guest, group);
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    for _ in 0..4 {
+        world.run_for(ms(20));
+        ask_to_confirm(&mut world, ann, 0, group);
+        world.run_for(ms(20));
+    }
+    world.await_outcome(ann, change).unwrap();
+    assert!(!has_read_secret(&mut world, guest, group));
 }
 
 #[test]
