@@ -126,6 +126,20 @@ test('a link that waits for its commit is not called dead, and lets its holder i
   for (const one of [page, ed.page]) await one.close();
 });
 
+test('a recovery that has yet to hear from the relays does not say that there are no boards', async () => {
+  const lost = await newOwner('Ivy');
+  await lost.page.close();
+  const { page, line } = await newBrowser(world);
+  await page.waitForFunction(() => navigator.serviceWorker.controller);
+  line.cut();
+  await signIn(page, 'Ivy', lost.key);
+  await sees(page, 'Your recovery key is opening your boards');
+  assert.equal(await page.getByText('No boards yet').count(), 0);
+  line.mend();
+  await sees(page, 'Board of Ivy');
+  await page.close();
+});
+
 test('a recovery key that has opened all it can is not asked for again', async () => {
   const [admin, lost] = [await newOwner('Gus'), await newOwner('Hal')];
   await lost.page.evaluate((hash) => (location.hash = hash), new URL(admin.link).hash);

@@ -6,7 +6,7 @@ import { colourOf } from './colours';
 import { Devices } from './Devices';
 import { useAction, useBoards } from './hooks';
 import { Avatar, Confirm, Logo, Problem } from './parts';
-import { FinishRecovery } from './RecoveryKey';
+import { FinishRecovery, useRecovery } from './RecoveryKey';
 import { Relays } from './Relays';
 import type { Session } from './session';
 import { ShutOut, isShutOut, useStanding } from './Standing';
@@ -28,6 +28,7 @@ export function Home({ session }: { session: Session }) {
   const [title, setTitle] = useState('');
   const [showsDevices, setShowsDevices] = useState(false);
   const { run, error } = useAction();
+  const recovery = useRecovery(client);
   const standing = useStanding(client);
   useEffect(() => void (document.title = 'Tessellate'), []);
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
@@ -68,7 +69,7 @@ export function Home({ session }: { session: Session }) {
         <Problem>{error}</Problem>
         <FinishRecovery client={client} />
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
-        {boards.length === 0 && standing && (
+        {boards.length === 0 && standing && recovery !== 'under-way' && (
           <p className="empty">
             {standing === 'linking'
               ? 'Waiting for the relays to accept this device…'

@@ -1,5 +1,5 @@
 import { type SubmitEvent, useCallback, useState } from 'react';
-import type { Tessellate } from 'tessellate-sync';
+import type { Recovery, Tessellate } from 'tessellate-sync';
 
 import { useEndingLinks } from './ending-links';
 import { useAction, useAnswer, useBoards } from './hooks';
@@ -27,12 +27,13 @@ export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: ()
 /** The key is never stored, and an admin's board with no other member online opens only with it. */
 export function FinishRecovery({ client }: { client: Tessellate }) {
   const [key, setKey] = useState('');
-  const read = useCallback(() => client.recovery(), [client]);
-  const recovery = useAnswer(client, 'devices', read);
+  const recovery = useRecovery(client);
+  const isRecovering = useIsRecovering(client);
+  const knowsNoBoard = useBoards(client).length === 0;
   const { run, error } = useAction();
-  if (!useIsRecovering(client) || !recovery) return null;
-  if (recovery === 'under-way')
+  if (recovery === 'under-way' && (isRecovering || knowsNoBoard))
     return <p className="banner">Your recovery key is opening your boards. Keep this page open.</p>;
+  if (!isRecovering || recovery !== 'needs-key') return null;
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     run(() => client.resumeRecovery(key.trim()));
@@ -53,6 +54,11 @@ export function FinishRecovery({ client }: { client: Tessellate }) {
       <Problem>{error}</Problem>
     </form>
   );
+}
+
+export function useRecovery(client: Tessellate): Recovery | undefined {
+  const read = useCallback(() => client.recovery(), [client]);
+  return useAnswer(client, 'devices', read);
 }
 
 function useIsRecovering(client: Tessellate): boolean {
