@@ -29,14 +29,29 @@ A counter would do for that, but a live drag writes 20 times a second, so the lo
 - **Bends** have fractional indexes, chosen at random between their neighbours. Numbering them by position would hand one user's bend to another when a third is added.
 - **A turned line** stores its points as they show, and its angle only says how the selection box stands. Excalidraw turns a line around the middle of its curve, which moves with every point.
 - **An elbow arrow's** corners are one property, since half of one route and half of another are not square. Its first and last segments are stretched to the ends.
-- **A box** is rigid, so a resize writes its position and angle too. A label's growth does not, or typing would cancel a move.
-- **Redo** leaves out a placing whose property someone has written since. The first version did not, and the old rank of a resize beat a move that came after its Undo.
+- **A box** is rigid, so a resize writes its position and angle again, with the ranks that it saw. A label's growth does not. The next section says why it does not raise them.
+- **Redo** leaves out a placing whose property someone has written since the Undo. The first version did not, and the old rank of a resize beat a move that came after its Undo.
 - **Old lines** are not converted. Their `x`, `y` and `points` give each point that has no entry of its own.
+
+## A resize beside a move
+
+At first a resize outranked a simultaneous move or turn, so that its corner would stay. A model tester showed the price: one user resizes a box offline, another later moves it across the board and sees "Saved",
+and the box jumps back when the first reconnects. Version 0.5 could keep both. No order of the two edits gives that result, and the resize had not asked for any position.
+
+| Option | Against it |
+|---|---|
+| The resize outranks the move. | A saved move or turn is lost. |
+| A resize leaves the position alone, as in version 0.5. | Undo of an earlier move carries off the resized corner. A drag of the top left corner changes the position, and so loses a move half of the time. |
+| A move outranks the position that a resize writes. | Two resizes can end with one's position and the other's size. A resized group that is moved keeps its old spacing. |
+| The same, and what a resize does to the position is a `shift` that is stored with the size. | Chosen. The result is that of resizing first and then moving. |
+
+The position that a resize writes again beats whatever an Undo puts back, which is older. It loses to any move that it did not know of, since moves now raise their rank.
 
 ## What it costs
 
-A resize and a move of one box at the same time both stood before, with the resized corner carried off. Now the resize stands and the move does not. Nothing can keep the corner, the move and the shape all at once.
-Moving a line writes an entry for each point, where it wrote one. Other shapes move for the same bytes as before, and for 9 more once they have been resized.
+A line has no position apart from its points, and resizing it places them. They stay when someone moves the line meanwhile, also if the other shapes of its group go with that move.
+That is a known issue. A shift for each point would need three ranks above what an Undo puts back: the point that a resize holds, an unseen move, and a placing.
+Moving a line writes an entry for each point, where it wrote one. Other shapes move for 9 bytes more than before.
 
 ## Tests
 

@@ -70,15 +70,61 @@ for (const [mover, aimer] of [both, [bo, ada]] as [Person, Person][]) {
     assertAt((await handlesOf(bo, 'arrow'))[0], [650, 600]);
   });
 
-  test(`a corner that is resized offline stands while ${who} moves the box`, async () => {
+  test(`a box that is resized offline while ${who} moves it has both the size and the move`, async () => {
     await draw('rectangle', [400, 200], [500, 300]);
+    let resized: Point[] = [];
     await apart(both, async () => {
-      await pull(aimer, IN_BOX, [506, 306], [606, 406]);
+      await pull(aimer, IN_BOX, [394, 194], [344, 144]);
+      resized = await handlesOf(aimer, 'rectangle');
       await move(mover, IN_BOX, [750, 500]);
     });
-    assertAt((await handlesOf(bo, 'rectangle'))[1], [600, 400], 8);
+    assertAt(resized[0], [350, 150], 8);
+    const moved = resized.map(([x, y]) => [x + 300, y + 250]);
+    assert.deepEqual(await handlesOf(bo, 'rectangle'), moved);
+    await press(mover, 'Control+z');
+    await agree(both);
+    assert.deepEqual(await handlesOf(bo, 'rectangle'), resized);
+    await press(mover, 'Control+y');
+    await agree(both);
+    assert.deepEqual(await handlesOf(bo, 'rectangle'), moved);
   });
 }
+
+test('a box that one turns while the other resizes it has both the angle and the size', async () => {
+  await draw('rectangle', [400, 200], [500, 300]);
+  const { shapes } = await apart(both, async () => {
+    await pull(ada, IN_BOX, [450, 178], [700, 250]);
+    await pull(bo, IN_BOX, [506, 306], [606, 406]);
+  });
+  assertAt([shapes[0]?.width ?? 0, shapes[0]?.height ?? 0], [200, 200], 10);
+  assert.ok(Math.abs((shapes[0]?.angle ?? 0) - Math.PI / 2) < 0.1, 'it has not turned');
+});
+
+const todo = 'a known issue: resizing a line places its points';
+test('a line goes with its group when one moves that and the other resizes it', { todo }, async () => {
+  await draw('rectangle', [400, 200], [500, 300]);
+  await draw('line', [450, 350], [700, 400]);
+  await press(ada, 'Control+a', 'Control+g');
+  let [x, y] = [NaN, NaN];
+  await apart(both, async () => {
+    await pull(bo, IN_BOX, [706, 406], [856, 506]);
+    [[x, y]] = (await handlesOf(bo, 'line')) as [Point];
+    await move(ada, IN_BOX, [450, 450]);
+  });
+  assertAt((await handlesOf(bo, 'rectangle'))[0], [400, 400]);
+  assertAt((await handlesOf(bo, 'line'))[0], [x, y + 200]);
+});
+
+test('of two resizes of a box at once, the later stands with all its corners', async () => {
+  await draw('rectangle', [400, 200], [500, 300]);
+  let later: Point[] = [];
+  await apart(both, async () => {
+    await pull(ada, IN_BOX, [394, 194], [344, 144]);
+    await pull(bo, IN_BOX, [506, 306], [606, 406]);
+    later = await handlesOf(bo, 'rectangle');
+  });
+  assert.deepEqual(await handlesOf(bo, 'rectangle'), later);
+});
 
 test('a line’s end and a new bend stay when the other undoes a move of the line', async () => {
   await draw('line', [400, 200], [800, 200]);
@@ -108,6 +154,22 @@ test('two people each move an end of a turned line at once', async () => {
   assertAt(handles[0], [700, 200], 6);
   assertAt(handles[1], bend, 6);
   assertAt(handles[2], [700, 600], 6);
+});
+
+test('a turned arrow’s tip goes with the box that one aims it at while the other moves that', async () => {
+  await draw('rectangle', [750, 500], [850, 600]);
+  await draw('arrow', [400, 300], [600, 300]);
+  await pull(ada, [450, 300], [500, 300], [500, 400]);
+  await pull(ada, [400, 300], [500, 270], [800, 350]);
+  assert.ok((await agree(both)).shapes[1]?.angle, 'it has not turned');
+  const [start, , end] = (await handlesOf(bo, 'arrow')) as [Point, Point, Point];
+  await apart(both, async () => {
+    await pull(bo, end, end, [745, 550]);
+    await move(ada, [800, 550], [900, 700]);
+  });
+  const handles = await handlesOf(bo, 'arrow');
+  assertAt(handles[0], start, 20);
+  assertAt(handles[2], [845, 700], 20);
 });
 
 test('an elbow arrow stays square when one aims its tip and the other moves its box', async (t) => {

@@ -108,3 +108,20 @@ test('a point stays where it was placed, unless someone who has seen it there mo
   }
   assert.ok(checks > SEEDS);
 });
+
+test('Redo brings back a point that was placed beside a move, whichever of the two comes later in the array', () => {
+  for (const order of [0, 2]) {
+    const [placer, mover] = [new Member(), new Member()];
+    [placer.doc.clientID, mover.doc.clientID] = [1, order];
+    const lineTo = (end: Point) => lineThrough([[0, 0], end], 0);
+    placer.store.write([{ id: 'line', after: geometry.toParts(lineTo([100, 0]), middleOf) }]);
+    mover.hear(placer);
+    placer.edit(() => lineTo([300, 300]));
+    mover.edit((line) => ({ ...line, y: 50 }));
+    placer.hear(mover);
+    placer.store.history.undo();
+    assert.deepEqual(placer.points[1], [100, 50]);
+    placer.store.redo();
+    assert.deepEqual(placer.points[1], [300, 300]);
+  }
+});

@@ -39,6 +39,8 @@ const between = (a: Point, b: Point): Point => [(a[0] + b[0]) / 2, (a[1] + b[1])
 class History {
   /** Where the placer left each handle, unless the mover has seen that and moved the shape since. */
   private readonly placed = new Map<Handle, Point>();
+  /** Where the mover has put the box's first corner since the two last agreed. */
+  private boxMoves: Point[] = [];
   checks = 0;
 
   constructor(
@@ -53,8 +55,9 @@ class History {
     if (prng.bool(this.random)) {
       await apart(both, async () => {
         const point = await this.place(handle);
+        this.boxMoves = [];
         await this.meddle(['ellipse', handle.type]);
-        this.placed.set(handle, point);
+        this.placed.set(handle, handle.type === 'rectangle' ? await this.withUnseenMove(point) : point);
       });
     } else {
       await agree(both);
@@ -67,6 +70,16 @@ class History {
       assertAt((await handlesOf(this.mover, type))[at], point);
       this.checks++;
     }
+  }
+
+  /** A box keeps the placer's size, and goes with a move that the placer has not seen and the mover has not undone. */
+  private async withUnseenMove([x, y]: Point): Promise<Point> {
+    const [[from], [to]] = [
+      await handlesOf(this.placer, 'rectangle'),
+      await handlesOf(this.mover, 'rectangle'),
+    ] as [[Point], [Point]];
+    const stands = this.boxMoves.some((point) => Math.hypot(point[0] - to[0], point[1] - to[1]) < 0.1);
+    return stands ? [x + to[0] - from[0], y + to[1] - from[1]] : [x, y];
   }
 
   private async meddle(movable: string[]): Promise<void> {
@@ -83,6 +96,7 @@ class History {
     const to = this.near(SHAPES.find((shape) => shape.type === type)?.from as Point, first);
     const hold = type === 'line' ? first : between(first, second);
     await move(this.mover, hold, [hold[0] + to[0] - first[0], hold[1] + to[1] - first[1]]);
+    if (type === 'rectangle') this.boxMoves.push((await handlesOf(this.mover, type))[0] as Point);
     for (const handle of HANDLES) if (handle.type === type) this.placed.delete(handle);
   }
 

@@ -4,7 +4,7 @@ import type { TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { openNotes } from '../notes/text';
-import { toElements } from '../whiteboard/elements';
+import { middleOf, toElements } from '../whiteboard/elements';
 import { imagesIn, loadImage } from '../whiteboard/images';
 import { finish, place } from '../whiteboard/picture';
 import { ShapeStore } from '../whiteboard/store';
@@ -21,7 +21,7 @@ const LAST_COPY_WAIT_MS = 60_000;
 export async function downloadCopy({ board }: TessellateProvider, title: string): Promise<number> {
   const doc = new Y.Doc();
   Y.applyUpdate(doc, await board.export());
-  const elements = place(toElements(new ShapeStore(doc).read())).map(finish);
+  const elements = place(toElements(new ShapeStore(doc).read()), middleOf).map(finish);
 
   const files: BinaryFiles = {};
   const images = imagesIn(doc);

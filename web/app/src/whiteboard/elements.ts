@@ -77,7 +77,7 @@ export const isBlank = ({ type, originalText }: Properties): boolean =>
 
 export function toShape(element: ExcalidrawElement, scene: Map<string, ExcalidrawElement>): Properties {
   // Excalidraw changes elements in place.
-  return structuredClone({ ...omit(element, NOT_STORED), ...noteArrowEnds(element, scene) });
+  return structuredClone({ ...omit(element, NOT_STORED), ...noteArrowEnds(element, scene, middleOf) });
 }
 
 function omit(properties: Properties, names: string[]): Properties {

@@ -1,5 +1,6 @@
 // Excalidraw counts a line's points from its first one, so a change to that point changes all the others. Here each
 // is a property of its own, in the board's coordinates, and means the same whatever becomes of the rest.
+// Likewise a resize can displace any other shape's first corner. That goes into `shift`, apart from where it was moved to.
 
 import { firstIndexes, indexBetween, isIndex } from './indexes';
 import { type Properties, isSame } from './store';
@@ -19,16 +20,21 @@ interface Route {
 /** The rest of a bend's name sorts it between its neighbours. */
 const BEND = 'bend/';
 const RELATIVE = 'x y width height points fixedSegments startIsSpecial endIsSpecial'.split(' ');
+const SIZE = ['width', 'height'];
 /** Less than this is rounding, and no edit. */
 const NEAR = 0.05;
 
 export const isLine = ({ type }: Properties): boolean => type === 'line' || type === 'arrow';
 
 /** The shape as it is stored. Its bends keep the names that they have in `last`, its parts before the edit. */
-export function toParts(shape: Properties, middleOf: MiddleOf, last: Properties = {}): Properties {
-  if (!isLine(shape)) return shape;
-  const angle = Number(shape.angle ?? 0);
-  const points = angle ? turn(pointsOf(shape), angle, middleOf(shape)) : pointsOf(shape);
+export function toParts(
+  shape: Properties,
+  middleOf: MiddleOf,
+  last: Properties = {},
+  isResize = false,
+): Properties {
+  if (!isLine(shape)) return withShift(shape, last, isResize);
+  const points = shownPointsOf(shape, middleOf);
   const parts = Object.fromEntries(Object.entries(shape).filter(([name]) => !RELATIVE.includes(name)));
   const keep = (name: string, point: Point | undefined) =>
     (parts[name] = isNear(last[name], point) ? last[name] : point);
@@ -61,7 +67,8 @@ export function partsOf(stored: Properties, middleOf: MiddleOf): Properties {
 
 /** The shape in Excalidraw's form. Throws if a part is not what its name says. */
 export function fromParts(stored: Properties, middleOf: MiddleOf): Properties {
-  if (!isLine(stored) || !Object.keys(stored).some(isPart)) return stored;
+  if (!isLine(stored)) return withoutShift(stored);
+  if (!Object.keys(stored).some(isPart)) return stored;
   const parts = partsOf(stored, middleOf);
   const shape = Object.fromEntries(Object.entries(parts).filter(([name]) => !isPart(name)));
   const [start, end, route] = [parts.start as Point, parts.end as Point, parts.route as Route | null];
@@ -78,9 +85,16 @@ export function fromParts(stored: Properties, middleOf: MiddleOf): Properties {
   return { ...shape, ...upright, x: upright.x + x - middle[0], y: upright.y + y - middle[1] };
 }
 
-/** What changes in an upright line, in Excalidraw's form, when its ends go to these places. */
-export function moveEnds(line: Properties, start: Point, end: Point): Properties {
-  return through(withEnds(pointsOf(line), start, end, !!line.elbowed), fixedIn(line));
+/** What changes in a line, in Excalidraw's form, when its ends go to these places. */
+export function moveEnds(line: Properties, start: Point, end: Point, middleOf: MiddleOf): Properties {
+  if (!line.angle) return through(withEnds(pointsOf(line), start, end, !!line.elbowed), fixedIn(line));
+  const { x, y, width, height, points } = fromParts({ ...toParts(line, middleOf), start, end }, middleOf);
+  return { x, y, width, height, points };
+}
+
+/** Where the points of a line in Excalidraw's form show on the board. */
+export function shownPointsOf(line: Properties, middleOf: MiddleOf): Point[] {
+  return line.angle ? turn(pointsOf(line), Number(line.angle), middleOf(line)) : pointsOf(line);
 }
 
 export function pointsOf({ x, y, points }: Properties): Point[] {
@@ -96,8 +110,12 @@ export interface Gesture {
 /** The properties that the user has put in place by hand, as against carrying them along with a whole shape. */
 export function placedIn(before: Properties, after: Properties, { isResize, isTowed }: Gesture): string[] {
   const hasChanged = (name: string) => !isSame(before[name], after[name]);
-  // Where a corner is depends on all of these.
-  if (!isLine(after)) return isResize && ['width', 'height'].some(hasChanged) ? ['x', 'width', 'angle'] : [];
+  if (!isLine(after)) {
+    const isSized = SIZE.some(hasChanged);
+    // A label goes with its container, and a text's corner with its words.
+    const moves = isSized || after.containerId ? [] : ['x', 'y', 'angle'];
+    return [...(isSized && isResize ? ['width'] : []), ...['containerId', ...moves].filter(hasChanged)];
+  }
   const moved = Object.keys(after).filter((name) => isPart(name) && hasChanged(name));
   const points = moved.filter((name) => name !== 'route');
   const shiftOf = (name: string) => {
@@ -108,6 +126,25 @@ export function placedIn(before: Properties, after: Properties, { isResize, isTo
   if (isTowed || hasChanged('angle') || (hasChanged('start') && isShift)) return [];
   // Excalidraw works a route out anew when an end moves.
   return points.length > 0 ? points : moved;
+}
+
+/** A resize changes only the shift, and anything else only the position. */
+function withShift(shape: Properties, last: Properties, isResize: boolean): Properties {
+  const [x, y] = [Number(shape.x), Number(shape.y)];
+  const shown = withoutShift(last);
+  const isStill = isNear([shown.x, shown.y], [x, y]);
+  // A first resize writes a shift even if that is none, or another's would show with its size.
+  const isFirst = !last.shift && SIZE.some((name) => shape[name] !== last[name]);
+  if (isResize && 'x' in last && (isFirst || !isStill))
+    return { ...shape, x: last.x, y: last.y, shift: [x - Number(last.x), y - Number(last.y)] };
+  if (!Array.isArray(last.shift)) return shape;
+  const shift = last.shift as Point;
+  return { ...shape, ...(isStill ? { x: last.x, y: last.y } : { x: x - shift[0], y: y - shift[1] }), shift };
+}
+
+function withoutShift({ shift, ...shape }: Properties): Properties {
+  if (!Array.isArray(shift)) return shape;
+  return { ...shape, x: Number(shape.x) + Number(shift[0]), y: Number(shape.y) + Number(shift[1]) };
 }
 
 const isPart = (name: string) => ['start', 'end', 'route'].includes(name) || name.startsWith(BEND);

@@ -9,7 +9,7 @@ import type {
   ExcalidrawTextElement,
 } from '@excalidraw/excalidraw/element/types';
 
-import { type Point, moveEnds, pointsOf } from './geometry';
+import { type MiddleOf, type Point, moveEnds, shownPointsOf } from './geometry';
 import type { Properties } from './store';
 
 type Elements = Map<string, ExcalidrawElement>;
@@ -32,7 +32,7 @@ export function byDepth(a: { id: string; index: unknown }, b: { id: string; inde
   return left < right ? -1 : 1;
 }
 
-export function place(elements: Elements): Placed[] {
+export function place(elements: Elements, middleOf: MiddleOf): Placed[] {
   const bound = new Map<string, BoundElement[]>();
   const bind = (target: string, element: BoundElement) => {
     const others = bound.get(target) ?? [];
@@ -54,7 +54,7 @@ export function place(elements: Elements): Placed[] {
         patch.container = { type, x, y, width, height, angle: container.angle as number };
       }
     } else if (element.type === 'arrow') {
-      Object.assign(patch, followTargets(element as ExcalidrawArrowElement, elements));
+      Object.assign(patch, followTargets(element as ExcalidrawArrowElement, elements, middleOf));
       for (const [end] of ENDS) {
         const target = element[end]?.elementId ?? '';
         if (elements.has(target)) bind(target, { id, type: 'arrow' });
@@ -99,32 +99,37 @@ function layOut(text: ExcalidrawTextElement, container: ExcalidrawElement | unde
   return { ...laidOut, x, y, angle: container.angle };
 }
 
+/** Up to version 0.5 a turned arrow's `at` said where it would end if it were upright, so it has another name. */
+const nameOfShares = ({ angle }: ExcalidrawElement) => (angle ? 'turnedAt' : 'at');
+
 /** Adds to each binding where the arrow ends, in shares of the target's size. */
-export function noteArrowEnds(arrow: ExcalidrawElement, scene: Elements): Properties {
+export function noteArrowEnds(arrow: ExcalidrawElement, scene: Elements, middleOf: MiddleOf): Properties {
   const noted: Properties = {};
   if (arrow.type !== 'arrow') return noted;
   for (const [end, at] of ENDS) {
-    const [binding, point] = [arrow[end], (arrow.points as Point[]).at(at)];
-    const target = scene.get(binding?.elementId ?? '');
+    const target = scene.get(arrow[end]?.elementId ?? '');
+    const point = target && shownPointsOf(arrow, middleOf).at(at);
     if (!target || !point) continue;
     const share = (distance: number, size: number) => Math.round((distance / size) * 1e4) / 1e4;
-    const x = share(arrow.x + point[0] - target.x, target.width);
-    noted[end] = { ...binding, at: [x, share(arrow.y + point[1] - target.y, target.height)] };
+    const shares = [share(point[0] - target.x, target.width), share(point[1] - target.y, target.height)];
+    const binding = Object.entries(arrow[end] ?? {}).filter(([name]) => !['at', 'turnedAt'].includes(name));
+    noted[end] = { ...Object.fromEntries(binding), [nameOfShares(arrow)]: shares };
   }
   return noted;
 }
 
 /** Moves an end whose target someone else has moved meanwhile. */
-function followTargets(arrow: ExcalidrawArrowElement, elements: Elements): Properties {
-  if (arrow.angle !== 0 || arrow.points.length < 2) return {};
-  const points = pointsOf(arrow);
+function followTargets(arrow: ExcalidrawArrowElement, elements: Elements, middleOf: MiddleOf): Properties {
+  if (!(arrow.startBinding ?? arrow.endBinding) || arrow.points.length < 2) return {};
+  const points = shownPointsOf(arrow, middleOf);
   const [start, end] = ENDS.map(([end, at]) => {
-    const { elementId = '', at: shares } = (arrow[end] ?? {}) as { elementId?: string; at?: Point };
-    const [target, point] = [elements.get(elementId), points.at(at) as Point];
+    const binding = (arrow[end] ?? {}) as { elementId?: string; at?: Point; turnedAt?: Point };
+    const shares = binding[nameOfShares(arrow)] ?? binding.turnedAt;
+    const [target, point] = [elements.get(binding.elementId ?? ''), points.at(at) as Point];
     if (!target || !Array.isArray(shares)) return point;
     const wanted: Point = [target.x + shares[0] * target.width, target.y + shares[1] * target.height];
     const isAway = Math.hypot(wanted[0] - point[0], wanted[1] - point[1]) >= 1;
     return isAway && wanted.every(Number.isFinite) ? wanted : point;
   }) as [Point, Point];
-  return start === points[0] && end === points.at(-1) ? {} : moveEnds(arrow, start, end);
+  return start === points[0] && end === points.at(-1) ? {} : moveEnds(arrow, start, end, middleOf);
 }

@@ -12,7 +12,7 @@ import type { TessellateProvider } from 'tessellate-sync';
 
 import { DraggedCopies } from './copying';
 import { isBlank, middleOf, toElements, toShape } from './elements';
-import { partsOf, placedIn, toParts } from './geometry';
+import { fromParts, partsOf, placedIn, toParts } from './geometry';
 import { isBeingStored } from './images';
 import { type Placed, byDepth, finish, place } from './picture';
 import { type Edit, type Properties, type Ranks, ShapeStore, isSame } from './store';
@@ -111,10 +111,11 @@ export class ShapeBinding {
     if (changed.size === 0) return;
     const towed = new Set<string>();
     for (const target of [...changed.values()]) {
-      const before = this.agreed.get(target.id)?.shape;
-      const hasMoved = FRAME.some((name) => before?.[name] !== target[name]);
+      if (!target.boundElements?.length) continue;
+      const before = fromParts(this.agreed.get(target.id)?.shape ?? {}, middleOf);
+      const hasMoved = FRAME.some((name) => before[name] !== target[name]);
       // An arrow's binding says where on its target it ends, which a resize changes.
-      for (const arrow of (target.boundElements ?? []).map(({ id }) => scene.get(id))) {
+      for (const arrow of target.boundElements.map(({ id }) => scene.get(id))) {
         if (arrow?.type !== 'arrow' || !this.agreed.has(arrow.id)) continue;
         changed.set(arrow.id, arrow);
         if (hasMoved) towed.add(arrow.id);
@@ -126,7 +127,9 @@ export class ShapeBinding {
     const [edits, deleted]: [Edit[], string[]] = [[], []];
     for (const [id, element] of changed) {
       const { shape: before, ranks = new Map<string, number>() } = this.agreed.get(id) ?? {};
-      const after = isGone(element) ? undefined : toParts(toShape(element, scene), middleOf, before);
+      const after = isGone(element)
+        ? undefined
+        : toParts(toShape(element, scene), middleOf, before, isResize);
       const placed = before && after && placedIn(before, after, { isResize, isTowed: towed.has(id) });
       if (after) this.agree(element, { shape: after, ranks });
       else this.agreed.delete(id);
@@ -181,7 +184,7 @@ export class ShapeBinding {
     const labelled = isTyping && (scene.get(openText.id) as ExcalidrawTextElement | undefined)?.containerId;
     this.skipped = [];
 
-    for (const source of place(this.stored)) {
+    for (const source of place(this.stored, middleOf)) {
       const [{ id }] = source;
       const [shown, last] = [scene.get(id), this.agreed.get(id)?.source];
       if (unwritten.has(id) || (shown && last?.[0] === source[0] && isSame(last[1], source[1]))) continue;

@@ -1,7 +1,7 @@
 // How shapes are kept in the document. The map `shapes` has each as it was made, and the array `changes` has
 // `[id, properties, rank]` for what has changed since. Of two changes to one property the higher rank wins, and then the
-// later in the array. Placing something by hand raises its rank and a move keeps it, so no move beats a placing that it
-// did not know of.
+// later in the array. Placing something by hand raises its rank and carrying it along keeps that, so nothing that is
+// only carried beats a placing that it did not know of.
 // The array `deletions` hides shapes. Undo takes the user's own entry out of it, and so copies nothing back.
 
 import * as Y from 'yjs';
@@ -31,10 +31,13 @@ export interface Edit {
 /** Properties that only make sense together, and so are always written together. */
 const TOGETHER = [
   ['x', 'y', 'containerId'],
-  ['width', 'height', 'points', 'pressures', 'scale', 'crop'],
+  ['width', 'height', 'points', 'pressures', 'scale', 'crop', 'shift'],
   ['start', 'startBinding'],
   ['end', 'endBinding'],
 ];
+
+/** A resize writes these again, so that nobody's Undo carries off its corners. A move that it did not know of does. */
+const HELD_BY_RESIZE = ['x', 'angle'];
 
 export class ShapeStore {
   /** Tracks only this store's writes. */
@@ -43,6 +46,8 @@ export class ShapeStore {
   private readonly changes: Y.Array<unknown>;
   private readonly deletions: Y.Array<unknown>;
   private readonly texts = new Set<Y.Text>();
+  /** How far the document had got with each client when a step was undone. */
+  private readonly undoneAt = new WeakMap<object, Map<number, number>>();
   private cache = new Map<string, { parts: unknown[]; shape: Properties; changes: Change[] }>();
 
   constructor(
@@ -60,6 +65,9 @@ export class ShapeStore {
       // Others may have typed in a text that this user made. Without words it does not show anyway.
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
+    });
+    this.history.on('stack-item-added', ({ stackItem, type }) => {
+      if (type === 'redo') this.undoneAt.set(stackItem, Y.decodeStateVector(Y.encodeStateVector(doc)));
     });
     for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
   }
@@ -112,7 +120,8 @@ export class ShapeStore {
           // By the clock, so that the later of two placings wins however long either drag was.
           const raised = Math.max(Date.now(), ...[...ranks.values()].map((rank) => rank + 1));
           const written: Ranks = new Map();
-          for (const changed of differences(before, properties, placed)) {
+          const held = placed.includes('width') ? HELD_BY_RESIZE : [];
+          for (const changed of differences(before, properties, [...placed, ...held])) {
             const names = Object.keys(changed);
             const seen = Math.max(...names.map((name) => ranks.get(name) ?? 0));
             const rank = names.some((name) => placed.includes(name)) ? raised : seen;
@@ -174,9 +183,10 @@ export class ShapeStore {
       for (const [at, change] of (item.content.getContent() as unknown[]).entries()) {
         if (!isChange(change)) continue;
         const id = Y.createID(item.id.client, item.id.clock + at);
+        const isNew = id.clock >= (this.undoneAt.get(step)?.get(id.client) ?? 0);
         for (const key of Object.keys(change[1]).map((name) => `${change[0]}/${name}`)) {
-          if (!item.deleted) runs = (undone.get(key) ?? []).reduce(without, runs);
-          else if (rankOf(change) && Y.isDeleted(step.deletions, id))
+          if (!item.deleted && isNew) runs = (undone.get(key) ?? []).reduce(without, runs);
+          else if (item.deleted && rankOf(change) && Y.isDeleted(step.deletions, id))
             undone.set(key, [...(undone.get(key) ?? []), [id.client, id.clock, 1]]);
         }
       }
@@ -233,10 +243,10 @@ export function deleteWhere(list: Y.Array<unknown> | Y.Text, doomed: boolean[]):
   }
 }
 
-/** The properties of `after` that differ, one object for each that can be written alone. */
-function differences(before: Properties, after: Properties, placed: string[]): Properties[] {
+/** The properties of `after` that differ or are forced, one object for each that can be written alone. */
+function differences(before: Properties, after: Properties, forced: string[]): Properties[] {
   const changed = Object.keys(after).filter(
-    (name) => placed.includes(name) || !isSame(before[name], after[name]),
+    (name) => forced.includes(name) || !isSame(before[name], after[name]),
   );
   const groups = new Set(changed.map((name) => TOGETHER.find((group) => group.includes(name)) ?? [name]));
   return [...groups].map((group) =>
