@@ -51,3 +51,14 @@ Each seed now ends by deleting a text and adding a member, whose store must neve
 - The confirmation of an older snapshot cleared the account, if its proposal had been read last. The row now names the proposal that covers it.
 - The two causes in [the fold's entry](snapshots-as-folds.md) made confirmers late.
 - A share gave up after two folds, which took only a second if confirmations displaced them. It now goes on trying for 3 s.
+
+## A newcomer's wait
+
+`long_history -- 300000`, run once for each commit, side by side, in the development profile on a heavily loaded machine. Each figure is the mean of ten newcomers, with the least and the most.
+
+| Edits | At 9551f289, ms | Records read | With renewals, ms | Records read |
+|---|---|---|---|---|
+| 30,000 | 139 (66–225) | 3,198 | 30 (18–61) | 0 |
+| 300,000 | 220 (131–327) | 3,420 | 86 (59–110) | 0 |
+
+The clock starts once the add is committed, so it leaves out the renewal that the add has waited for.
