@@ -36,6 +36,12 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [What backfill costs a device](backfill-on-a-device.md)
 - [What a device keeps of a group](idle-groups-on-devices.md)
 - [What grows with age](what-grows-with-age.md)
+- [A board's id is its group's and a key](board-ids.md)
+- [One tracker for witnesses, and one function for "synced"](one-tracker-for-witnesses.md)
+- [Renewing snapshots, so that deleted content stays deleted](renewing-snapshots.md)
+- [Retiring logs](retiring-logs.md)
+- [A snapshot is a fold of the logs](snapshots-as-folds.md)
+- [Undoing a snapshot](undoing-a-snapshot.md)
 
 ## Consensus
 
@@ -48,6 +54,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Changing the federation without a master](federation-changes.md)
 - [A change ends once, and the roster says how](wishes-and-outcomes.md)
 - [Where a burst's seconds went](bursts.md)
+- [Version 4 of the group rules](rules-version-4.md)
 
 ## Keys, devices and removal
 
@@ -84,6 +91,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Seeing edits while a relay is down](one-relay-down.md)
 - [A nearly full disk](nearly-full-disks.md)
 - [What one device or one peer can cost the rest](asking-too-much.md)
+- [A protocol that can grow](a-protocol-that-can-grow.md)
+- [Records of a later release](records-of-a-later-release.md)
 
 ## Failures, before the chooser and flow control
 
@@ -115,6 +124,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Running the peak](the-peak.md)
 - [The figures of 0.3.0 and before](figures-of-0.3.md)
 - [The figures of single parts](figures-of-the-parts.md)
+- [The figures of 0.5.0, in the lab's new terms](figures-of-0.5.md)
 
 ## The app and the package
 
@@ -124,6 +134,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A frozen tab](a-frozen-tab.md)
 - [The size of the package](the-size-of-the-package.md)
 - [Moving in: Node.js, tokens and imports](moving-in.md)
+- [Points are stored where they are on the board](points-on-the-board.md)
 
 ## Testing
 
@@ -141,6 +152,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A shorter manual, and running its commands](a-shorter-manual.md)
 - [When the lab measured itself](lab-generator-limits.md)
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
+- [What the lab adds to a wait](what-the-lab-adds.md)
 
 ## Trials with their code
 
@@ -155,15 +167,15 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 
 ## Bugs
 
-Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers of release 0.4.0.
+Each file in `bugs/` says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. Most were found by model testers.
 Those marked as open or partly open are among the [known issues](../docs/known-issues.md).
 
 [What the fixes cost an edit](what-the-fixes-cost.md) has the timing of them all together. [Another page](known-bugs-of-0.4.0.md) says what became of each bug that was known at 0.4.0.
 
 ### Saving, refused work and the device's store
 
-- **Open:** [A viewer cannot hand in a saved edit that only it has](bugs/viewer-cannot-hand-in-an-edit.md)
-- **Open:** [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
+- **Partly open:** [A viewer cannot hand in a saved edit that only it has](bugs/viewer-cannot-hand-in-an-edit.md)
+- **Partly open:** [A power cut can take an edit that a device has shown](bugs/power-cut-takes-a-shown-edit.md)
 - [`board set` exited with 0, and lost to a former writer's older value](bugs/record-set-loses-to-former-writer.md)
 - [`board set` took effect twice, and undid a later edit](bugs/set-applied-twice.md)
 - [With a full disk, an export overwrote a good one and exited with 0](bugs/manual-full-disk-export-overwrites.md)
@@ -213,6 +225,10 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The SDK's `flush` succeeded for refused work](bugs/client-sdk-flush-refused.md)
 - [The state was `local` before an attachment was on the disk](bugs/client-attachment-local-before-disk.md)
 - [`whenSaved()` resolved at once inside a Yjs observer](bugs/client-whensaved-in-observer.md)
+- [A cleared board stayed in the device's files](bugs/cleared-board-stays-on-disk.md)
+- [An edit in a reloaded subdocument was called saved, and was lost or garbled](bugs/reloaded-subdocument-loses-edit.md)
+- [A tab could not store its edits once the app's server was gone](bugs/second-tab-cannot-take-over.md)
+- [The package took senseless arguments, and a closed client kept things](bugs/senseless-arguments-and-closed-clients.md)
 
 ### The command line
 
@@ -240,7 +256,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 
 ### Boards, snapshots and syncing
 
-- **Open:** [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
+- [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
 - [An upgraded reader builds on a blob that no relay in reach has](bugs/upgraded-reader-builds-on-lost-blob.md)
@@ -275,6 +291,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Not reproduced: a removed writer's unsaved edit appears minutes later](bugs/pending-edit-appears-at-a-second-removal.md)
 - [Two healthy relays could not serve a trimmed board](bugs/data-two-relays-one-missed-trim.md)
 - [With one relay, a newcomer could not open a board that had a new snapshot](bugs/newer-snapshot-lacks-endorsements.md)
+- [Text that was deleted before a board was shared reached its guests](bugs/deleted-text-reaches-later-guest.md)
+- [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
+- [A sync ended at once, though two witnesses named a saved edit](bugs/sync-ignores-two-witnesses.md)
 
 ### Removal, revocation and consensus
 
@@ -290,7 +309,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A restart during the upgrade's migration left a thief's unannounced seat](bugs/restart-in-migration-leaves-a-thiefs-seat.md)
 - [A revoked device could get a seat through a lying relay](bugs/liar-seats-a-revoked-device.md)
 - **Partly open:** [A relay's retired key still counted for new statements](bugs/retired-keys-still-sign.md)
-- **Partly open:** [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
+- [With one relay down, a second one's slow disk stalled changes and syncs](bugs/slow-fourth-disk-stalls-changes.md)
 - [An operator's vouch outlived its disk, and a group forked](bugs/vouch-outlives-its-disk.md)
 - [A suspension stalled an editor without a majority](bugs/suspension-stalls-an-editor.md)
 - [A removal's release counted epochs that were on no disk](bugs/release-counts-unwritten-epochs.md)
@@ -334,6 +353,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Opening an old backup made saved edits unreadable, even with the recovery key](bugs/member-backup-then-recovery-key.md)
 - [Replacing the recovery key could lose a board](bugs/member-key-replacement-strands-board.md)
 - [The recovery key of a promoted admin had no seat](bugs/member-admin-without-recovery-seat.md)
+- [A device signed out before the one that it linked had its seats](bugs/linked-device-misses-boards.md)
+- [Four answers about membership were not so](bugs/membership-answers-that-were-not-so.md)
 
 ### Stalls
 
@@ -361,6 +382,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [One relay's refusal kept a device's edits unsent](bugs/reports-relay-refuses-subscriptions.md)
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
+- **Open:** [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
 
 ### Hostile input at relays
 
@@ -389,7 +411,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Readers ran far behind, and one reloaded a snapshot without end](bugs/readers-far-behind-a-trim.md)
 - [Two writers declined each other's snapshots for good](bugs/writers-decline-each-others-snapshots.md)
 - [A withheld blob that appeared between two snapshots was lost to newcomers](bugs/withheld-blob-between-two-snapshots.md)
-- **Open:** [Three scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
+- **Partly open:** [Three scripts fail in a group of two epochs](bugs/scripts-that-fail-in-two-epochs.md)
 - [Seeds with a small quota found groups that stayed full](bugs/full-groups-in-seeds.md)
 - **Partly open:** [A backlog of several quotas kept a group full for good](bugs/backlog-past-the-quota.md)
 - [Small attachments took a group past all room, and so did a lowered quota](bugs/record-group-past-three-quotas.md)
@@ -402,6 +424,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Giving space back filled the disk](bugs/data-reclaim-fills-disk.md)
 - [Just past the quota, a large edit blocked its author](bugs/data-large-edit-at-quota.md)
 - [Small attachments did not count towards the quota](bugs/data-small-attachments-uncounted.md)
+- [A board was never trimmed again after about 1,500 crashes of nodes](bugs/old-board-never-trimmed.md)
+- [A removed attachment stayed for good on a quiet board](bugs/removed-attachment-stays-on-quiet-board.md)
+- [A snapshot of deleted content filled its group again](bugs/stale-draft-refills-a-group.md)
 
 ### Operators and disks
 
@@ -437,6 +462,11 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [`status --wait` passed before a restarted node had fetched anything](bugs/ops-wait-passes-while-behind.md)
 - [`status --wait` passed before the heir had read its new map](bugs/ops-k3-wait-after-drain.md)
 - [Three moves at once left a shard that never voted again](bugs/ops-k2-three-moves.md)
+- [Four ways in which a node surprised its platform](bugs/a-node-on-the-usual-platforms.md)
+- [A node that could save nothing said that it was ready](bugs/isolated-node-is-ready.md)
+- [Without its empty journal file, a node's index preferred old values](bugs/missing-journal-rolls-back.md)
+- [`status --wait` never ended against a node of another release](bugs/status-waits-on-another-release.md)
+- [A node that had stopped counted as up](bugs/stopped-node-counts-as-up.md)
 
 ### The whiteboard app
 
@@ -461,6 +491,12 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A browser whose device code had expired was told that it was revoked](bugs/clients-expired-code-called-revoked.md)
 - [Undo of an Alt-drag split another user's shape](bugs/app-alt-drag-moved-original.md)
 - [What the context menu did to many shapes was not saved](bugs/app-context-menu-not-saved.md)
+- [The app contacted third parties](bugs/app-contacted-third-parties.md)
+- [A recovery began with "No boards yet"](bugs/app-recovery-says-no-boards.md)
+- [A resize lost a move, Redo lost a point, and a turned arrow left its box](bugs/app-resize-lost-a-move.md)
+- [One user's Undo or move displaced another's tip, bend or corner](bugs/app-undo-displaced-points.md)
+- [Undo took back an older step, or nothing](bugs/app-undo-took-the-wrong-step.md)
+- [The app said untrue things about recovery keys, device codes and links](bugs/app-wrong-about-secrets.md)
 
 ### Tests and their checks
 
@@ -468,3 +504,6 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The simulator owed a sync less than the guarantees do](bugs/check-of-synced-too-weak.md)
 - [The lab reported saved edits as missing that the device held](bugs/lab-counts-only-events.md)
 - [Trying the whiteboard's fixes at random, and in Firefox](bugs/app-trying-the-fixes.md)
+- [The lab counted a person's absence as a stall](bugs/lab-counts-an-absence-as-a-stall.md)
+- [The lab blamed a catch-up that it had not waited for](bugs/lab-cuts-a-catch-up-short.md)
+- [The lab miscounted nodes' work around a fault](bugs/lab-miscounts-nodes-around-a-fault.md)
