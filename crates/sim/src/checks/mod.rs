@@ -7,6 +7,7 @@ mod keys;
 mod logs;
 mod removal;
 mod secrecy;
+mod servers;
 mod synced;
 mod trims;
 
@@ -144,9 +145,7 @@ impl Checks {
     /// Votes, certificates and records count whoever sends them.
     pub fn see_forgery(&mut self, packet: &Packet) {
         self.removals.see_submission(packet);
-        if packet.from.relay().is_some_and(|relay| self.liars.contains(relay)) {
-            self.removals.see_from_liar(packet, self.edits.made.len());
-        }
+        self.removals.see_if_from_liar(packet, self.liars, self.edits.made.len());
         match &packet.message {
             Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) => self.epochs.see_vote(vote),
             Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Epochs { epochs, .. }))

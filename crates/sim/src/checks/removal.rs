@@ -10,16 +10,18 @@ use tessellate_wire::limits::SNAPSHOT_STREAM;
 use tessellate_wire::log::{LogId, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Record};
-use tessellate_wire::{BoardId, DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Hash, Map, NodeId, RelaySet, Set, Topic};
 
 use super::edits::{Made, edits_in};
 use super::epochs::Epochs;
+use super::servers::Servers;
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
 #[derive(Default)]
 pub struct Removals {
     /// Counts packets, to tell which of two came first.
     tick: u64,
+    servers: Servers,
     /// When a device first sent each record.
     submitted: Map<Hash, u64>,
     /// The epochs that each node has said it holds, and when.
@@ -27,7 +29,7 @@ pub struct Removals {
     /// The epoch that a record's origin held before the record was sent.
     taken_in: Map<(LogId, Hash), u64>,
     /// By the newest epoch that was chosen when a device was handed records: the latest epoch that was known before
-    /// one of them was sent, to its origin or to the node that handed it on.
+    /// one of them was sent, to its origin or to the owner that served it.
     handed: BTreeMap<(Dev, GroupId, u64), (u64, Hash)>,
     edits_from_liar: Set<(Dev, (GroupId, EditId))>,
     /// How many edits had been made when a liar last handed the device a chunk of a snapshot.
@@ -53,6 +55,7 @@ impl Removals {
 
     pub fn see(&mut self, packet: &Packet, epochs: &Epochs) {
         self.see_submission(packet);
+        self.servers.see(packet);
         match (&packet.message, packet.from, packet.to) {
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node), _) => match *message {
                 EpochPeerMessage::Holds { group, epoch, .. } => {
@@ -76,8 +79,10 @@ impl Removals {
         }
     }
 
-    pub fn see_from_liar(&mut self, packet: &Packet, edits_made: usize) {
-        let (Place::Device(device), Message::ToDevice(message)) = (packet.to, &packet.message) else {
+    pub fn see_if_from_liar(&mut self, packet: &Packet, liars: RelaySet, edits_made: usize) {
+        let (Place::Node(gateway), Place::Device(device), Message::ToDevice(message)) =
+            (packet.from, packet.to, &packet.message)
+        else {
             return;
         };
         let (topic, runs) = match message {
@@ -85,6 +90,10 @@ impl Removals {
             ToDevice::Page { topic, runs, .. } => (topic, &runs[..]),
             _ => return,
         };
+        if !liars.contains(gateway.relay) && !liars.contains(self.servers.owner(gateway, device, topic).relay)
+        {
+            return;
+        }
         for record in runs.iter().flat_map(|run| run.records.iter()) {
             self.edits_from_liar
                 .extend(edits_in(topic, record).into_iter().flatten().map(|edit| (device, edit)));
@@ -181,14 +190,14 @@ impl Removals {
         }
     }
 
-    fn see_handed(&mut self, node: NodeId, device: Dev, topic: &Topic, run: &Run, epochs: &Epochs) {
+    fn see_handed(&mut self, gateway: NodeId, device: Dev, topic: &Topic, run: &Run, epochs: &Epochs) {
         let (Topic::Board(BoardId { group, .. }) | Topic::Blob(BoardId { group, .. }, _)) = *topic else {
             return;
         };
-        let newest = epochs.newest(group).unwrap_or(0);
+        let (newest, owner) = (epochs.newest(group).unwrap_or(0), self.servers.owner(gateway, device, topic));
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
             let known_at_origin = self.taken_in.get(&(run.log, digest)).copied();
-            if let Some(epoch) = known_at_origin.max(self.known_before(node, group, &digest)) {
+            if let Some(epoch) = known_at_origin.max(self.known_before(owner, group, &digest)) {
                 let latest = self.handed.entry((device, group, newest)).or_insert((epoch, digest));
                 *latest = (epoch, digest).max(*latest);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{self, Change};
-use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
@@ -495,4 +495,40 @@ fn relays_that_all_know_their_disks_are_old_still_pass_edits_on() {
     RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
     world.set(bob, group, "after", "1");
     await_key(&mut world, eve, group, "after");
+}
+
+/// Relay 1 knows of the removal. After a restart it has gaps, so its gateway uses the nearest other owner.
+#[test]
+fn what_a_lying_stand_in_hands_a_removed_device_is_not_held_against_its_gateway() {
+    let mut world = World::new(8);
+    let ([ann, eve, bob], group) = team(&mut world);
+    let (liar, topic) = (relay(0), Topic::Board(group.first_board()));
+    for (device, at) in [(ann, relay(3)), (eve, relay(1)), (bob, liar)] {
+        move_to(&mut world, device, at);
+        pin(&mut world, device, at);
+    }
+    world.make_liar(liar, &[Lie::IgnoreRemovals], 1.0);
+    world.kill(eve);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(2));
+    world.kill(relay(1));
+    world.set(bob, group, "late", "1");
+    world.run_for(Duration::from_secs(5));
+
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(relay(1));
+    world.run_for(Duration::from_secs(1));
+    let from_liar = meter(&mut world, move |packet| match message_to(packet, eve) {
+        Some(ToDevice::Page { topic: of, runs, .. }) if *of == topic => runs.len(),
+        _ => 0,
+    });
+    world.start(eve);
+    world.run_until("she has the edit", |world| world.board(eve, group).contains_key("late"));
+    assert!(from_liar.get() > 0 && relay_of(&world, eve) == Some(relay(1)));
+    world.stop_tampering();
+    world.heal();
+    world.settle();
 }
