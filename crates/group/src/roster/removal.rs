@@ -170,15 +170,30 @@ impl Draft<'_> {
         }
         let (lasting, others): (Vec<_>, Vec<_>) = (self.roster.invites().map(|(link, _)| link))
             .partition(|link| removal.is_leaving && self.roster.terms_of(*link).outlasts_leavers);
-        for leaver in &removal.seats {
-            let seat = self.roster.seats.get_mut(leaver);
-            seat.into_iter().for_each(|seat| _ = seat.invited_by.take_if(|link| lasting.contains(link)));
-        }
+        self.pass_on_links(&removal.seats, &lasting);
         if removal.ends_links {
             self.note_change(Subject::EndOfLinks);
             removal.seats.extend(others.into_iter().filter(|_| self.rules >= 3));
         }
         self.take_away(removal.seats);
+    }
+
+    /// Keeps the `lasting` links from ending with these seats. If their user stays, another of its devices takes over
+    /// the link that it joined by, so that the user's removal still ends that.
+    fn pass_on_links(&mut self, leavers: &[DeviceId], lasting: &[DeviceId]) {
+        for leaver in leavers {
+            let Some(seat) = self.roster.seats.get_mut(leaver) else { continue };
+            let Some(link) = seat.invited_by.take_if(|link| lasting.contains(link)) else { continue };
+            let user = seat.user;
+            let is_heir = |(device, seat): &(DeviceId, &Seat)| {
+                let has_link = seat.invited_by.is_some_and(|held| self.roster.seat(held).is_some());
+                seat.kind == SeatKind::Device && !leavers.contains(device) && !has_link
+            };
+            let heir = self.roster.seats_of(user).find(is_heir).map(|(device, _)| device);
+            if let Some(heir) = heir.and_then(|heir| self.roster.seats.get_mut(&heir)) {
+                heir.invited_by = Some(link);
+            }
+        }
     }
 
     /// Unseats them at an intent's request, and notes the links that end.

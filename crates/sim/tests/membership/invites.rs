@@ -80,6 +80,20 @@ fn a_link_outlasts_its_own_users_leaving_and_no_removal() {
 }
 
 #[test]
+fn a_removal_ends_the_link_that_its_user_joined_by_with_a_device_that_is_gone() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let link = invite_on(&mut world, ann, group, LASTING);
+    let joined = accept(&mut world, bob, &link);
+    world.await_outcome(bob, joined).unwrap();
+    let phone = crate::revoking::linked(&mut world, bob);
+    crate::revoking::lose(&mut world, phone, bob);
+    let removal = world.commit(ann, group, Change::RemoveKeepingLinks { user: world.user(phone) });
+    assert_eq!(removal.ended_invites, [link.id()]);
+}
+
+#[test]
 fn a_link_admits_no_more_users_than_its_limit_however_they_race() {
     for seed in 1..5 {
         let mut world = World::new(seed);
