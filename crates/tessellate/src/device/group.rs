@@ -144,13 +144,19 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
     if users.is_empty() {
         return Ok(());
     }
+    let before = group.members()?;
     let committed = session.confirm(group.add(&users, role)?).await?;
     let members = group.members()?;
     let mut not_added = 0;
     for (user, reason) in &committed.left_out {
-        let is_member = members.iter().any(|member| member.user == *user);
-        not_added += usize::from(!is_member);
-        let what = if is_member { "added, but one of its devices has no seat" } else { "left out" };
+        let [had_role, has_role] = [&before, &members]
+            .map(|listed| listed.iter().any(|member| member.user == *user && member.role == role));
+        not_added += usize::from(!has_role);
+        let what = match (had_role, has_role) {
+            (_, false) => "left out",
+            (true, true) => "in the group before",
+            (false, true) => "added, but one of its devices has no seat",
+        };
         eprintln!("{user} was {what}: {}", output::printable(reason));
     }
     if not_added > 0 {

@@ -141,6 +141,20 @@ fn a_user_added_to_twenty_groups_while_offline_ends_up_in_all() {
 }
 
 #[test]
+fn an_add_does_not_claim_a_member_that_it_left_as_it_was() {
+    let relays = Relays::start();
+    let [alice, bob, carol, dave] = ["alice", "bob", "carol", "dave"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    let as_admins = ["group", "add", &group, &bob.user, &carol.user, "--role", "admin"];
+    alice.refused(&as_admins, &format!("{} was left out", bob.user));
+
+    let again = alice.run(&["group", "add", &group, &bob.user, &dave.user]);
+    assert!(again.stderr.contains(&format!("{} was in the group before", bob.user)), "{again:?}");
+    again.expect(0);
+    alice.assert_members(&group, &[&alice, &bob, &carol, &dave]);
+}
+
+#[test]
 fn a_user_with_no_key_package_is_named_and_the_rest_are_added() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
