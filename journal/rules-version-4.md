@@ -36,7 +36,8 @@ Version 4 needs no consent, since protocol 6 shuts out every device that cannot 
 | **An intent, `FollowRules`** | Chosen. It is signed and ordered like any change, so members and relays compute the same bound. It costs one intent for each device and group in a release that changes the rules. |
 
 The tests play a release 5 whose rules differ only in their number. A real one must announce its rules only after the relays have switched them on, or its commits are turned down.
-`Change::AcceptNewestRules` and `devices_behind` are in the core alone, since no app has a use for them before then.
+`accept_newest_rules` and `devices_behind` are in the core alone, since no app has a use for them before then.
+The first began as a variant of `Change`, which the SDK exports, so a program that matched on every change no longer compiled.
 
 ## Terms for links
 

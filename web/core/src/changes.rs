@@ -101,7 +101,6 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
                 Change::RevokeInvite { invite } => Asked::RevokeInvite { invite },
                 Change::Leave => Asked::Leave,
                 Change::Delete => Asked::Delete,
-                Change::AcceptNewestRules => Asked::Unknown,
             },
             _ => Asked::Unknown,
         }

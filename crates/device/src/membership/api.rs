@@ -61,8 +61,6 @@ pub enum Change {
     SetName {
         name: String,
     },
-    /// Lets the group take up this release's rules, though that leaves [`super::Membership::devices_behind`].
-    AcceptNewestRules,
 }
 
 /// Names a change until its [`Event::Outcome`], across restarts.

@@ -42,6 +42,8 @@ pub enum Asked {
         device: DeviceId,
     },
     ReplaceRecoveryKey,
+    #[doc(hidden)]
+    AcceptNewestRules,
 }
 
 impl ChangeInfo {

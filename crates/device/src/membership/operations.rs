@@ -121,9 +121,15 @@ impl Membership {
             Change::RevokeInvite { invite } => Goal::Act(Action::RevokeInvite(invite)),
             Change::Leave => Goal::Act(Action::Leave),
             Change::Delete => Goal::Act(Action::Delete),
-            Change::AcceptNewestRules => Goal::Act(Action::AcceptRules(self.shared.settings.newest_rules)),
         };
         self.pursue(host, group, asked, [goal])
+    }
+
+    /// Lets the group take up this release's rules, though that leaves [`Self::devices_behind`]. No driver offers it,
+    /// since every device follows the only rules that can be taken up so far.
+    pub fn accept_newest_rules(&mut self, host: &mut impl Host, group: GroupId) -> Result<ChangeId, Error> {
+        let goal = Goal::Act(Action::AcceptRules(self.shared.settings.newest_rules));
+        self.pursue(host, group, Asked::AcceptNewestRules, [goal])
     }
 
     /// The link works once the change has committed. `valid_for` counts from when the device is next online.

@@ -1,6 +1,6 @@
 //! A group takes up newer rules only when its devices can follow them, or an admin accepts leaving one behind.
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Committed, Refused};
 use tessellate_group::RULES_VERSION;
 use tessellate_sim::{Dev, Setup, World};
 use tessellate_wire::GroupId;
@@ -25,6 +25,12 @@ fn with_one_behind() -> (World, [Dev; 3], GroupId) {
         world.act(ann, |core| core.with_membership(|groups, host| groups.devices_behind(host, group)));
     assert_eq!(behind, [world.device_id(cat)]);
     (world, [ann, bob, cat], group)
+}
+
+fn accept_newest_rules(world: &mut World, device: Dev, group: GroupId) -> Result<Committed, Refused> {
+    let change = world
+        .act(device, |core| core.with_membership(|groups, host| groups.accept_newest_rules(host, group)));
+    world.await_outcome(device, change.unwrap())
 }
 
 fn needs_upgrade(world: &World, device: Dev, group: GroupId) -> bool {
@@ -54,9 +60,9 @@ fn newer_rules_wait_for_the_last_device() {
 #[test]
 fn a_device_that_an_admin_leaves_behind_is_told_and_sends_its_work_once_it_is_upgraded() {
     let (mut world, [ann, bob, cat], group) = with_one_behind();
-    let by_editor = world.change(bob, group, Change::AcceptNewestRules);
-    assert!(world.await_outcome(bob, by_editor).is_err());
-    world.commit(ann, group, Change::AcceptNewestRules);
+    let by_editor = accept_newest_rules(&mut world, bob, group);
+    assert!(by_editor.is_err());
+    accept_newest_rules(&mut world, ann, group).unwrap();
     world.commit(ann, group, Change::Rotate);
     world.run_until("it is told", |world| needs_upgrade(world, cat, group));
     let edit = world.set(cat, group, "late", "1");
@@ -75,7 +81,7 @@ fn relays_vote_for_no_rules_that_they_have_not_switched_on() {
     let [ann] = world.add_users();
     let group = world.group_of(ann, &[]);
     world.install_release(ann, NEXT);
-    world.commit(ann, group, Change::AcceptNewestRules);
+    accept_newest_rules(&mut world, ann, group).unwrap();
     let epoch = world.epoch(ann, group);
     world.change(ann, group, Change::Rotate);
     world.run_for(seconds(20));

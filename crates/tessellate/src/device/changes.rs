@@ -54,7 +54,6 @@ fn describe(asked: &Asked) -> String {
         Asked::Change(Change::Rotate) => "group rotate".into(),
         Asked::Change(Change::RevokeInvite { invite }) => format!("invite revoke {invite}"),
         Asked::Change(Change::Leave) => "group leave".into(),
-        Asked::Change(Change::AcceptNewestRules) => "accept newer rules".into(),
         Asked::Change(Change::Delete) => "group delete".into(),
         _ => "unknown".into(),
     }
