@@ -156,6 +156,10 @@ impl Changes {
         self.open.iter().filter(|(_, progress)| progress.parts == 0)
     }
 
+    pub fn is_creation(&self, change: ChangeId) -> bool {
+        self.ledger.get(change).is_some_and(|info| info.asked == Asked::CreateGroup)
+    }
+
     pub fn is_posting(&self, digest: &Hash) -> bool {
         self.posts.contains_key(digest)
     }

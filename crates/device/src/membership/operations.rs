@@ -59,11 +59,16 @@ impl Membership {
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
         let user = context.account.identity().user();
-        if matches!(founders, Founders::Alone) {
-            group.wish(context, Goal::CheckRecoveryKey, Some(change));
+        if context.account.directory.recovery_package().is_some() {
+            if matches!(founders, Founders::Alone) {
+                group.wish(context, Goal::CheckRecoveryKey, Some(change));
+            }
+            group.wish(context, Goal::SeatDevices { user, after: None }, Some(change));
+            context.invite_own_user(id, Some(change));
+        } else {
+            // The device has yet to read its directory. This add seats the key and the other devices, and invites them.
+            group.wish(context, Goal::Add { user, role: Role::Admin }, Some(change));
         }
-        group.wish(context, Goal::SeatDevices { user, after: None }, Some(change));
-        context.invite_own_user(id, Some(change));
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
         }

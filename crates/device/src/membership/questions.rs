@@ -122,8 +122,12 @@ impl Membership {
     }
 
     /// Whether it is current, or a majority has denied the only newer epoch that it has heard of.
+    /// A founder whose first epoch lacks the recovery key waits for its seat, or nobody else might read what it saves.
     pub fn may_seal(&self, group: GroupId) -> bool {
-        self.groups.get(group).is_some_and(Group::may_seal)
+        self.groups.get(group).is_some_and(|group| {
+            let mut own_adds = group.changes_adding(self.identity().user());
+            group.may_seal() && !own_adds.any(|change| self.shared.changes.is_creation(change))
+        })
     }
 
     pub(crate) fn is_making_checkpoint(&self) -> bool {

@@ -152,3 +152,30 @@ fn a_recovery_key_that_was_replaced_before_the_vote_opens_nothing_and_the_new_on
     let again = world.add_device(Enrolment::Recover(new_key));
     world.await_key(again, group, "plan");
 }
+
+/// The founder is lost as soon as it calls the edit saved. Its first epoch has the old key, or none.
+#[test]
+fn the_current_recovery_key_opens_a_saved_edit_whatever_the_founder_knew_of_it() {
+    for (seed, knows_old_key) in (1..9).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = World::new(seed);
+        let (ann, mut key) = world.add_user();
+        world.await_accounts(&[ann]);
+        let founder = if knows_old_key { ann } else { world.add_device(Enrolment::Recover(key.clone())) };
+        world.isolate(founder);
+        let (group, _) = world.create_group(founder);
+        let edit = world.set(founder, group, "plan", "yes");
+        if knows_old_key {
+            let found = world.add_device(Enrolment::Recover(key.clone()));
+            world.await_accounts(&[found]);
+            key = replaced(&mut world, found, &key);
+            world.destroy(found);
+        } else {
+            world.destroy(ann);
+        }
+        world.heal();
+        world.run_until("the edit is saved", |world| world.is_saved(edit));
+        world.destroy(founder);
+        let again = world.add_device(Enrolment::Recover(key));
+        world.await_key(again, group, "plan");
+    }
+}

@@ -184,6 +184,15 @@ impl Group {
             .for_each(|secret| self.wish(context, Goal::Act(Action::AddDevice(secret)), change));
     }
 
+    /// The changes that still have to add this user.
+    pub fn changes_adding(&self, added: UserId) -> impl Iterator<Item = ChangeId> {
+        let adds = self
+            .wishes
+            .values()
+            .filter(move |wish| matches!(wish.goal, Goal::Add { user, .. } if user == added));
+        adds.filter_map(|wish| wish.change)
+    }
+
     pub(super) fn is_adding(&self, added: UserId) -> bool {
         self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { user, .. } if user == added))
     }
