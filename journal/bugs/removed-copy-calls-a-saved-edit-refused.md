@@ -7,15 +7,17 @@ An earlier tester saw the same three times when a device lost power just after a
 
 **Cause.** The copy holds no receipt, and relays tell a removed device nothing more of the board.
 
-**Fix.** An edit that was in the outbox when the device started has a past that the device cannot know. If the right to write is then lost, it is `Unknown` and not `Refused`.
-It is kept, exported and guarded against signing out like a refused one. A device that can still sync the board, such as a viewer, makes it `Refused` if the board lacks it.
+**Fix.** A refused edit stays refused, which is what tells an app to keep the work and offer an export. Beside that the device says that it *may be saved*, until a sync shows that the board lacks it.
+A viewer soon finds out. A removed device never does.
 
 | Option | Why not |
 |---|---|
 | Ask relays which of its edits they hold | The copy has no digest, since each sealing differs. Relays would search a log by stream and number, two would have to sign, and after a trim only members' snapshots know. It would still need "unknown". |
-| Call every unsaved edit unknown | An edit that is made and turned down in one run is the usual case, and its answer would get worse. |
-| A fifth save state in the package | Apps that offer an export on `refused` would stop doing so for an edit made offline before a reload. The state stays `refused`, and `mayBeSaved` says the rest. |
+| A fourth state, `Unknown`, for edits that were in the outbox at the start | It was built first (0a573fe9), and a model tester took it out. An exhaustive `match` on `EditState` no longer compiled. Worse, a program that did compile saw `refused == 0` and no `EditRefused` after a restart, and could clear the only copy of the work. |
+| Doubt only edits from before the start | That was the first fix's rule, and it left two wrong answers: an original that runs on offline while its copy saves the edit, and one run whose receipts are lost before its removal. |
+| Also doubt what this run has sent | It mends the second, but no device can know that it has not been copied. Doubting all needs no bookkeeping. |
 
-**What is left.** The mirror image: an original that keeps running offline while its disk is copied, whose copy saves the edit. It cannot know that it was copied. Attachments are still only called refused, and go out by themselves if the device may write again.
+Attachments are only called refused, and go out by themselves if the device may write again.
 
-**Tests.** `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` and `a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved`. The simulator checks every copy's refusals, and `backup-calls-saved-edit-refused` plants the bug.
+**Tests.** `a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved`, `a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost`, `a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved` and `an_edit_from_before_a_restart_is_refused_like_any_other`.
+The simulator checks every removed device's refusals, and `backup-calls-saved-edit-refused` plants the bug.

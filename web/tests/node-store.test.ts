@@ -233,7 +233,7 @@ test('a removed backup says that its original may have saved an edit', async () 
   await run('original', 'await provider.whenSaved();');
   await admin.command('group', 'remove', board, user);
   const asking = 'console.log(await provider.whenSaved().catch(String), provider.mayBeSaved);';
-  assert.match((await run('backup', asking)).join(), /unless .* saved them true$/);
+  assert.match((await run('backup', asking)).join(), /were refused true$/);
 });
 
 test('signToken reads the key file as TOML, comments and all', async (context) => {

@@ -168,12 +168,9 @@ pub enum EditState {
     Local,
     /// Synced by two relays, whose receipts the device has checked.
     Saved,
-    /// The device lost the right to write before it saw receipts. An edit that raced the change may
-    /// count all the same. See [`Device::refused_edits`](crate::Device::refused_edits).
+    /// The device lost the right to write before it saw receipts. See [`Device::refused_edits`](crate::Device::refused_edits),
+    /// and [`Device::may_be_saved`](crate::Device::may_be_saved) for whether it may count all the same.
     Refused,
-    /// Like `Refused`, but the edit is from before the device last started. So that run, or a copy of the device,
-    /// may have saved it. It becomes `Refused` if the device can sync the board, and that lacks it.
-    Unknown,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -196,8 +193,8 @@ pub struct BoardStatus {
     pub unsaved_attachments: usize,
     /// Own edits that were refused, until the board has them after all or they are discarded.
     pub refused: usize,
-    /// Own edits that are kept in the same way, and are [`EditState::Unknown`].
-    pub unknown: usize,
+    /// Those of the refused edits that [may be saved](crate::Device::may_be_saved) all the same.
+    pub may_be_saved: usize,
     /// Own attachments that were refused, until the device may write again or they are discarded.
     pub refused_attachments: usize,
 }

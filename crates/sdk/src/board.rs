@@ -122,13 +122,18 @@ impl Board {
         self.shared().read(|state| Ok(state.device.edit_state(self.id().first_board(), edit)?))
     }
 
+    /// Whether members may have a refused edit, since its receipts were lost or a copy of the device sent it.
+    /// Only a sync that lacks the edit rules that out.
+    pub fn may_be_saved(&self, edit: EditId) -> Result<bool> {
+        self.shared().read(|state| Ok(state.device.may_be_saved(self.id().first_board(), edit)?))
+    }
+
     /// Waits until two relays have synced the edit and the device has checked their receipts.
     pub async fn saved(&self, edit: EditId) -> Result<()> {
         let is_saved = |device: &Core| match device.edit_state(self.id().first_board(), edit)? {
             EditState::Local => Ok(None),
             EditState::Saved => Ok(Some(())),
             EditState::Refused => Err(Error::EditRefused),
-            EditState::Unknown => Err(Error::EditUnknown),
         };
         self.shared().wait_for(|state| is_saved(&state.device)).await
     }

@@ -20,9 +20,6 @@ pub enum Error {
     /// See [`Board::refused_edits`](crate::Board::refused_edits).
     #[error("this device lost the right to write before the edit was saved")]
     EditRefused,
-    /// See [`EditState::Unknown`](crate::EditState::Unknown). The device keeps it as it does a refused one.
-    #[error("this device lost the right to write, and cannot tell whether the edit had been saved")]
-    EditUnknown,
     /// The device keeps it, and uploads it if it may write again.
     #[error("this device lost the right to write before the attachment was saved")]
     AttachmentRefused,

@@ -68,23 +68,17 @@ impl Group {
     }
 
     /// Waits until all this device's edits to the board are saved, those of earlier runs included. Fails with
-    /// [`Error::EditRefused`] while it holds refused ones that the board lacks, or else with [`Error::EditUnknown`].
-    /// See [`Group::discard_refused`].
+    /// [`Error::EditRefused`] while it holds refused ones that the board lacks. See [`Group::discard_refused`].
     pub async fn flush(&self) -> Result<()> {
         let is_flushed = |device: &Core| device.board_status(self.id.first_board()).unsaved == 0;
         self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await?;
-        let outcome = || match self.board_status()? {
-            BoardStatus { refused: 1.., .. } => Err(Error::EditRefused),
-            BoardStatus { unknown: 1.., .. } => Err(Error::EditUnknown),
-            _ => Ok(()),
-        };
-        if outcome().is_err() {
+        if self.board_status()?.refused > 0 {
             self.client.shared.act(|state| {
                 state.device.review_refused(self.id.first_board());
                 Ok(())
             })?;
         }
-        outcome()
+        if self.board_status()?.refused > 0 { Err(Error::EditRefused) } else { Ok(()) }
     }
 
     /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.

@@ -161,8 +161,7 @@ impl Run {
 
 fn has_saved_all(world: &World, writer: Dev, group: GroupId) -> bool {
     let status = world.device(writer).board_status(group.first_board());
-    status.unsaved + status.unsaved_attachments + status.refused + status.unknown + status.refused_attachments
-        == 0
+    status.unsaved + status.unsaved_attachments + status.refused + status.refused_attachments == 0
 }
 
 fn stored_by_topic(world: &mut World, relay: RelayId, group: GroupId) -> BTreeMap<Topic, usize> {

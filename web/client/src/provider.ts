@@ -14,7 +14,6 @@ import type { Access, BoardId, SaveState, UserId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
 const UNSENT = 'the provider was destroyed, and its document has edits that were never sent';
-const UNKNOWN = 'some edits were refused, unless an earlier run or a copy of the device saved them';
 const MISPLACED =
   'the document was filled from elsewhere, and shows undone text in another order than the board';
 
@@ -115,7 +114,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return this.courier.saveState;
   }
 
-  /** Some of the edits that make the state `refused` may have been saved, by an earlier run or a copy of the device. */
+  /** Members may have some of the refused edits, since their receipts were lost or a copy of the device sent them. */
   get mayBeSaved(): boolean {
     return this.courier.state?.mayBeSaved ?? false;
   }
@@ -140,8 +139,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       this.waits.add(() => {
         const [state, { closedBy }] = [this.saveState, this.client.tab];
         if (state === 'saved') resolve();
-        else if (state === 'refused')
-          reject(new Error(this.mayBeSaved ? UNKNOWN : 'some edits were refused'));
+        else if (state === 'refused') reject(new Error('some edits were refused'));
         else if (closedBy) reject(closedBy);
         else if (this.courier.hasGivenUp) reject(new Error(UNSENT));
         else return false;

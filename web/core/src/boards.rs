@@ -66,8 +66,8 @@ impl Core {
             claimed: status.claimed_by.is_some(),
             caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
-            refused: status.refused + status.unknown + status.refused_attachments,
-            unknown: status.unknown,
+            refused: status.refused + status.refused_attachments,
+            may_be_saved: status.may_be_saved > 0,
             creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
             standing,
         })

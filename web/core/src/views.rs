@@ -91,7 +91,7 @@ pub struct BoardStatus {
     pub claimed: bool,
     pub unsaved: usize,
     pub refused: usize,
-    pub unknown: usize,
+    pub may_be_saved: bool,
     pub creating: bool,
     pub standing: &'static str,
 }

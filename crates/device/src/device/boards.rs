@@ -95,8 +95,8 @@ impl<S: Store, D: Document> Device<S, D> {
             is_synced: board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
                 + self.checks.count_doubted(id),
-            refused: self.outbox.refused_edits(id) - self.outbox.unknown_edits(id),
-            unknown: self.outbox.unknown_edits(id),
+            refused: self.outbox.refused_edits(id),
+            may_be_saved: self.outbox.edits_that_may_be_saved(id),
             refused_attachments: self.outbox.refused_attachments(id).count(),
             ..BoardStatus::default()
         };
@@ -198,11 +198,8 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let refused = RefusedEdit::all(&self.core.context.rows, id);
         self.core.context.rows.check()?;
-        refused
-            .iter()
-            .find(|refused| refused.edits.contains(edit))
-            .map(RefusedEdit::state)
-            .ok_or(Error::UnknownEdit)
+        let is_refused = refused.iter().any(|refused| refused.edits.contains(edit));
+        is_refused.then_some(EditState::Refused).ok_or(Error::UnknownEdit)
     }
 
     /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.

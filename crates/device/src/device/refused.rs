@@ -29,11 +29,19 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(refused.map(|refused| (refused.edits.first, refused.update.into())).collect())
     }
 
+    /// Whether members may have a refused edit, since its receipts were lost or a copy of the device sent it.
+    /// Only a sync that lacks the edit rules that out, and a device that has been removed cannot sync.
+    pub fn may_be_saved(&self, id: BoardId, edit: EditId) -> Result<bool, Error> {
+        let refused = RefusedEdit::all(&self.core.context.rows, id);
+        self.core.context.rows.check()?;
+        Ok(refused.iter().any(|refused| refused.may_be_saved && refused.edits.contains(edit)))
+    }
+
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
-        let refused = RefusedEdit { edits, update: update.into(), release: None, is_unknown: false };
+        let refused = RefusedEdit { edits, update: update.into(), release: None, may_be_saved: false };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }
@@ -61,7 +69,7 @@ impl<S: Store, D: Document> Device<S, D> {
         // A writer makes whatever its board holds count for everyone.
         let Some(state) = board.state().filter(|_| is_read || is_writer) else { return };
         if is_read {
-            self.outbox.refuse_unknown_edits(&mut self.core.context, id, &board.merged_edits());
+            self.outbox.rule_out_unmerged(&mut self.core.context.rows, id, &board.merged_edits());
         }
         let rows = &mut self.core.context.rows;
         if self.outbox.refused_edits(id) > 0 {

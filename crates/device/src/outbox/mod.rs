@@ -60,8 +60,6 @@ pub(crate) struct Outbox {
     upload_window: UploadWindow,
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
-    /// Of the edits that were there at the start. The device cannot know what had become of them.
-    earlier_streams: tessellate_wire::Set<tessellate_wire::StreamId>,
     set_aside: Map<BoardId, SetAside>,
     /// At the last look, only the own relay could store.
     is_alone: bool,
@@ -89,9 +87,6 @@ impl Outbox {
     pub fn load<S: Store>(context: &mut Context<S>) -> Outbox {
         let mut outbox = Outbox::default();
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
-            if let Cargo::Edits { edits, .. } = &cargo {
-                outbox.earlier_streams.insert(edits.first.stream);
-            }
             outbox.enqueue(context, topic, row, cargo);
         }
         outbox.queues.values_mut().for_each(|queue| queue.opinion.expect_backlog(context.now()));

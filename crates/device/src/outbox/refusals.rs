@@ -12,7 +12,7 @@ use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::rows::Table;
 use crate::timers::REFUSAL_STANDS;
-use crate::{Event, Store, blob};
+use crate::{EditState, Event, Store, blob};
 
 /// Refusals in a row after which another relay is tried.
 const PATIENCE: u32 = 6;
@@ -121,12 +121,11 @@ impl Outbox {
         for cargo in cargo.drain(saved..) {
             let Cargo::Edits { edits, update, blob } = cargo else { continue };
             let release = blob.filter(|_| update.is_empty());
-            let is_unknown = has_joined && self.earlier_streams.contains(&edits.first.stream);
-            let edit = RefusedEdit { edits, update, release, is_unknown };
+            let edit = RefusedEdit { edits, update, release, may_be_saved: has_joined };
             self.set_edit_aside(&mut context.rows, board, &edit);
             context.rows.put(Table::Tainted.of_board(board), &());
             context.errands.push_back(Errand::Taint(board));
-            context.emit(Event::Edits { board, edits, state: edit.state() });
+            context.emit(Event::Edits { board, edits, state: EditState::Refused });
         }
         for proof in proofs.into_iter().filter(|_| !is_deleted) {
             self.push(

@@ -9,7 +9,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Standing};
 use crate::rows::{Rows, Table, or_default};
-use crate::{EditState, Edits, Event, Store, blob};
+use crate::{Edits, Event, Store, blob};
 
 /// Once it is dealt with only `edits` is left, so that their state can still be told.
 #[derive(Serialize, Deserialize)]
@@ -20,9 +20,9 @@ pub(crate) struct RefusedEdit {
     /// The attachment that it would have removed.
     #[serde(deserialize_with = "or_default")]
     pub release: Option<BlobId>,
-    /// See [`EditState::Unknown`].
+    /// See [`Device::may_be_saved`](crate::Device::may_be_saved).
     #[serde(deserialize_with = "or_default")]
-    pub is_unknown: bool,
+    pub may_be_saved: bool,
 }
 
 /// What is outstanding in one group.
@@ -30,7 +30,7 @@ pub(crate) struct RefusedEdit {
 pub(super) struct SetAside {
     edits: usize,
     /// Of those.
-    unknown: usize,
+    may_be_saved: usize,
     next_row: u64,
     uploads: BTreeSet<BlobId>,
 }
@@ -39,10 +39,6 @@ impl RefusedEdit {
     /// Oldest first, with those that have been dealt with.
     pub fn all<S: Store>(rows: &Rows<S>, board: BoardId) -> Vec<RefusedEdit> {
         rows.scan(&Table::Refused.of_board(board)).into_iter().map(|(_, _, refused)| refused).collect()
-    }
-
-    pub fn state(&self) -> EditState {
-        if self.is_unknown { EditState::Unknown } else { EditState::Refused }
     }
 
     fn outstanding(&self) -> usize {
@@ -54,33 +50,28 @@ impl SetAside {
     fn count(&mut self, row: u64, edit: &RefusedEdit) {
         self.next_row = row + 1;
         self.edits += edit.outstanding();
-        self.unknown += if edit.is_unknown { edit.outstanding() } else { 0 };
+        self.may_be_saved += if edit.may_be_saved { edit.outstanding() } else { 0 };
     }
 }
 
 impl Outbox {
-    /// Those whose outcome is unknown included.
     pub fn refused_edits(&self, board: BoardId) -> usize {
         self.set_aside.get(&board).map_or(0, |aside| aside.edits)
     }
 
-    pub fn unknown_edits(&self, board: BoardId) -> usize {
-        self.set_aside.get(&board).map_or(0, |aside| aside.unknown)
+    pub fn edits_that_may_be_saved(&self, board: BoardId) -> usize {
+        self.set_aside.get(&board).map_or(0, |aside| aside.may_be_saved)
     }
 
     /// `merged` is all that a synced board holds. An edit that is not among them was saved by nobody.
-    pub fn refuse_unknown_edits<S: Store>(
-        &mut self,
-        context: &mut Context<S>,
-        board: BoardId,
-        merged: &[Edits],
-    ) {
-        let Some(aside) = self.set_aside.get_mut(&board).filter(|aside| aside.unknown > 0) else { return };
-        for (topic, row, mut edit) in context.rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)) {
-            if edit.is_unknown && !merged.iter().any(|merged| merged.contains(edit.edits.first)) {
-                (edit.is_unknown, aside.unknown) = (false, aside.unknown - edit.outstanding());
-                context.rows.put(Table::Refused.numbered(topic, row), &edit);
-                context.emit(Event::Edits { board, edits: edit.edits, state: edit.state() });
+    pub fn rule_out_unmerged<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId, merged: &[Edits]) {
+        let Some(aside) = self.set_aside.get_mut(&board).filter(|aside| aside.may_be_saved > 0) else {
+            return;
+        };
+        for (topic, row, mut edit) in rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)) {
+            if edit.may_be_saved && !merged.iter().any(|merged| merged.contains(edit.edits.first)) {
+                (edit.may_be_saved, aside.may_be_saved) = (false, aside.may_be_saved - edit.outstanding());
+                rows.put(Table::Refused.numbered(topic, row), &edit);
             }
         }
     }
@@ -107,7 +98,10 @@ impl Outbox {
             let outcome = RefusedEdit { update: Bytes::new(), release: None, ..edit };
             rows.put(Table::Refused.numbered(topic, row), &outcome);
         }
-        self.set_aside.get_mut(&board).into_iter().for_each(|aside| (aside.edits, aside.unknown) = (0, 0));
+        self.set_aside
+            .get_mut(&board)
+            .into_iter()
+            .for_each(|aside| (aside.edits, aside.may_be_saved) = (0, 0));
     }
 
     pub fn drop_refused_attachments<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {

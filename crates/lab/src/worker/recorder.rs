@@ -110,7 +110,7 @@ impl Recorder {
                 });
             }
             Event::Edits { group, edits, state: EditState::Saved } => self.saved(*group, edits, now),
-            Event::Edits { group, edits, state: EditState::Refused | EditState::Unknown } => {
+            Event::Edits { group, edits, state: EditState::Refused } => {
                 let mut refused = Vec::new();
                 self.with_sent(*group, edits.first.stream, sequences(edits), |edit| refused.push(edit.made));
                 self.with_seat(*group, |seat| seat.edits_refused.extend(refused));

@@ -14,7 +14,7 @@ use yrs::types::ToJson;
 use yrs::{Any, GetString, Map as _, ReadTxn, Transact};
 
 use super::PLAINTEXT;
-use crate::{Dev, Place};
+use crate::{Dev, Place, SimDevice};
 
 pub const MAP: &str = "map";
 /// The map to which writers with changed code write.
@@ -43,8 +43,6 @@ pub struct Edits {
 #[derive(Debug, Clone)]
 pub struct Made {
     pub device: Dev,
-    /// Unlike `device`, never a copy.
-    maker: Dev,
     pub group: GroupId,
     pub id: EditId,
     pub mark: String,
@@ -66,7 +64,6 @@ impl Edits {
         self.updates.push(update);
         self.made.push(Made {
             device,
-            maker: device,
             group,
             id,
             mark,
@@ -189,10 +186,15 @@ impl Edits {
     }
 
     /// A device that cannot read the board has called these edits refused.
-    pub fn see_refused_by_outsider(&self, device: Dev, group: GroupId, edits: &tessellate_device::Edits) {
+    pub fn see_refused_by_outsider(
+        &self,
+        core: &SimDevice,
+        group: GroupId,
+        edits: &tessellate_device::Edits,
+    ) {
         for made in self.made.iter().filter(|made| made.group == group && edits.contains(made.id)) {
-            let is_wrong = made.maker != device && made.state == Some(EditState::Saved);
-            assert!(!is_wrong, "{device:?}, a copy, calls a saved edit refused: {made:?}");
+            let is_denied = || core.may_be_saved(group.first_board(), made.id) == Ok(false);
+            assert!(made.state != Some(EditState::Saved) || !is_denied(), "a saved edit is denied: {made:?}");
         }
     }
 

@@ -211,7 +211,7 @@ impl Checks {
                 let is_out =
                     core.check_writable(group.first_board()) == Err(tessellate_device::Error::NotMember);
                 if *state == tessellate_device::EditState::Refused && is_out {
-                    self.edits.see_refused_by_outsider(device, *group, edits);
+                    self.edits.see_refused_by_outsider(core, *group, edits);
                 }
                 self.edits.see_state(device, *group, edits, *state, self.liars)
             }

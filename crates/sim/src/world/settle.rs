@@ -201,10 +201,9 @@ impl World {
         for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
             if made.state == Some(EditState::Local) && self.is_running(made.device) {
                 let state = self.device(made.device).edit_state(group.first_board(), made.id);
-                require(
-                    matches!(state, Ok(EditState::Saved | EditState::Refused | EditState::Unknown)),
-                    || format!("{made:?} is {state:?}"),
-                )?;
+                require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
+                    format!("{made:?} is {state:?}")
+                })?;
             }
         }
         Ok(())

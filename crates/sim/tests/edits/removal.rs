@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
+use tessellate_device::{EditId, Event};
 use tessellate_sim::{Dev, Fate, World, ms, relay};
 use tessellate_storage::Store;
 use tessellate_wire::GroupId;
@@ -195,41 +195,57 @@ fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
     }
 }
 
-/// Relays tell a removed device nothing more of the board.
+/// Relays tell a removed device nothing more of the board. Neither of two copies knows of the other.
 #[test]
-fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
+fn a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved() {
+    for is_original in [false, true] {
+        let mut world = World::new(1);
+        let ([ann, bob], group) = team(&mut world);
+        world.isolate(bob);
+        let edit = world.set(bob, group, "key", "1");
+        world.run_for(Duration::from_secs(1));
+        let backup = world.copy_device(bob);
+        let (absent, twin) = if is_original { (bob, backup) } else { (backup, bob) };
+        world.heal();
+        world.isolate(absent);
+        world.run_until("the twin has saved the edit", |world| world.is_saved(edit));
+        world.destroy(twin);
+        world.commit(ann, group, Change::Remove { user: world.user(absent) });
+        world.heal();
+        world.run_for(Duration::from_secs(60));
+        assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
+        assert_is_kept_and_not_denied(&mut world, absent, group, edit);
+    }
+}
+
+#[test]
+fn a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
-    (0..5).for_each(|seat| world.kill(relay(seat)));
-    world.set(bob, group, "key", "1");
-    world.run_for(Duration::from_secs(1));
-    let backup = world.copy_device(bob);
-    world.kill(backup);
-    (0..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(Duration::from_secs(5));
+    (0..5).for_each(|seat| world.cut_one_way(relay(seat), bob));
+    let edit = world.set(bob, group, "key", "1");
     await_key(&mut world, ann, group, "key");
     world.run_for(Duration::from_secs(10));
-    world.destroy(bob);
-    world.commit(ann, group, Change::Remove { user: world.user(backup) });
-    world.start(backup);
-    world.run_for(Duration::from_secs(30));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.heal();
+    world.run_for(Duration::from_secs(60));
     assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
-    assert_eq!(
-        world.device(backup).board_status(group.first_board()).refused,
-        0,
-        "it calls a saved edit refused"
-    );
-    world.kill(backup);
-    world.start(backup);
-    let device = world.device(backup);
-    assert_eq!(device.board_status(group.first_board()).unknown, 1);
-    assert!(device.has_unsaved_work() && device.refused_edits(group.first_board()).unwrap().len() == 1);
+    assert_is_kept_and_not_denied(&mut world, bob, group, edit);
+}
+
+fn assert_is_kept_and_not_denied(world: &mut World, author: Dev, group: GroupId, edit: EditId) {
+    for _ in 0..2 {
+        let (device, board) = (world.device(author), group.first_board());
+        let status = device.board_status(board);
+        assert_eq!((status.refused, status.may_be_saved, device.may_be_saved(board, edit)), (1, 1, Ok(true)));
+        assert!(device.has_unsaved_work() && device.refused_edits(board).unwrap().len() == 1);
+        world.restart(author);
+    }
 }
 
 #[test]
 fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
-    use tessellate_device::EditState;
-    use tessellate_device::membership::Role;
-
     for is_saved in [false, true] {
         let mut world = World::new(2);
         let ([ann, bob], group) = team(&mut world);
@@ -250,7 +266,7 @@ fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
         world.run_for(Duration::from_secs(30));
         let (device, board) = (world.device(backup), group.first_board());
         let status = device.board_status(board);
-        assert_eq!((status.refused, status.unknown), (usize::from(!is_saved), 0));
-        assert_eq!(device.edit_state(board, edit) == Ok(EditState::Refused), !is_saved);
+        assert_eq!((status.refused, status.may_be_saved), (usize::from(!is_saved), 0));
+        assert_eq!(device.may_be_saved(board, edit), Ok(is_saved));
     }
 }

@@ -260,7 +260,7 @@ fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let board = session.client.group(group).open_board()?;
     let postponed = session.postponed.edits(group)?;
     let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
-    if entries.is_empty() && board.status().map(|status| status.refused + status.unknown)? > 0 {
+    if entries.is_empty() && board.status()?.refused > 0 {
         eprintln!("note: refused edits may show only once `sync` has read the board");
     }
     output::line(Value::Object(entries))

@@ -58,8 +58,8 @@ export interface BoardStatus {
   claimed: boolean;
   unsaved: number;
   refused: number;
-  /** Those of the refused edits that may have been saved all the same. */
-  unknown: number;
+  /** Members may have some of the refused edits all the same. */
+  mayBeSaved: boolean;
   /** The relays have yet to confirm the board itself. */
   creating: boolean;
   /** An outsider has been removed, or knows that it has not been added. */

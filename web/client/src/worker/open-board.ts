@@ -394,7 +394,7 @@ export class OpenBoard {
 
   private stateOf(
     view: View,
-    { synced, caughtUp, claimed, standing, creating, unsaved, refused, unknown }: BoardStatus,
+    { synced, caughtUp, claimed, standing, creating, unsaved, refused, mayBeSaved }: BoardStatus,
   ): ViewState {
     const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
@@ -404,7 +404,7 @@ export class OpenBoard {
       writable: standing === 'writer',
       outsider: standing === 'outsider',
       saveState,
-      mayBeSaved: unknown > 0,
+      mayBeSaved,
       through,
     });
     if (view.isRefused) return state('refused', stored);

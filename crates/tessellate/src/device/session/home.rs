@@ -110,16 +110,15 @@ impl Session {
             _ => {}
         }
         for group in self.client.groups_with_refused_work().unwrap_or_default() {
-            let is_unknown = self.client.group(group).board_status().is_ok_and(|status| status.unknown > 0);
-            let unless = if is_unknown {
-                ", unless an earlier command or a copy of the device saved them"
-            } else {
-                ""
-            };
             eprintln!(
-                "note: some of this device's edits or attachments were refused{unless}; `board export {group}` \
-                 still shows the edits, and `board discard` erases them"
+                "note: some of this device's edits or attachments were refused; `board export {group}` still \
+                 shows the edits, and `board discard` erases them"
             );
+            if self.client.group(group).board_status().is_ok_and(|status| status.may_be_saved > 0) {
+                eprintln!(
+                    "note: this device cannot tell whether relays had saved some of those edits before"
+                );
+            }
         }
         // "Kept on the device" is only true once this has succeeded.
         self.client.close().await?;

@@ -327,7 +327,7 @@ async fn sync_and_flush(group: &Group) -> Result<(), Error> {
 /// Waits until earlier edits are saved or refused. A refusal is no fault of this command, and is noted at its end.
 pub async fn drain(group: &Group) -> Result<(), Error> {
     match group.flush().await {
-        Err(Error::EditRefused | Error::EditUnknown) => Ok(()),
+        Err(Error::EditRefused) => Ok(()),
         flushed => flushed,
     }
 }
