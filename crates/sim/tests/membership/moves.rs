@@ -311,7 +311,6 @@ fn a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it
     assert_whole(&mut world, bob, group);
 }
 
-/// The heir gains the group's half in the first map, and more in the second.
 #[test]
 fn a_node_that_gains_and_loses_shards_while_it_is_down_votes_as_before() {
     let mut world = World::new(4);
@@ -333,6 +332,7 @@ fn a_node_that_gains_and_loses_shards_while_it_is_down_votes_as_before() {
     world.settle();
 }
 
+/// The heir gains the group's half in the first map, and more in the second.
 #[test]
 fn a_node_that_gives_shards_up_after_missing_a_map_hands_over_their_votes() {
     let mut world = World::new(8);
