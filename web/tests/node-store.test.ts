@@ -137,6 +137,28 @@ test('shredding that a kill has cut short is done by the next start', async () =
   assert.deepEqual(holders(), []);
 });
 
+test('shredding waits for a start at which the disk has room for it', async () => {
+  const secret = 'Hp3Nc6Yw1Bf5Js0E';
+  await tryOpen('tight');
+  const printed = await output(`
+    import fs from 'node:fs/promises';
+    import { syncBuiltinESMExports } from 'node:module';
+    const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
+    fs.statfs = async () => ({ bsize: 4096, bavail: 1 });
+    syncBuiltinESMExports();
+    const store = await LevelDb.claim('tight');
+    await store.commit([[Uint8Array.of(1), Buffer.from('${secret}')]]);
+    await store.commit([[Uint8Array.of(1), undefined]], true);
+    console.log(await store.shred().catch(String));
+    await store.commit([]);
+    await store.close();`);
+  assert.match(printed.join(), /too little room/);
+  const holders = () => filesOf('tight').filter((file) => readFileSync(file).includes(secret));
+  assert.notDeepEqual(holders(), []);
+  assert.equal(await tryOpen('tight'), 'opened');
+  assert.deepEqual(holders(), []);
+});
+
 test('a key that was replaced after its page had closed is no longer offered', async () => {
   await offline(() =>
     output(`

@@ -191,7 +191,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   async replaceRecoveryKey(current: string, next: string): Promise<void> {
     check.text({ current, next });
     await this.tab.call('replaceRecoveryKey', current, next);
-    await this.confirmRecoveryKeyKept();
+    // The old key is of no use by now, and a rejection would have the user throw the new one away.
+    await this.confirmRecoveryKeyKept().catch(() => undefined);
   }
 
   /** Nothing, once the key has opened every board that it can. The others wait for a member. */

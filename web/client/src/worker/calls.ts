@@ -34,10 +34,6 @@ export function makeCalls(
     await driver.durable();
     return result;
   };
-  const erased = async (call: (core: Core) => void) => {
-    await stored(call);
-    await driver.disk.database.shred();
-  };
   const committed = async (started: unknown) => {
     const { change, result } = started as Started;
     await driver.outcome(change);
@@ -56,8 +52,9 @@ export function makeCalls(
       driver.act((core) => core.offerToken(token, federation)),
     hasUnsaved: () => awaitsEdits() || driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
-      await erased((core) => core.forgetRecoveryKey());
+      await stored((core) => core.forgetRecoveryKey());
       tellAll({ type: 'recovery-key-kept' });
+      await driver.disk.database.shred();
     },
     published: async () => {
       await driver.until((core) => core.isAccountSettled() || undefined);
@@ -101,11 +98,13 @@ export function makeCalls(
       committed(once((core): unknown => core.createInvite(board, role, validForS, terms))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
     dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
-    clearBoard: (board: BoardId) =>
-      erased((core) => {
+    clearBoard: async (board: BoardId) => {
+      await stored((core) => {
         core.clearGroup(board);
         dropBoard(board);
-      }),
+      });
+      await driver.disk.database.shred();
+    },
     exportBoard: (board: BoardId) => openBoard(board).export(),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
 

@@ -1,7 +1,16 @@
 // The device's store in Node.js.
 
 import { constants, existsSync, writeSync } from 'node:fs';
-import { type FileHandle, mkdir, open as openFile, readdir, rename, rm } from 'node:fs/promises';
+import {
+  type FileHandle,
+  mkdir,
+  open as openFile,
+  readdir,
+  rename,
+  rm,
+  stat,
+  statfs,
+} from 'node:fs/promises';
 import { join } from 'node:path';
 
 import { type BatchOperation, ClassicLevel } from 'classic-level';
@@ -22,6 +31,10 @@ const IS_CLEAN = keyOf(SHREDDED, Uint8Array.of(1));
 const ENDS = [keyOf(ROW), keyOf(0xff)] as const;
 /** A file in the store's folder with the number of a commit that was synced. */
 const LAST_COMMIT = 'last-commit';
+const NO_ROOM =
+  "it is erased, but stays in the store's files until a later start: the disk has too little room";
+/** For what the device writes during a compaction. */
+const SPARE_BYTES = 8 << 20;
 
 export class LevelDb implements Database {
   /** Terms are only compared within one process. */
@@ -106,6 +119,8 @@ export class LevelDb implements Database {
   shred(): Promise<void> {
     return this.inTurn(async () => {
       if (await this.level.has(IS_CLEAN)) return;
+      // A compaction that runs out of room leaves the disk full, and LevelDB then neither writes nor opens.
+      if (!(await hasRoomForCopy(this.level.location))) throw new Error(NO_ROOM);
       // The first round may only move the log into a table. In the second, the new deletions pull that table in.
       for (let round = 0; round < 2; round++) {
         await this.level.batch(ENDS.map((key) => ({ type: 'del', key })));
@@ -163,6 +178,14 @@ async function openGate(folder: string): Promise<Level> {
   });
   await rm(join(folder, 'erased'), { recursive: true, force: true });
   return gate;
+}
+
+async function hasRoomForCopy(folder: string): Promise<boolean> {
+  // LevelDB may have deleted a file meanwhile.
+  const sizeOf = async (file: string) => (await stat(join(folder, file)).catch(() => undefined))?.size ?? 0;
+  const sizes = await Promise.all((await readdir(folder)).map(sizeOf));
+  const { bavail, bsize } = await statfs(folder);
+  return bavail * bsize >= sizes.reduce((sum, size) => sum + size, SPARE_BYTES);
 }
 
 async function openStore(folder: string): Promise<Level> {
