@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tessellate_sdk::yrs::undo::UndoManager;
 use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, WriteTxn};
-use tessellate_sdk::{Client, Error, Role, SqliteStorage, Store};
+use tessellate_sdk::{Client, Enrolment, Error, Role, SqliteStorage, Store, generate_recovery_key};
 
 use crate::harness::{Home, Outcome, Relays, contents, eventually, operator, set, soon, team};
 
@@ -38,8 +38,10 @@ async fn every_wait_fails_for_refused_work_until_it_is_discarded() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edit_from_before_a_restart_is_refused_like_any_other() {
     let relays = Relays::start();
-    let open = || Client::open(SqliteStorage::open(relays.path("bob")).unwrap(), relays.options(1)).unwrap();
-    let ([(_ann, hers)], bob) = (team([relays.options(0)]).await, open());
+    let storage = || SqliteStorage::open(relays.path("bob")).unwrap();
+    let [(_ann, hers)] = team([relays.options(0)]).await;
+    let bob =
+        Client::create(storage(), relays.options(1), Enrolment::NewUser(generate_recovery_key())).unwrap();
     let (user, group) = (bob.user(), hers.group().id());
     soon(bob.sync()).await.unwrap();
     soon(hers.group().add(&[user], Role::Editor).unwrap()).await.unwrap();
@@ -51,7 +53,7 @@ async fn an_edit_from_before_a_restart_is_refused_like_any_other() {
     bob.close().await.unwrap();
     soon(hers.group().remove(user).unwrap()).await.unwrap();
 
-    let bob = open();
+    let bob = Client::open(storage(), relays.options(1)).unwrap();
     let his = bob.group(group).open_board().unwrap();
     assert_eq!(soon(his.saved(edit)).await, Err(Error::EditRefused));
     assert_eq!(soon(his.group().flush()).await, Err(Error::EditRefused));
