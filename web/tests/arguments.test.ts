@@ -27,7 +27,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       seconds: [60, [null, NaN, Infinity, -1, 0, 0.5, '60', true, new Date()]],
       id: [1, [undefined, null, NaN, -1, 1.5, '1', {}]],
       bytes: [new Uint8Array(1), [undefined, null, 7, 'words', [1], {}]],
-      name: [{}, [null, 'other', 7, [], { name: '' }, { name: 7 }]],
+      name: [{}, [null, 'other', 7, [], { name: 7 }]],
       open: [{}, [undefined, federation, {}, ...['name', 'token', 'linkCode', 'recoveryKey'].map((key) => ({ federation, [key]: 7 }))]],
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],

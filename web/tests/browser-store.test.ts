@@ -27,6 +27,13 @@ async function userWithQuota(quotaSize: number): Promise<User> {
   return { ...visitor, page, id: await page.evaluate(() => lib.start()) };
 }
 
+test('an empty name is a name like any other', async () => {
+  const ada = await newUser(world, root, { name: '' });
+  await ada.page.reload();
+  assert.equal(await ada.page.evaluate(() => lib.start({ name: '' })), ada.id);
+  assert.notEqual(await ada.page.evaluate(() => lib.start()), ada.id);
+});
+
 test('a device whose unsent edit has gone from IndexedDB does not open, and the rest can be salvaged', async () => {
   const [ada, , board] = await pair();
   await save(ada.page, 'saved', 'yes');

@@ -334,6 +334,27 @@ test('a value that the app has altered in place keeps no later edit from being s
   }, board);
 });
 
+test('a cached document with history is saved, though the app alters values to set them again', async () => {
+  const [, { page }] = await team();
+  await page.evaluate(async () => {
+    const [board, shape] = [await client.createBoard(), { x: 0 }];
+    let cache = lib.Y.encodeStateAsUpdate(new lib.Y.Doc());
+    for (let load = 0; load < 2; load++) {
+      const doc = new lib.Y.Doc({ gc: false });
+      lib.Y.applyUpdate(doc, cache);
+      const own = new lib.TessellateProvider(client, board, doc);
+      for (shape.x = 0; shape.x < 3; shape.x++) {
+        doc.getMap().set('shape', shape);
+        await own.whenSaved();
+      }
+      doc.getMap().set('shape', shape);
+      await own.whenSaved();
+      cache = lib.Y.encodeStateAsUpdate(doc);
+      doc.destroy();
+    }
+  });
+});
+
 /** It has a state that that release’s Yjs document wrote, later updates, and an unsent edit. */
 test('a board that release 0.3.0 stored in IndexedDB opens whole', async () => {
   const stored = JSON.parse(readFileSync(join(WEB, 'tests/fixtures/indexeddb-board-0.3.0.json'), 'utf8')) as {

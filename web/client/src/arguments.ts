@@ -24,7 +24,6 @@ const isObject = (value: unknown): value is Named =>
 
 export const check = {
   text: checker('a string', isText),
-  name: checker('a string that is not empty', (value) => isText(value) && value !== ''),
   texts: checker(
     'an array of strings',
     (value) => Array.isArray(value) && [...(value as unknown[])].every(isText),

@@ -14,7 +14,7 @@ const DEFAULT_NAME = 'tessellate';
 /** A name that is passed in the place of the options must not stand for the default device, which could be erased. */
 export function locate(options: Pick<Options, 'name'>): Location {
   check.options({ options });
-  check.name({}, { name: options.name });
+  check.text({}, { name: options.name });
   return platform.locate(options.name ?? DEFAULT_NAME);
 }
 

@@ -148,7 +148,7 @@ impl BoardState {
 
     /// Refuses an edit that uses an id of the board for something else. It could displace what is there.
     pub(crate) fn check_ids(&self, update: &[u8]) -> Result<(), BadUpdate> {
-        match self.reuses_ids(update)? {
+        match self.has_rival_of(update)? {
             true => {
                 Err("the board has other content under its ids, since two documents have shared a client id"
                     .into())
@@ -158,7 +158,13 @@ impl BoardState {
     }
 
     /// Whether the board has other content under an id of `update`. [`BoardState::news_in`] passes over such ids.
+    /// Values that it has deleted do not count: Yjs keeps an object by reference, and apps alter one to set it again.
     pub fn reuses_ids(&self, update: &[u8]) -> Result<bool, BadUpdate> {
+        Ok(self.has_rival_of(update)?
+            && self.has_rival_of(&Union::of([update])?.without_deleted_values().encode())?)
+    }
+
+    fn has_rival_of(&self, update: &[u8]) -> Result<bool, BadUpdate> {
         let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
         let shown = |update: &[u8]| self.gate.with_shown_neighbours(update);
         Ok(is_repeat

@@ -1,7 +1,7 @@
 //! Any number of updates as one: each id once, with its content as it came.
 
 use super::BadUpdate;
-use super::block::{Block, Detail};
+use super::block::{Block, Content, Detail};
 use super::copies::{Findings, choose};
 use super::ids::{Id, IdSet};
 use super::reader::{Piece, Reader};
@@ -76,6 +76,16 @@ impl<'a> Union<'a> {
         }
         let forgotten = self.forgotten.filter(|_| other.forgotten.is_none());
         Union { blocks, deleted: self.deleted.difference(&other.deleted), forgotten }
+    }
+
+    /// Only their places are left.
+    pub fn without_deleted_values(self) -> Union<'a> {
+        let pieces = self.blocks.iter().flat_map(|block| cut(*block, &self.deleted));
+        let blocks = pieces.map(|(piece, is_deleted)| match piece.content {
+            Content::List { .. } if is_deleted => Block { content: Content::Deleted, ..piece },
+            _ => piece,
+        });
+        Union { blocks: blocks.collect(), ..self }
     }
 
     pub fn remove_blocks(&mut self, ids: &IdSet) {
