@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mio::Poll;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tessellate_relay::epochs::holds_shards;
 use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
@@ -29,8 +29,7 @@ use crate::{Home, boot, files, memory, services};
 /// Give it a process of its own. To take up new shards or a new key, or to recover from a damaged
 /// store, it executes the running program again, with the same arguments and process id.
 pub fn run(config: &Path) -> anyhow::Result<()> {
-    // Supervisors take it for a request to reload, and a node follows its files unasked.
-    signal_hook::flag::register(SIGHUP, Arc::default())?;
+    ignore_hangups();
     restore_process_name();
     tessellate_wire::hashing::seed_maps(files::random());
     let mut home = Home::open(config)?;
@@ -128,6 +127,14 @@ fn start_over() -> anyhow::Error {
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { name.clone() };
     let error = Command::new(program).arg0(name).args(arguments).exec();
     anyhow::Error::new(error).context("cannot start over")
+}
+
+/// Supervisors take SIGHUP for a request to reload, and a node follows its files unasked.
+/// A handler would not last through starting over.
+#[expect(unsafe_code)]
+fn ignore_hangups() {
+    // SAFETY: no code is installed to run on the signal.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
 }
 
 /// After starting over, `ps` and `pgrep` would otherwise know the process as "exe".

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -36,6 +37,23 @@ fn a_node_outlives_a_hangup() {
     let relays = Relays::start();
     relays.signal(0, Signal::HUP);
     status_once_safe(&relays, 0);
+}
+
+/// Whatever puts a new federation file in place may well ask for a reload next.
+#[test]
+fn a_node_outlives_a_hangup_while_it_starts_over() {
+    let relays = Relays::start();
+    let starts = || std::fs::read_to_string(relays.log(0)).unwrap().matches("started").count();
+    let before = starts();
+    let line = format!("add-node {} --unchecked --node {}", seat("washington"), free_address());
+    operator(&relays.cluster.dir, &line).expect(0);
+    eventually(|| {
+        for _ in 0..1000 {
+            relays.signal(0, Signal::HUP);
+            std::thread::sleep(Duration::from_micros(500));
+        }
+        starts() > before
+    });
 }
 
 #[test]
