@@ -107,6 +107,7 @@ test('a removed user gets nothing more, adds nothing, and can download what was 
   await cy.sees('Not saved');
   await cy.page.reload();
   await cy.sees('Not saved');
+  await cy.sees(/Members may have some of them/);
   const [download] = await Promise.all([cy.page.waitForEvent('download'), cy.click('Download my copy')]);
   const copy = JSON.parse(readFileSync(await download.path(), 'utf8')) as {
     elements: { type: string }[];

@@ -48,6 +48,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
   const isSaving = useLive(provider, 'save-state', () => provider.saveState === 'saving');
   const writable = useLive(provider, 'writable', () => provider.writable);
   const hasCopy = !useIsEmpty(doc) || hasRefused;
+  const mayBeSaved = info.access === 'removed' && provider.mayBeSaved;
   const { run, error } = useAction();
   const [lacking, setLacking] = useState(0);
   const shutOut = reasonOf(useStanding(session.client));
@@ -81,6 +82,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
             {/* Until the device has answered, the document is empty and `saving`. */}
             {ending && !hasCopy && !isSaving && ' This device has no copy of the board.'}
             {hasRefused && ' Some of your changes were not saved; the download has them.'}
+            {hasRefused && mayBeSaved && ' Members may have some of them all the same.'}
           </span>
           {hasCopy && (
             <button onClick={() => run(async () => setLacking(await downloadCopy(provider, titleOf(info))))}>
