@@ -20,7 +20,7 @@ It also had three bugs: [absences counted as stalls](bugs/lab-counts-an-absence-
 
 The link lies under TLS, so it cannot see edits. But the SDK reads, takes a turn, writes and then reports its events, all on one task. So `Sent` belongs with the last write, and `Merged` or `Saved` with the last read.
 When a turn has several reads, the last was held least, so the error is against the product. A timer's ring is stamped by a waker of the lab's own, before the task is queued.
-Jitter between relays happens in another process and stays in. The report gives its mean, which was 0.9 ms on a loaded machine. The old figure is still there, as the gross excess.
+Jitter between relays happens in another process and stays in. The report gives its mean, which was 0.9 ms on a loaded machine. The figure with timers and jitter is still there, as the gross excess. It differs from the old lab's by the model of loss and by absences.
 
 The check is that no wait may end up below zero, and that classes of link which differ in jitter should come out alike. This is `workday` at a fiftieth, from its history, on a loaded machine. It has the last edit of each delivery, in ms above the links.
 
@@ -56,3 +56,23 @@ The first run then showed a stall of 4.1 s in the calm phase and none over 0.4 s
 
 A node counts each encoded message where it is queued for a session or for another node, by its kind and without decoding it. Counting at the socket would have shown most cursors as `part`.
 Whatever the sockets carried beyond that is reported as `framing`.
+
+## A review
+
+A model reviewer that had not written the lab read commit 546984e0 against 9551f289. It ran nothing. Its verdict is that the commit is a fair baseline.
+
+**The product behaves as before.** Outside the lab there are only counters of what a node sends, two new fields of its status, and an option for test clusters that is off by default. No code of the device changed.
+
+**The checks are as strict.** No rule in `check/` changed, and no deadline. The old lab took each group for settled once it had been so at any moment, and then collected the seats one by one.
+`Team::hand_in` needs all groups settled in the very record that is judged. It looks again until the same deadline, and then hands in the record as it is, so work that never ends is still a violation.
+
+**What it subtracts is honest,** and none of it reaches a check of a promise. An edit that is never saved or seen still waits for ever, and `longest_stall_ms` keeps timers and jitter. Three things can still flatter the product:
+
+| What | Why | How to see it |
+|---|---|---|
+| A timer's lateness can be a device's own work. | A worker looks at its timers between turns. A long turn, even of the same device, makes them ring late, and `Alarm::lateness` calls that the lab's. | A change that makes turns longer raises `lab_added_ms`, so compare the gross excess too. |
+| An absence cuts a stall short. | A person leaves after 3 s, and the whole absence is left out, though the fault might have held the edit for seconds more. The shortened stall is also placed at the return, so it can miss the fault's window. | It touches only those who leave during a fault. The others' stalls are whole. |
+| The model of loss is kinder than Linux. | See [above](#a-lost-segment). | Never compare a figure on lossy links with the old lab's. |
+
+**One kind of load is mostly gone.** People used to leave with an edit in flight all the time, by accident. Now they do so only after a stall of 3 s, so a calm run no longer checks that such an edit is saved on return.
+A share of people who leave at once would bring that back, and absences would keep it out of the waits. It has not been built.
