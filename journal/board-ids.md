@@ -46,5 +46,5 @@ A model reviewer followed a 48-byte id through each message, by reading, and fou
 An owner refuses every request of a device before it looks at its kind. For peers the topic counts as gone, so it is neither copied, pulled nor pledged.
 No test covers either refusal. A relay does sign an empty witness of such a board if a peer asks.
 
-Devices have no such guard. A lying relay can name a further board in `SnapshotWanted`, and a writer then opens it in the background and can store rows that clearing the group does not erase.
+Devices have no such guard. A lying relay can name a further board in `SnapshotWanted`, and a writer then opens it in the background and can store rows for it, which stay until the group is cleared.
 The npm package parses an id of 96 digits, where release 0.5.0 called it malformed, and takes edits that no relay will save. The command line and the Rust SDK take only groups' ids.
