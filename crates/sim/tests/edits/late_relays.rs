@@ -7,7 +7,8 @@ use std::time::Duration;
 use tessellate_device::Event;
 use tessellate_device::membership::{self, Change};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
 use tessellate_wire::peer::{PeerMessage, RemovalMark};
@@ -16,7 +17,8 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::{
-    await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, snapshots, team,
+    await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from,
+    snapshots, team,
 };
 
 /// Ann is the admin, at relay 0. The others can reach only relay 4.
@@ -265,7 +267,15 @@ fn trimmed_board_with_a_removal_withheld(seed: u64) -> (World, [Dev; 2], GroupId
     snapshots::write(&mut world, ann, group, 100);
     snapshots::await_trim(&mut world, group);
     make_relay_4_say_it_is_busy(&mut world);
-    world.tamper(|packet| if is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver });
+    // Eve may dial relay 4 once she is refused, and would bring it the epoch herself.
+    world.tamper(move |packet| {
+        let is_carried = packet.to.relay() == Some(relay(4))
+            && matches!(
+                request_from(packet, eve),
+                Some(Request::Epoch { request: EpochRequest::Carry(_), .. })
+            );
+        if is_carried || is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver }
+    });
     world.change(ann, group, Change::Remove { user: world.user(eve) });
     (world, [ann, bob], group)
 }
