@@ -10,3 +10,6 @@ We first suspected the stale bequest that its former keeper sent for those shard
 **Fix.** The simulator keeps the shards that a node has had in every map since its last sync. A node owes a new incarnation if it starts with any other. So one that loses a shard and gets it back while it is down still owes one.
 
 **Test.** `a_node_that_gains_and_loses_shards_while_it_is_down_votes_as_before` scripts it, and fails with the old flag. It replaces the bare seed.
+
+**Review.** A model tester who did not write the change found it right. The two rules differ only for a gain that is undone before the node starts, and what a node owes from any start stays owed.
+The script fails with the old flag. With a node that takes no new incarnation for gained shards, the check still fails three scripts of `moves.rs`. With one that overlooks shards which were away and came back, it fails one.
