@@ -95,6 +95,10 @@ impl Cursor {
         self.retired.values().map(|log| (log.id, log.confirmed)).filter(|head| !is_mark(head))
     }
 
+    pub fn is_retired(&self, log: LogId) -> bool {
+        self.retired.contains_key(&log)
+    }
+
     /// Takes these as read. A log of which more is read, or another story, stays as it is.
     pub fn retire(&mut self, heads: impl IntoIterator<Item = (LogId, Head)>) {
         for (id, confirmed) in heads {

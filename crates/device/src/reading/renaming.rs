@@ -60,12 +60,13 @@ impl Renaming {
     }
 }
 
-/// A graft keeps its name, which says that its start was never read.
+/// A graft keeps its name, which says that its start was never read. So does a retired log.
 fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, Head)) -> Option<Likeness> {
     // Unrelated names are exchanged only to undo a lie, before witnesses have borne either out.
     let may_be_same = (own.is_family_of(held) || (end == head && !cursor.is_confirmed((own, 1))))
         && !own.is_graft()
         && !held.is_graft()
+        && !cursor.is_retired(held)
         && matches!(cursor.relation(own, head), Relation::Read | Relation::Ahead);
     may_be_same.then(|| Likeness {
         has_same_end: end == head,
@@ -77,7 +78,8 @@ fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, He
 
 #[cfg(test)]
 mod tests {
-    use tessellate_wire::{Hash, RelayId};
+    use tessellate_wire::log::Run;
+    use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
     use super::*;
 
@@ -89,5 +91,16 @@ mod tests {
         let heads = vec![(log, start), (branch, end)];
         assert_eq!(Renaming::towards(&heads, &Heads::new(), &cursor).of(log), branch);
         assert!(Renaming::towards(&heads, &vec![(log, start)], &cursor).is_empty());
+    }
+
+    #[test]
+    fn no_log_takes_the_name_of_a_retired_one() {
+        let [live, retired] = [1, 2].map(|run| LogId { relay: RelayId::ALL[0], run });
+        let (topic, mut cursor) = (Topic::of_group(GroupId([0; 32])), Cursor::at(Vec::new(), true));
+        cursor.retire([(retired, Head { position: 9, hash: Hash([9; 32]) })]);
+        let run = Run { log: live, after: Head::START, records: [[1]].into_iter().collect() };
+        cursor.read(&topic, &run, &mut Vec::new()).unwrap();
+        let heads = vec![(retired, cursor.heads()[0].1)];
+        assert!(Renaming::towards(&heads, &Heads::new(), &cursor).is_empty());
     }
 }
