@@ -308,3 +308,15 @@ test('an erased image’s attachment is freed, and a duplicate that was made off
   for (const person of both) await hasPictures(person);
   await page.close();
 });
+
+const todo = 'a known issue: a deleted shape is only hidden until its deleter opens the board again';
+test('a shape that was deleted before a link was made reaches no guest', { todo }, async () => {
+  await ada.draw('rectangle', [400, 200], [500, 300]);
+  await press(ada, 'Delete');
+  await ada.seesShapes([]);
+  await ada.sees('Saved');
+  const { page } = await program(world, await ada.inviteLink('Can edit'));
+  const shapes = await page.evaluate(() => provider.doc.getMap('shapes').size);
+  await page.close();
+  assert.equal(shapes, 0);
+});

@@ -33,7 +33,8 @@ impl Group {
         let own_user = context.account.identity().user();
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
-        let last_removal = self.wishes.iter().rfind(|(_, wish)| wish.goal.is_removal()).map(|(id, _)| *id);
+        let removals = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal());
+        let removals: Vec<_> = removals.map(|(id, wish)| (*id, wish.goal.lane(own_user))).collect();
         for (id, wish) in &self.wishes {
             let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
                 let follows =
@@ -47,11 +48,16 @@ impl Group {
             let awaits_outbox = wish.intent.is_none()
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
-            // A removal does not wait for a snapshot, and must still end a link that was asked for before it.
+            // Only the user's own removal waits for a snapshot. Another must still end an earlier link or add, and a
+            // device's may be that of this one.
             let mut awaits_snapshot = || {
-                matches!(wish.goal, Goal::Add { .. } | Goal::Invite { .. })
-                    && last_removal < Some(*id)
-                    && !context.host.may_share(self.id(), *id)
+                let mut later = removals.iter().filter(|(removal, _)| removal > id).map(|(_, lane)| lane);
+                let lets_in = match wish.goal {
+                    Goal::Add { .. } => later.all(|lane| lane.is_some() && *lane != wish.goal.lane(own_user)),
+                    Goal::Invite { .. } => later.all(|lane| *lane == Some(Lane::Everything)),
+                    _ => false,
+                };
+                lets_in && !context.host.may_share(self.id(), *id)
             };
             if wish.intent.is_none()
                 && !is_held_back

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Setup, World, ms};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, Time};
 
 use super::{ask_for_snapshot, ask_to_confirm, blobs, notice_from, notices_from, trimmed, write};
@@ -255,4 +256,126 @@ fn renewals_of_a_large_board_keep_to_their_budget() {
     }
     let after_first = proposals.get() as u64 - 1;
     assert!(after_first > 0 && after_first * BOARD_BYTES <= 64 * 60 * minutes, "{after_first} renewals");
+}
+
+#[test]
+fn a_board_that_is_made_and_shared_offline_reaches_its_guest_as_it_stands() {
+    let mut world = world(14);
+    let [ann, guest] = world.add_users();
+    world.isolate(ann);
+    let (group, _) = world.create_group(ann);
+    world.open(ann, group);
+    for value in [SECRET, "for everyone"] {
+        world.set(ann, group, "note", value);
+        world.run_for(ms(1_000));
+    }
+    world.open(guest, group);
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Editor });
+    world.run_for(MINUTE);
+    world.heal();
+    world.await_outcome(ann, change).unwrap();
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn a_guest_who_takes_a_members_place_gets_the_board_as_it_stands() {
+    let mut leaks = Vec::new();
+    for seed in 0..10 {
+        for (order, leaver) in [0, 1, 2].into_iter().flat_map(|it| [(it, Role::Viewer), (it, Role::Editor)]) {
+            let mut world = world(seed);
+            let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+            let bob = crate::add_member(&mut world, ann, group, 1, leaver);
+            type_and_delete(&mut world, ann, group);
+            world.open(guest, group);
+            let add = Change::Add { users: vec![world.user(guest)], role: Role::Editor };
+            let remove = Change::Remove { user: world.user(bob) };
+            match order {
+                0 => _ = world.commit(ann, group, remove.clone()),
+                1 => _ = world.change(ann, group, remove.clone()),
+                _ => {}
+            }
+            let change = world.change(ann, group, add);
+            if order == 2 {
+                world.change(ann, group, remove);
+            }
+            world.await_outcome(ann, change).unwrap();
+            if has_read_secret(&mut world, guest, group) {
+                leaks.push((seed, order, leaver));
+            }
+        }
+    }
+    assert_eq!(leaks, []);
+}
+
+#[test]
+fn a_member_that_is_added_again_gets_nothing_that_was_deleted_in_its_absence() {
+    let mut world = world(15);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 3);
+    world.run_for(ms(2_000));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_for(ms(5_000));
+    type_and_delete(&mut world, ann, group);
+    let (bob, _) = add(&mut world, ann, group, [bob], Role::Editor);
+    assert!(!has_read_secret(&mut world, bob, group));
+}
+
+#[test]
+fn each_add_has_its_own_renewal() {
+    let mut world = world(16);
+    let (([ann], group), guests) = (team(&mut world), world.add_users::<4>());
+    for guest in guests {
+        type_and_delete(&mut world, ann, group);
+        let (guest, took) = add(&mut world, ann, group, [guest], Role::Editor);
+        assert!(!has_read_secret(&mut world, guest, group));
+        assert!(took < ms(3_000), "the add took {took:?}");
+    }
+}
+
+#[test]
+fn an_admin_that_hands_its_board_over_and_leaves_gives_it_as_it_stands() {
+    let mut world = world(17);
+    let (([ann], group), [heir]) = (team(&mut world), world.add_users());
+    type_and_delete(&mut world, ann, group);
+    world.open(heir, group);
+    world.change(ann, group, Change::Add { users: vec![world.user(heir)], role: Role::Admin });
+    world.change(ann, group, Change::Remove { user: world.user(ann) });
+    assert!(!has_read_secret(&mut world, heir, group));
+}
+
+#[test]
+#[should_panic(expected = "the guest reads it")]
+fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
+    let mut world = world(18);
+    let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+    let values = ["what Ann wrote", "what Bob wrote"];
+    world.set(ann, group, "note", values[0]);
+    world.set(bob, group, "note", values[1]);
+    world.run_for(ms(2_000));
+    add(&mut world, ann, group, [guest], Role::Viewer);
+    await_key(&mut world, guest, group, "note");
+    world.run_for(ms(5_000));
+    assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
+}
+
+#[test]
+#[should_panic(expected = "the guest reads it")]
+fn a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text() {
+    let mut leaks = Vec::new();
+    for seed in 0..10 {
+        let mut world = world(seed);
+        let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+        crate::move_to(&mut world, guest, relay(4));
+        crate::pin(&mut world, guest, relay(4));
+        type_and_delete(&mut world, ann, group);
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Epoch(_)) if packet.to.relay() == Some(relay(4)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.commit(ann, group, Change::Remove { user: world.user(bob) });
+        add(&mut world, ann, group, [guest], Role::Viewer);
+        world.stop_tampering();
+        leaks.extend(has_read_secret(&mut world, guest, group).then_some(seed));
+    }
+    assert!(leaks.is_empty(), "the guest reads it in {leaks:?}");
 }
