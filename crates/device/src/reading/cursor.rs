@@ -109,6 +109,11 @@ impl Cursor {
         }
     }
 
+    /// A relay that names one is then ahead, so its snapshot is loaded again.
+    pub fn forget_marks(&mut self) {
+        self.retired.retain(|id, log| !is_mark(&(*id, log.confirmed)));
+    }
+
     /// A log of which a relay has two stories may have to change its name, like any other.
     pub fn revive_branched(&mut self, heads: &Heads) {
         for (branch, _) in heads.iter().filter(|(log, _)| log.is_branch()) {

@@ -2,6 +2,7 @@
 
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{Refusal, Set, Topic};
 
 use crate::Store;
@@ -128,6 +129,22 @@ impl Feed {
                 self.step_back(log, head);
                 self.target.iter_mut().for_each(|target| target.push((log, head)));
             }
+        }
+    }
+
+    /// A mark is read only if its logs are. If the own relay holds one that the device has stepped back in, and names
+    /// only the mark, then nothing but the snapshot can bring it back.
+    pub fn reread_retired(&mut self, held: &Heads) {
+        let Some(target) = self.target.as_ref().filter(|target| mark_in(target).is_some()) else { return };
+        let unnamed: Heads =
+            held.iter().copied().filter(|it| !is_mark(it) && head_of(target, it.0).position == 0).collect();
+        for (log, head) in unnamed {
+            match self.cursor.relation(log, head) {
+                Relation::Read | Relation::Confirmed => continue,
+                Relation::Conflicts => self.step_back(log, head),
+                Relation::Ahead => {}
+            }
+            self.cursor.forget_marks();
         }
     }
 

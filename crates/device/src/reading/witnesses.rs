@@ -301,6 +301,7 @@ impl Witnesses {
             round.asked.len() == RELAYS && tally.answered().len() >= MAJORITY && is_short;
         let own =
             context.holdings.newest(feed.topic, round.question).find(|it| Some(it.relay) == context.relay());
+        own.iter().for_each(|own| feed.reread_retired(&own.holds.heads));
         // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
         if let Some(own) = own.filter(|_| is_quorum_unproven && round.confirmed.is_empty()) {
             feed.reread_unproven(

@@ -9,9 +9,11 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::retired::mark_in;
+use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
 use super::{pass_hours, snapshot, world};
+use crate::liars;
 use crate::snapshots::{absent_viewer, trimmed_at};
 use crate::{add_member, await_key, count_events, team};
 
@@ -123,5 +125,46 @@ fn a_retired_log_that_goes_on_is_read_and_trimmed_like_any() {
         await_key(&mut world, viewer, group, &format!("after {round}"));
         world.kill(viewer);
     }
+    world.settle();
+}
+
+#[test]
+fn a_reader_that_has_stepped_back_in_a_retired_log_loads_the_snapshot_again() {
+    let mut world = world(3, |_| {});
+    world.device_config.retire_after_logs = 1;
+    let ([ann, _, cat], group) = team(&mut world);
+    let (viewer, board) = (absent_viewer(&mut world, ann, group), group.first_board());
+    crate::move_to(&mut world, cat, relay(3));
+    world.set(cat, group, "early", "1");
+    world.run_for(ms(1_000));
+    world.kill(cat);
+    snapshot(&mut world, ann, group);
+    pass_hours(&mut world, 25);
+    world.start(viewer);
+    crate::move_to(&mut world, viewer, relay(4));
+    world.open(viewer, group);
+    world.run_until("it is synced", |world| world.device(viewer).board_status(board).is_synced);
+
+    let logs = liars::logs_at(&mut world, relay(4), group);
+    let (log, mut forged) = logs.into_iter().find(|(log, _)| log.relay == relay(3)).unwrap();
+    forged.hash = Hash([7; 32]);
+    let has_lied = Rc::new(Cell::new(false));
+    let told = has_lied.clone();
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, .. }) = &mut packet.message
+            && packet.to == viewer.into()
+            && !told.replace(true)
+        {
+            assert!(mark_in(heads).is_some() && heads.iter().all(|(named, _)| *named != log), "{heads:?}");
+            heads.push((log, forged));
+        }
+        Fate::Deliver
+    });
+    world.act(viewer, |core| core.sync_board(board));
+    world.run_until("it has heard the lie", |_| has_lied.get());
+    world.run_for(Duration::from_secs(20));
+    assert!(world.device(viewer).board_status(board).is_synced);
+    world.start(cat);
     world.settle();
 }
