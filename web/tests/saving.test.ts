@@ -191,8 +191,10 @@ test('a board’s id may have white space and capitals, and a malformed one ends
   const [ada, , board] = await pair();
   await ada.page.evaluate((board) => lib.open(`${board.toUpperCase()}\n`), board);
   await becomes(ada.page, () => [provider.access, provider.board.id], ['member', board]);
-  await ada.page.evaluate(() => lib.open('no such id'));
-  await assert.rejects(save(ada.page, 'lost', 'yes'), /refused/);
+  for (const id of ['no such id', board + 'ab'.repeat(16)]) {
+    await ada.page.evaluate((id) => lib.open(id), id);
+    await assert.rejects(save(ada.page, 'lost', 'yes'), /refused/);
+  }
 });
 
 test('an argument of the wrong type is turned down, and the device carries on', async () => {

@@ -4,7 +4,7 @@ use js_sys::Function;
 use serde_bytes::ByteBuf;
 use tessellate_device::BoardState;
 use tessellate_device::membership::Status;
-use tessellate_wire::BoardId;
+use tessellate_wire::{BoardId, GroupId};
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
@@ -19,30 +19,30 @@ impl Core {
         board: &str,
         #[wasm_bindgen(unchecked_param_type = "(update: Uint8Array) => void")] forward: Function,
     ) -> Result<()> {
-        let board: BoardId = board.parse()?;
+        let board = parse_board(board)?;
         self.device.with_membership(|membership, host| membership.sync(host, board.group));
         Ok(self.device.open_board(board, Pages(Some(forward)))?)
     }
 
     #[wasm_bindgen(js_name = syncBoard)]
     pub fn sync_board(&mut self, board: &str) -> Result<()> {
-        self.device.sync_board(board.parse()?);
+        self.device.sync_board(parse_board(board)?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = recoverBoard)]
     pub fn recover_board(&mut self, board: &str) -> Result<()> {
-        Ok(self.device.recover_board(board.parse()?)?)
+        Ok(self.device.recover_board(parse_board(board)?)?)
     }
 
     #[wasm_bindgen(js_name = isRecovering)]
     pub fn is_recovering(&self, board: &str) -> Result<bool> {
-        Ok(self.device.is_recovering(board.parse()?)?)
+        Ok(self.device.is_recovering(parse_board(board)?)?)
     }
 
     #[wasm_bindgen(js_name = closeBoard)]
     pub fn close_board(&mut self, board: &str) -> Result<()> {
-        self.device.close_board(board.parse()?);
+        self.device.close_board(parse_board(board)?);
         Ok(())
     }
 
@@ -52,7 +52,7 @@ impl Core {
 
     #[wasm_bindgen(js_name = boardStatus)]
     pub fn board_status(&self, board: &str) -> Result<JsValue> {
-        let board: BoardId = board.parse()?;
+        let board = parse_board(board)?;
         let status = self.device.board_status(board);
         let (membership, writable) = (self.device.membership(), self.device.check_writable(board).is_ok());
         let standing = match membership.group(board.group).map(|info| info.status) {
@@ -75,12 +75,12 @@ impl Core {
 
     #[wasm_bindgen(js_name = takesEdits)]
     pub fn takes_edits(&self, board: &str) -> Result<bool> {
-        Ok(self.device.takes_edits(board.parse()?))
+        Ok(self.device.takes_edits(parse_board(board)?))
     }
 
     #[wasm_bindgen(js_name = applyEdit)]
     pub fn apply_edit(&mut self, board: &str, update: Vec<u8>) -> Result<()> {
-        Ok(self.device.apply_edit(board.parse()?, update).map(drop)?)
+        Ok(self.device.apply_edit(parse_board(board)?, update).map(drop)?)
     }
 
     /// Whether the board has all that the update builds on. Throws if it is past a limit.
@@ -118,40 +118,40 @@ impl Core {
 
     #[wasm_bindgen(js_name = keepHistory)]
     pub fn keep_history(&mut self, board: &str) -> Result<()> {
-        Ok(self.device.keep_history(board.parse()?).map(drop)?)
+        Ok(self.device.keep_history(parse_board(board)?).map(drop)?)
     }
 
     #[wasm_bindgen(js_name = keepRefused)]
     pub fn keep_refused(&mut self, board: &str, update: Vec<u8>) -> Result<()> {
-        self.device.keep_refused(board.parse()?, update);
+        self.device.keep_refused(parse_board(board)?, update);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = reviewRefused)]
     pub fn review_refused(&mut self, board: &str) -> Result<()> {
-        self.device.review_refused(board.parse()?);
+        self.device.review_refused(parse_board(board)?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = discardRefused)]
     pub fn discard_refused(&mut self, board: &str) -> Result<()> {
-        self.device.discard_refused(board.parse()?);
+        self.device.discard_refused(parse_board(board)?);
         Ok(())
     }
 
     #[wasm_bindgen(js_name = exportBoard)]
     pub fn export_board(&self, board: &str) -> Result<Vec<u8>> {
-        self.device.export(board.parse()?)?.ok_or_else(not_open)
+        self.device.export(parse_board(board)?)?.ok_or_else(not_open)
     }
 
     #[wasm_bindgen(js_name = setPresence)]
     pub fn set_presence(&mut self, board: &str, state: Vec<u8>) -> Result<()> {
-        Ok(self.device.set_presence(board.parse()?, state)?)
+        Ok(self.device.set_presence(parse_board(board)?, state)?)
     }
 
     #[wasm_bindgen(js_name = addAttachment)]
     pub fn add_attachment(&mut self, board: &str, content: &[u8]) -> Result<String> {
-        Ok(self.device.add_attachment(board.parse()?, content)?.to_string())
+        Ok(self.device.add_attachment(parse_board(board)?, content)?.to_string())
     }
 
     /// The keys of the rows of attachments that relays can supply again.
@@ -162,19 +162,24 @@ impl Core {
 
     /// Starts a download if the device lacks it.
     pub fn attachment(&mut self, board: &str, blob: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.device.attachment(board.parse()?, blob.parse()?)?)
+        Ok(self.device.attachment(parse_board(board)?, blob.parse()?)?)
     }
 
     #[wasm_bindgen(js_name = removeAttachment)]
     pub fn remove_attachment(&mut self, board: &str, blob: &str) -> Result<()> {
-        Ok(self.device.remove_attachment(board.parse()?, blob.parse()?).map(drop)?)
+        Ok(self.device.remove_attachment(parse_board(board)?, blob.parse()?).map(drop)?)
     }
 }
 
 impl Core {
     fn state(&self, board: &str) -> Result<&BoardState> {
-        self.device.board_state(board.parse()?).ok_or_else(not_open)
+        self.device.board_state(parse_board(board)?).ok_or_else(not_open)
     }
+}
+
+/// Relays take only a group's first board, so edits of another could never be saved.
+fn parse_board(id: &str) -> Result<BoardId> {
+    Ok(id.parse::<GroupId>()?.first_board())
 }
 
 fn not_open() -> JsError {
