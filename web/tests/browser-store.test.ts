@@ -154,10 +154,13 @@ async function fillStorage({ page, line }: User): Promise<{ attachments: string[
   return page.evaluate(async () => {
     const noise = () => crypto.getRandomValues(new Uint8Array(30_000));
     const add = () => provider.board.addAttachment(new Blob([noise(), noise(), noise(), noise()]));
+    // It is said once, which may be as soon as the device has started again without the last attachment.
+    const failed = new Promise<false>((resolve) =>
+      client.on('error', (error) => error.message.includes('wait for room') && resolve(false)),
+    );
     map.set('first', noise());
     const attachments = [];
     for (let id; (id = await add().catch(() => undefined));) attachments.push(id);
-    const failed = new Promise<false>((resolve) => client.once('error', () => resolve(false)));
     const stored = () =>
       new Promise<true>((resolve) =>
         provider.on('save-state', (state) => state === 'local' && resolve(true)),
