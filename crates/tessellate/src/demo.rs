@@ -14,6 +14,8 @@ use tessellate_sdk::{SqliteStorage, generate_recovery_key};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use crate::output;
+
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 const EDITS_DURING_KILL: usize = 200;
 
@@ -39,14 +41,14 @@ pub async fn run() -> anyhow::Result<()> {
         cluster.forget_proofs()?;
     }
     folder.close()?;
-    result.inspect(|()| println!("\nDone. The relays are stopped and their files are deleted."))
+    result.and_then(|()| output::line("\nDone. The relays are stopped and their files are deleted."))
 }
 
 async fn play(folder: &Path, relays: &mut Child) -> anyhow::Result<()> {
-    println!("1. Five relays start, each a process with its own keys and disk.");
+    output::line("1. Five relays start, each a process with its own keys and disk.")?;
     let cluster = wait_until_ready(folder, relays).await?;
     let names: Vec<_> = cluster.nodes.iter().map(|node| node.name.as_str()).collect();
-    println!("   {}", names.join(", "));
+    output::line(format!("   {}", names.join(", ")))?;
     let new_user = async |name: &str, relay| {
         let mut options = Options::from(cluster.federation.clone());
         options.config.preferred_relay = Some(RelayId::ALL[relay]);
@@ -57,7 +59,7 @@ async fn play(folder: &Path, relays: &mut Child) -> anyhow::Result<()> {
     let (alice, bob, carol) =
         tokio::try_join!(new_user("alice", 0), new_user("bob", 1), new_user("carol", 2))?;
 
-    println!("\n2. Alice makes a board and adds Bob. They edit it through different relays.");
+    output::line("\n2. Alice makes a board and adds Bob. They edit it through different relays.")?;
     let (group, _) = alice.create_group("Launch plan")?;
     timed("Bob's addition is committed", group.add(&[bob.user()], Role::Editor)?).await?;
     let (alices, bobs) = (group.open_board()?, bob.group(group.id()).open_board()?);
@@ -65,29 +67,32 @@ async fn play(folder: &Path, relays: &mut Child) -> anyhow::Result<()> {
     let edits = (set(&alices, "goal", "ship in May")?, set(&bobs, "risk", "the printer")?);
     timed("both edits are saved", async { tokio::try_join!(alices.saved(edits.0), bobs.saved(edits.1)) })
         .await?;
-    println!("   Alice and Bob see {:?}", agreed(&[&alices, &bobs]).await?);
+    output::line(format!("   Alice and Bob see {:?}", agreed(&[&alices, &bobs]).await?))?;
 
-    println!("\n3. Alice adds Carol, who reads what was written before she joined.");
+    output::line("\n3. Alice adds Carol, who reads what was written before she joined.")?;
     timed("Carol's addition is committed", group.add(&[carol.user()], Role::Editor)?).await?;
     let carols = carol.group(group.id()).open_board()?;
-    println!("   Carol sees {:?}", agreed(&[&alices, &carols]).await?);
+    output::line(format!("   Carol sees {:?}", agreed(&[&alices, &carols]).await?))?;
 
-    println!("\n4. Alice removes Bob, which changes the keys, and writes again.");
+    output::line("\n4. Alice removes Bob, which changes the keys, and writes again.")?;
     timed("the removal is committed", group.remove(bob.user())?).await?;
     alices.saved(set(&alices, "budget", "secret")?).await?;
-    println!("   Carol sees {:?}", agreed(&[&alices, &carols]).await?);
+    output::line(format!("   Carol sees {:?}", agreed(&[&alices, &carols]).await?))?;
     ensure!(bobs.sync().await == Err(Error::NotMember), "Bob was not told of his removal");
     ensure!(!contents(&bobs)?.contains_key("budget"), "Bob read an edit made after his removal");
-    println!("   Bob still sees {:?}", contents(&bobs)?);
+    output::line(format!("   Bob still sees {:?}", contents(&bobs)?))?;
 
     survive_a_kill(&cluster, &alice, &alices, &carols).await?;
 
-    println!("\n6. Four relays are a majority, so keys can still change.");
+    output::line("\n6. Four relays are a majority, so keys can still change.")?;
     timed("Carol's new keys are committed", carols.group().rotate()?).await?;
     agreed(&[&alices, &carols]).await?;
     let (hers, theirs) = (group.sync().await?, carols.group().sync().await?);
     ensure!(hers.fingerprint == theirs.fingerprint, "Alice and Carol disagree on the epochs");
-    println!("   Alice and Carol are in epoch {}, with fingerprint {:?}", hers.epoch, hers.fingerprint);
+    output::line(format!(
+        "   Alice and Carol are in epoch {}, with fingerprint {:?}",
+        hers.epoch, hers.fingerprint
+    ))?;
     tokio::try_join!(alice.close(), bob.close(), carol.close())?;
     Ok(())
 }
@@ -99,7 +104,10 @@ async fn survive_a_kill(
     carols: &Board,
 ) -> anyhow::Result<()> {
     let doomed = relay_of(cluster, alice)?;
-    println!("\n5. Alice makes {EDITS_DURING_KILL} edits. Halfway, her relay {} is killed.", doomed.name);
+    output::line(format!(
+        "\n5. Alice makes {EDITS_DURING_KILL} edits. Halfway, her relay {} is killed.",
+        doomed.name
+    ))?;
     for number in 0..EDITS_DURING_KILL {
         set(alices, &format!("note {number}"), "written")?;
         if number == EDITS_DURING_KILL / 2 {
@@ -110,7 +118,10 @@ async fn survive_a_kill(
     timed("the last of them is saved", alices.group().flush()).await?;
     let notes = agreed(&[alices, carols]).await?.keys().filter(|key| key.starts_with("note ")).count();
     ensure!(notes == EDITS_DURING_KILL, "Carol has only {notes} of the edits");
-    println!("   Alice moved to {}, and Carol has all {notes} edits", relay_of(cluster, alice)?.name);
+    output::line(format!(
+        "   Alice moved to {}, and Carol has all {notes} edits",
+        relay_of(cluster, alice)?.name
+    ))?;
     Ok(())
 }
 
@@ -135,9 +146,11 @@ fn signal(pid: u32, signal: Signal) -> anyhow::Result<()> {
     Ok(kill_process(Pid::from_raw(pid.try_into()?).context("no such process")?, signal)?)
 }
 
-async fn timed<T>(what: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+async fn timed<T>(what: &str, work: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
     let start = Instant::now();
-    work.await.inspect(|_| println!("   {what} after {:.1?}", start.elapsed()))
+    let value = work.await?;
+    output::line(format!("   {what} after {:.1?}", start.elapsed()))?;
+    Ok(value)
 }
 
 fn set(board: &Board, key: &str, value: &str) -> anyhow::Result<EditId> {

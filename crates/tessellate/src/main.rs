@@ -1,8 +1,12 @@
 //! The `tessellate` command.
 
+// Those macros panic if the reader has gone. `output` has what to use.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod demo;
 mod device;
 mod operator;
+mod output;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -47,11 +51,11 @@ fn main() -> ExitCode {
     match Arguments::try_parse().map(run) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) if error.is::<device::NotConfirmed>() => {
-            eprintln!("{error}");
+            output::note(error);
             ExitCode::from(3)
         }
         Ok(Err(error)) => {
-            eprintln!("error: {error:#}");
+            output::note(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
         // Also `--help` and `--version`, which go to standard output.

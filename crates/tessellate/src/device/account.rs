@@ -1,7 +1,7 @@
 //! Making a user, and managing the user's devices.
 
 use std::fs::OpenOptions;
-use std::io::{BufRead, IsTerminal, Read};
+use std::io::{BufRead, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -13,11 +13,11 @@ use tessellate_sdk::{DeviceStanding, Status, check_device_name, generate_recover
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use super::output::{self, Format};
 use super::session::{
     NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
     update_federation, vacate, write_private,
 };
+use crate::output::{self, Format};
 
 const MAX_SECRET_BYTES: u64 = 64 << 10;
 
@@ -130,7 +130,7 @@ impl Recover {
         };
         let recovered = recovered.await;
         if recovered.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
-            eprintln!("note: the recovery key is not stored; to go on with it, run this command again");
+            output::note("note: the recovery key is not stored; to go on with it, run this command again");
         }
         recovered
     }
@@ -182,7 +182,7 @@ impl RecoveryKeyCommand {
             key_output.show(&new)?;
             let replaced = session.confirm(session.client.replace_recovery_key(&current, &new)?).await;
             if replaced.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
-                eprintln!("note: keep both keys until `changes --all` lists the replacement as committed");
+                output::note("note: keep both keys until `changes --all` lists the replacement as committed");
             }
             replaced.map(drop)
         };
@@ -195,7 +195,9 @@ impl KeyOutput {
         match &self.recovery_key_file {
             Some(path) => write_private(OpenOptions::new().create_new(true), path, &format!("{key}\n"))?,
             None => {
-                eprintln!("Recovery key, shown only now. Keep it secret and away from this device:\n{key}")
+                // Not a note, since the command must not go on without it.
+                let warning = "Recovery key, shown only now. Keep it secret and away from this device:";
+                writeln!(std::io::stderr(), "{warning}\n{key}")?
             }
         }
         Ok(())

@@ -10,9 +10,9 @@ use tessellate_sdk::yrs::{Map, WriteTxn};
 use tessellate_sdk::{BlobId, Board, GroupId};
 
 use super::board::{entries, save};
-use super::output::{self, Format};
 use super::salvage::Wanted;
 use super::session::{Session, is_outside, print_unless_failed};
+use crate::output::{self, Format};
 
 const MAP: &str = "attachments";
 

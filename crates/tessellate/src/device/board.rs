@@ -9,10 +9,10 @@ use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, EditId, Error, Event, GroupId, KeyOutcome, MapKey, MembershipEvent};
 
-use super::output::{self, Format};
 use super::salvage::Wanted;
 use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
 use super::transfer;
+use crate::output::{self, Format};
 
 const MAP: &str = "board";
 
@@ -261,7 +261,7 @@ fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let postponed = session.postponed.edits(group)?;
     let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
     if entries.is_empty() && board.status()?.refused > 0 {
-        eprintln!("note: refused edits may show only once `sync` has read the board");
+        output::note("note: refused edits may show only once `sync` has read the board");
     }
     output::line(Value::Object(entries))
 }

@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 use tessellate_sdk::{Asked, Change, ChangeInfo};
 
-use super::output::{self, Format};
 use super::session::Session;
+use crate::output::{self, Format};
 
 #[derive(clap::Args)]
 pub struct List {

@@ -8,8 +8,8 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::json;
 use tessellate_sdk::{Asked, Change, Group, GroupId, Role, Status, UserId};
 
-use super::output::{self, Format};
 use super::session::{NotConfirmed, Session, print_unless_failed};
+use crate::output::{self, Format};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -157,7 +157,7 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
             (true, true) => "in the group before",
             (false, true) => "added, but one of its devices has no seat",
         };
-        eprintln!("{user} was {what}: {}", output::printable(reason));
+        output::note(format!("{user} was {what}: {}", output::printable(reason)));
     }
     if not_added > 0 {
         bail!("{not_added} of {} users were not added", users.len());
@@ -206,8 +206,8 @@ async fn leave(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let reassure = async {
         if group.sync().await.is_ok() {
             tokio::time::sleep(USUAL_WAIT).await;
-            eprintln!(
-                "The relays have the request. It takes effect once another member is online, even if you stop now."
+            output::note(
+                "The relays have the request. It takes effect once another member is online, even if you stop now.",
             );
         }
         std::future::pending().await

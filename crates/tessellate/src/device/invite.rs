@@ -9,8 +9,8 @@ use tessellate_sdk::{DeviceId, GroupId, InviteLink};
 
 use super::account::read_secret;
 use super::group::RoleName;
-use super::output::{self, Format};
 use super::session::{Session, parse_seconds, print_unless_failed};
+use crate::output::{self, Format};
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -6,7 +6,6 @@ mod board;
 mod changes;
 mod group;
 mod invite;
-mod output;
 mod salvage;
 mod session;
 mod transfer;
@@ -17,6 +16,8 @@ use clap::{Args, Subcommand};
 use salvage::resume_or_salvage;
 pub use session::NotConfirmed;
 use session::{Session, SessionArguments};
+
+use crate::output;
 
 #[derive(Subcommand)]
 pub enum Command {

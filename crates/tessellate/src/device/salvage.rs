@@ -7,8 +7,9 @@ use serde_json::Value;
 use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{BlobId, Error, GroupId, Salvage, SqliteStorage, document_of};
 
+use super::board;
 use super::session::{Postponed, Session, SessionArguments, open_storage_for};
-use super::{board, output};
+use crate::output;
 
 const DAMAGED: &str = "some of this board was damaged, and may be missing";
 
@@ -35,8 +36,8 @@ pub async fn resume_or_salvage(
     match (Session::resume(home, arguments.clone(), work).await, wanted) {
         (Err(failure), Some(wanted)) if is_store_failure(&failure) && !has_answered => {
             let storage = open_storage_for(home, &arguments).await?;
-            eprintln!("note: {failure}");
-            eprintln!("note: this is what is left of the device's own copy");
+            output::note(format!("note: {failure}"));
+            output::note("note: this is what is left of the device's own copy");
             wanted.hand_out(home, &Salvage::of(&storage))
         }
         (result, _) => result,

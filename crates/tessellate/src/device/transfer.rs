@@ -9,8 +9,8 @@ use tessellate_sdk::yrs::Update;
 use tessellate_sdk::{GroupId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
-use super::output;
 use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
+use crate::output;
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -57,11 +57,11 @@ pub async fn export(
     let board = session.client.group(group).open_board()?;
     let mut synced = session.sync_board(&board).await;
     if synced.is_err() && file.is_some_and(output::has_content) {
-        eprintln!("note: this device's copy may be incomplete, so the file that is there was left alone");
+        output::note("note: this device's copy may be incomplete, so the file that is there was left alone");
         return synced;
     }
     if synced.as_ref().is_err_and(is_outside) && board.export()? != Update::EMPTY_V1 {
-        eprintln!("note: this device is not a member, so this is its last copy");
+        output::note("note: this device is not a member, so this is its last copy");
         synced = Ok(());
     }
     // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.

@@ -15,6 +15,7 @@ use tessellate_wire::{Charter, Features, Federation, NodeId, Release};
 
 use super::description::VERSION;
 use super::seat::Seat;
+use crate::output;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,7 +48,7 @@ pub fn propose(federation: &Federation, names: &[String]) -> anyhow::Result<()> 
     let features = if names.is_empty() { off } else { named };
     let activation = Activation { follows: federation.keys_hash(), features };
     let turn_on = EndorsedActivation { activation, endorsements: Vec::new() };
-    print!("{}", toml::to_string(&Proposal { version: VERSION, turn_on })?);
+    output::bytes(toml::to_string(&Proposal { version: VERSION, turn_on })?.as_bytes(), None)?;
     Ok(())
 }
 
@@ -87,7 +88,7 @@ impl Proposal {
         endorsements.push((own, seat.signer.secret.sign(activation)));
         files::replace(path, toml::to_string(&self)?.as_bytes())?;
         let endorsers = self.turn_on.endorsers(federation).len();
-        println!("turning on {features}: {endorsers} of the {RELAYS} endorsements needed");
+        output::line(format!("turning on {features}: {endorsers} of the {RELAYS} endorsements needed"))?;
         Ok(())
     }
 

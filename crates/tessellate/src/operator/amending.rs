@@ -15,6 +15,7 @@ use tessellate_wire::{Charter, Federation, RelayId};
 use super::activating;
 use super::description::{Description, VERSION};
 use super::seat::{Seat, SeatFiles, save_federation};
+use crate::output;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -143,7 +144,7 @@ fn propose(federation: &Federation, seat: RelayId, description: Description) -> 
     ensure!(!is_used, "that key has been in the federation before");
     let amendment = Amendment { follows: federation.keys_hash(), seat, key: description.key };
     let change = Endorsed { amendment, endorsements: Vec::new() };
-    print!("{}", toml::to_string(&Proposal { version: VERSION, change, description })?);
+    output::bytes(toml::to_string(&Proposal { version: VERSION, change, description })?.as_bytes(), None)?;
     Ok(())
 }
 
@@ -157,9 +158,9 @@ fn endorse(seat: &Seat, path: &Path) -> anyhow::Result<()> {
         (&federation.operator(change.amendment.seat).name, change.endorsers(federation).len());
     files::replace(path, toml::to_string(&proposal)?.as_bytes())?;
     let Description { name, key, .. } = proposal.description;
-    println!(
+    output::line(format!(
         "the seat of {old} goes to {name} with key {key}: {endorsers} of the {MAJORITY} endorsements needed"
-    );
+    ))?;
     Ok(())
 }
 
@@ -172,6 +173,6 @@ fn update(path: &Path, offer: impl FnOnce(&Charter) -> anyhow::Result<Charter>) 
         save_federation(path, &file)?;
     }
     file.charter.check_no_rival_map(&offered)?;
-    println!("{}", file.charter.federation.keys_hash());
+    output::line(file.charter.federation.keys_hash())?;
     Ok(())
 }

@@ -13,6 +13,8 @@ use tessellate_node::files;
 use tessellate_wire::ids::RELAYS;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::output;
+
 const LOG: &str = "log";
 const STARTING_POLL: Duration = Duration::from_millis(20);
 const SLOW_START: Duration = Duration::from_secs(15);
@@ -102,7 +104,7 @@ impl<'a> Children<'a> {
         while let Some((node, _)) = self.0.iter().find(|child| !is_ready(child)) {
             if Instant::now() > next_notice {
                 next_notice += SLOW_START;
-                eprintln!("{} cannot vote yet; see {}", node.name, node.dir.join(LOG).display());
+                output::note(format!("{} cannot vote yet; see {}", node.name, node.dir.join(LOG).display()));
             }
             if let Some((node, status)) = self.take_ended() {
                 let log = std::fs::read_to_string(node.dir.join(LOG)).unwrap_or_default();
@@ -112,15 +114,15 @@ impl<'a> Children<'a> {
             }
             tokio::time::sleep(STARTING_POLL).await;
         }
-        println!("ready");
+        output::line("ready")?;
         loop {
             while let Some((node, status)) = self.take_ended() {
                 let config = node.config_path();
-                eprintln!(
+                output::note(format!(
                     "{} ended ({status}); to start it: tessellate node --config {}",
                     node.name,
                     config.display()
-                );
+                ));
             }
             tokio::time::sleep(RUNNING_POLL).await;
         }

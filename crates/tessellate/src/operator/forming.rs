@@ -17,6 +17,7 @@ use tessellate_wire::{Charter, Federation, PublicKey, UserId};
 
 use super::description::{Description, parse_node};
 use super::seat::{Seat, SeatFiles, save_federation};
+use crate::output;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -92,7 +93,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Keygen { keys, add } => println!("{}", generate(&keys, add)?),
+            Command::Keygen { keys, add } => output::line(generate(&keys, add)?)?,
             Command::Describe { keys, name, mut nodes } => {
                 let count = nodes.len();
                 for (index, node) in nodes.iter_mut().enumerate() {
@@ -100,16 +101,20 @@ impl Command {
                 }
                 let operator =
                     Operator { name, keys: Vec::new(), map_version: 1, nodes, tenures: Vec::new() };
-                print!("{}", toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?);
+                output::bytes(
+                    toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?
+                        .as_bytes(),
+                    None,
+                )?;
             }
             Command::Assemble { federation, admission_key, descriptions } => {
                 ensure_new(&federation)?;
                 let file = FederationFile { charter: assemble(admission_key, &descriptions)?, token: None };
                 save_federation(&federation, &file)?;
-                println!("{}", file.charter.federation.keys_hash());
+                output::line(file.charter.federation.keys_hash())?;
             }
             Command::Show { federation } => {
-                show(&FederationFile::load_signed(&federation)?.charter.federation)
+                show(&FederationFile::load_signed(&federation)?.charter.federation)?
             }
             Command::InitNode { seat, number, dir, first_boot } => init_node(seat, number, &dir, first_boot)?,
             Command::Token { keys, user, valid_days, valid_for } => {
@@ -119,18 +124,19 @@ impl Command {
                     .or(valid_for.map(|seconds| Duration::from_secs(seconds.into())));
                 let expiry = lifetime.map(|lifetime| (now + lifetime).as_secs());
                 let grant = Grant { user, expires_unix_s: expiry };
-                println!("{}", token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)));
+                output::line(token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)))?;
             }
         }
         Ok(())
     }
 }
 
-pub fn show_nodes(operator: &Operator) {
+pub fn show_nodes(operator: &Operator) -> anyhow::Result<()> {
     for NodeInfo { number, trunk_address, shards, .. } in &operator.nodes {
         let duty = if shards.is_empty() { "gateway only".into() } else { format!("shards {shards:?}") };
-        println!("  {}-{number}  {trunk_address}  {duty}", operator.name);
+        output::line(format!("  {}-{number}  {trunk_address}  {duty}", operator.name))?;
     }
+    Ok(())
 }
 
 fn generate(path: &Path, add: bool) -> anyhow::Result<PublicKey> {
@@ -166,13 +172,22 @@ fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Chart
     Ok(charter)
 }
 
-fn show(federation: &Federation) {
-    println!("fingerprint {}\ngeneration {}", federation.keys_hash(), federation.generation);
-    println!("admission key {}\nfeatures on: {}", federation.admission_key, federation.features);
+fn show(federation: &Federation) -> anyhow::Result<()> {
+    output::line(format!("fingerprint {}\ngeneration {}", federation.keys_hash(), federation.generation))?;
+    output::line(format!(
+        "admission key {}\nfeatures on: {}",
+        federation.admission_key, federation.features
+    ))?;
     for operator in &federation.relays {
-        println!("{}  key {}  map version {}", operator.name, operator.current_key(), operator.map_version);
-        show_nodes(operator);
+        output::line(format!(
+            "{}  key {}  map version {}",
+            operator.name,
+            operator.current_key(),
+            operator.map_version
+        ))?;
+        show_nodes(operator)?;
     }
+    Ok(())
 }
 
 fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> anyhow::Result<()> {
@@ -199,9 +214,9 @@ fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> 
         files::replace(&dir.join(files::FIRST_BOOT), b"")?;
     }
     if node.browser_url.is_some() {
-        eprintln!("This node serves browsers: add a [browsers] section with its certificate to the file.");
+        output::note("This node serves browsers: add a [browsers] section with its certificate to the file.");
     }
-    println!("{}", path.display());
+    output::line(path.display())?;
     Ok(())
 }
 

@@ -15,7 +15,8 @@ use tessellate_wire::{Federation, NodeId};
 use super::description::parse_node;
 use super::forming::show_nodes;
 use super::seat::{Seat, SeatFiles};
-use super::status::wait_until_safe;
+use super::status::{obstacle_to_move, wait_until_safe};
+use crate::output;
 
 /// Enough for a node to notice a new file, or to restart.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -83,7 +84,7 @@ impl Command {
                 change.apply(|nodes, new| {
                     replace(nodes, number, NodeInfo { number: new?, ..node }, is_running)
                 })?;
-                eprintln!("Start the new node next. The old one exits only once that has its shards.");
+                output::note("Start the new node next. The old one exits only once that has its shards.");
                 Ok(())
             }
             Command::Rebalance { change } => change.apply(|nodes, _| {
@@ -113,9 +114,8 @@ impl Change {
             ensure_may_give(&seat.file.charter.federation, id, &self.ask)?;
         }
         seat.publish(nodes)?;
-        println!("map version {}", seat.operator().map_version);
-        show_nodes(seat.operator());
-        Ok(())
+        output::line(format!("map version {}", seat.operator().map_version))?;
+        show_nodes(seat.operator())
     }
 }
 
@@ -137,7 +137,7 @@ fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) 
         );
         Ok(report)
     };
-    wait_until_safe(fetch, SETTLING)
+    wait_until_safe(fetch, obstacle_to_move, SETTLING)
         .map(drop)
         .with_context(|| format!("it is not safe to move {name}'s shards"))
 }

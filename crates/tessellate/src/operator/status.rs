@@ -11,6 +11,8 @@ use tessellate_node::{Report, files};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::{Features, Release};
 
+use crate::output;
+
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -45,6 +47,7 @@ impl Arguments {
         let report = match self.wait {
             Some(seconds) => wait_until_safe(
                 || ensure_has_read(&federation, Report::fetch(admin)?),
+                obstacle_to_restart,
                 Duration::from_secs(seconds.into()),
             )?,
             None => Report::fetch(admin).context("is the node running?")?,
@@ -52,10 +55,10 @@ impl Arguments {
         if self.json {
             let mut json = report.as_sent;
             json["safe_to_restart"] = report.unready_peers.is_empty().into();
-            println!("{json:#}");
+            output::line(format!("{json:#}"))?;
         } else {
-            print_node(&report);
-            print_peers(&report);
+            print_node(&report)?;
+            print_peers(&report)?;
         }
         Ok(())
     }
@@ -64,6 +67,7 @@ impl Arguments {
 /// Draws a bar if standard error is a terminal.
 pub fn wait_until_safe(
     fetch: impl Fn() -> anyhow::Result<Report>,
+    obstacle: fn(&Report) -> Option<String>,
     longest: Duration,
 ) -> anyhow::Result<Report> {
     let style = ProgressStyle::with_template("{spinner} {bar:30} {pos}/{len} topics  {elapsed}  {msg}")?;
@@ -98,13 +102,18 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-fn obstacle(report: &Report) -> Option<String> {
+fn obstacle_to_restart(report: &Report) -> Option<String> {
+    obstacle_to_move(report).or_else(|| (!report.core.is_level).then(|| repair(report)))
+}
+
+/// A full node cannot catch up, and giving up shards is its remedy. Their new owner fetches the rest from the peers.
+pub fn obstacle_to_move(report: &Report) -> Option<String> {
     if !report.is_voting() || !report.core.kept_shards.is_empty() {
         Some(state(report))
     } else if !report.unready_peers.is_empty() {
         Some(format!("waiting for {}", report.unready_peers.join(", ")))
     } else {
-        (!report.core.is_level).then(|| repair(report))
+        (!report.core.is_level && !report.is_disk_nearly_full).then(|| repair(report))
     }
 }
 
@@ -125,6 +134,8 @@ fn repair(report: &Report) -> String {
     let core = &report.core;
     let left = if core.is_level {
         "done".into()
+    } else if report.is_disk_nearly_full {
+        "cannot catch up while its disk is nearly full".into()
     } else {
         format!("{} topics known to be left", core.topics_to_repair)
     };
@@ -147,7 +158,7 @@ fn devices(report: &Report) -> String {
     format!("{}{}", report.core.sessions, releases.collect::<String>())
 }
 
-fn print_node(report: &Report) {
+fn print_node(report: &Report) -> anyhow::Result<()> {
     let full = if report.is_disk_nearly_full { ", below the reserve: refusing edits" } else { "" };
     let (stored, free) = (HumanBytes(report.stored_bytes), HumanBytes(report.disk_free_bytes));
     let safe = match &report.unready_peers[..] {
@@ -172,13 +183,16 @@ fn print_node(report: &Report) {
         ("repair", repair(report)),
         ("safe to restart", safe),
     ];
-    rows.into_iter().for_each(|(label, value)| println!("{label:17}{value}"));
+    output::lines(rows.map(|(label, value)| format!("{label:17}{value}")))
 }
 
-fn print_peers(report: &Report) {
+fn print_peers(report: &Report) -> anyhow::Result<()> {
     let width = report.peer_names.iter().map(String::len).fold(15, usize::max);
     let time = |time: Option<Duration>| time.map_or("-".into(), |time| format!("{} ms", time.as_millis()));
-    println!("\n{:width$}  {:10} {:>10} {:>10} {:>8}  release", "peer", "state", "round trip", "lag", "loss");
+    output::line(format!(
+        "\n{:width$}  {:10} {:>10} {:>10} {:>8}  release",
+        "peer", "state", "round trip", "lag", "loss"
+    ))?;
     for (name, peer) in report.peer_names.iter().zip(&report.core.peers) {
         let state = match (peer.is_up, peer.can_vote, peer.is_level) {
             (false, ..) => "down",
@@ -191,6 +205,7 @@ fn print_peers(report: &Report) {
         let (round_trip, lag) = (time(trunk.map(|trunk| trunk.round_trip)), time(peer.lag));
         let loss = loss.map_or("-".into(), |percent| format!("{percent:.2}%"));
         let release = peer.release.map_or("-".into(), |release| release.to_string());
-        println!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}  {release}");
+        output::line(format!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}  {release}"))?;
     }
+    Ok(())
 }

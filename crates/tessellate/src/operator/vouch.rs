@@ -7,6 +7,8 @@ use anyhow::{Context, ensure};
 use tessellate_node::{NodeFile, files};
 use tessellate_wire::ids::SHARDS;
 
+use crate::output;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's node.toml
@@ -24,10 +26,10 @@ impl Arguments {
         ensure!(data.join("store").exists(), "{} has no store to vouch for", data.display());
         files::replace(&data.join(files::VOUCHED), toml::to_string(&self.shards)?.as_bytes())?;
         files::replace(&dir.join(files::VOUCH_UNUSED), b"")?;
-        println!(
+        output::line(format!(
             "At its next start the node will take its votes for shards {:?} as your relay's.",
             self.shards
-        );
+        ))?;
         Ok(())
     }
 }

@@ -194,3 +194,33 @@ fn mistakes_exit_with_one_and_name_their_cause() {
     alice.refused(&["invite", "join", "12ab"], "not a valid invite link");
     alice.assert_members(&group, &[&alice]);
 }
+
+#[test]
+fn no_command_panics_when_its_reader_has_gone() {
+    let relays = Relays::start();
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    let seat = crate::federation::seat("tokyo");
+    let lines = [
+        "operator status --config nodes/tokyo-0/node.toml --json",
+        "operator status --config nodes/tokyo-0/node.toml",
+        "operator show --federation federation.toml",
+        "operator keygen --keys new.keys",
+        "operator token --keys new.keys",
+        "operator describe --keys new.keys --name oslo --node 127.0.0.1:1",
+        "operator merge --federation federation.toml federation.toml",
+        &format!("operator rebalance {seat}"),
+        &format!("operator init-node {seat} --number 0 --dir again"),
+        "cluster up --temporary --dir another",
+        "demo",
+    ];
+    let run = |line: &str, stdout, stderr| {
+        let mut command = tessellate();
+        Outcome::of(
+            command.current_dir(&relays.cluster.dir).args(line.split(' ')).stdout(stdout).stderr(stderr),
+        )
+    };
+    lines.iter().for_each(|line| run(line, closed(), Stdio::piped()).expect_failure("Broken pipe"));
+    run(lines[0], closed(), closed()).expect(1);
+    // Its recovery key could not be shown.
+    run("--home ann init --federation federation.toml", Stdio::piped(), closed()).expect(1);
+}

@@ -183,3 +183,31 @@ fn a_drained_node_that_alone_has_the_map_passes_it_on() {
     assert_eq!(relays.exit_code(1), Some(0));
     assert_eq!(relays.node(0).report().unwrap().shards, 0..4096);
 }
+
+#[test]
+fn a_full_node_can_give_shards_to_a_new_one() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    relays.set_disk_full(2, true);
+    eventually(|| {
+        alice.set(&group, "while", "full");
+        !relays.node(2).report().unwrap().core.is_level
+    });
+    let add = format!("add-node {} --ask nodes/tokyo-0/node.toml --node {}", seat("tokyo"), free_address());
+    relays.kill([4]);
+    relays.wait_until(|report| !report.unready_peers.is_empty());
+    operator(&relays.cluster.dir, &add).expect_failure("waiting for sydney-0");
+    relays.restart([4]);
+    relays.wait_until(|report| report.id.relay.index() != 2 || report.unready_peers.is_empty());
+    operator(&relays.node(2).dir, "status --config node.toml --wait 0").expect_failure("disk is nearly full");
+
+    operator(&relays.cluster.dir, &add).expect(0);
+    let new = start_new_node(&mut relays, &seat("tokyo"), 1, "tokyo-1");
+    status_once_safe(&relays, new);
+    relays.wait_until(|report| report.edition.map_versions[2] == 2 && report.core.kept_shards.is_empty());
+    relays.set_disk_full(2, false);
+    status_once_safe(&relays, 2);
+    relays.kill([0, 1]);
+    assert_eq!(bob.board(&group), json!({ "while": "full" }));
+}

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Notices, POLL_INTERVAL, Postponed, Session, count_waiting};
+use crate::output;
 
 const FEDERATION_FILE: &str = "federation.toml";
 pub const REVOKED: &str =
@@ -105,18 +106,18 @@ impl Session {
             Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),
             Ok(DeviceStanding::Revoked)
                 if result.as_ref().is_err_and(|error| error.to_string() == REVOKED) => {}
-            Ok(DeviceStanding::Revoked) => eprintln!("note: {REVOKED}"),
+            Ok(DeviceStanding::Revoked) => output::note(format!("note: {REVOKED}")),
             Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
             _ => {}
         }
         for group in self.client.groups_with_refused_work().unwrap_or_default() {
-            eprintln!(
+            output::note(format!(
                 "note: some of this device's edits or attachments were refused; `board export {group}` still \
                  shows the edits, and `board discard` erases them"
-            );
+            ));
             if self.client.group(group).board_status().is_ok_and(|status| status.may_be_saved > 0) {
-                eprintln!(
-                    "note: this device cannot tell whether relays had saved some of those edits before"
+                output::note(
+                    "note: this device cannot tell whether relays had saved some of those edits before",
                 );
             }
         }

@@ -22,6 +22,7 @@ pub use self::home::{
 use self::notices::Notices;
 pub use self::postponed::Postponed;
 use super::board::Edit;
+use crate::output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -145,10 +146,10 @@ impl Session {
         self.confirm_postponed(board.group().id()).await?;
         self.confirm(board.sync()).await?;
         if let Some(relay) = board.status()?.claimed_by {
-            eprintln!(
+            output::note(format!(
                 "note: relay {} alone says that it holds more of this board, and has not supplied it",
                 relay.index()
-            );
+            ));
         }
         self.confirm(drain(board.group())).await
     }

@@ -4,7 +4,7 @@ use tessellate_sdk::{Event, MembershipEvent};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Refusal, RelaySet};
 
-use crate::device::output::printable;
+use crate::output::{self, printable};
 
 #[derive(Default)]
 pub struct Notices {
@@ -34,8 +34,10 @@ impl Notices {
             }
             Event::Throttled { refusal, .. } => {
                 let is_news = self.latest_refusal.replace(refusal.clone()).as_ref() != Some(refusal);
-                if is_news && matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull) {
-                    eprintln!("waiting: {}", printable(&refusal.to_string()));
+                if is_news
+                    && matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull | Refusal::Outdated { .. })
+                {
+                    output::note(format!("waiting: {}", printable(&refusal.to_string())));
                 }
             }
             Event::Membership(MembershipEvent::Outcome { result: Err(refused), .. }) => {
@@ -46,7 +48,7 @@ impl Notices {
                 committed
                     .ended_invites
                     .iter()
-                    .for_each(|invite| eprintln!("note: invite link {invite} has ended"));
+                    .for_each(|invite| output::note(format!("note: invite link {invite} has ended")));
                 return false;
             }
             _ => return false,
@@ -67,7 +69,7 @@ impl Notices {
     pub fn report_earlier_refusals(&self, own_error: Option<&anyhow::Error>) {
         let own_error = own_error.map(ToString::to_string).unwrap_or_default();
         for reason in self.refused_changes.iter().filter(|reason| !own_error.contains(*reason)) {
-            eprintln!("note: an earlier change was refused: {}", printable(reason));
+            output::note(format!("note: an earlier change was refused: {}", printable(reason)));
         }
     }
 }

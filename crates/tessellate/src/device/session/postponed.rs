@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{Session, outcome_of};
 use crate::device::board::Edit;
+use crate::output;
 
 const FILE: &str = "postponed.json";
 /// The board's map of the ids of requests that have been made, or replaced by one that has.
@@ -167,7 +168,7 @@ impl Session {
             Some(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
                 let due = due(&board, &entries)?;
                 if !due.is_empty() {
-                    eprintln!("note: an earlier edit was refused: {cause}");
+                    output::note(format!("note: an earlier edit was refused: {cause}"));
                     board.keep_as_refused(|change| due.iter().for_each(|entry| entry.edit.apply(change)))?;
                 }
                 Ok(true)

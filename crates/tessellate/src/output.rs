@@ -1,4 +1,4 @@
-//! Results, on standard output.
+//! Results on standard output, and notes on standard error.
 
 use std::fmt::Display;
 use std::fs::OpenOptions;
@@ -35,6 +35,11 @@ pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()
     let mut output = BufWriter::new(std::io::stdout().lock());
     texts.into_iter().try_for_each(|text| writeln!(output, "{text}"))?;
     Ok(output.flush()?)
+}
+
+/// A note that cannot be written is dropped, so that it changes neither what a command does nor its exit code.
+pub fn note(text: impl Display) {
+    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 /// To a file, or else to standard output.
