@@ -291,7 +291,10 @@ impl Gateway {
                 let is_tiny = bytes < size_of::<GroupId>();
                 session.pings.try_spend(cx.now(), is_tiny.into(), MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 cx.counters.unknown_messages += 1;
-                self.answer(cx, id, &ToDevice::Unsupported(Box::new(unknown)));
+                // A refusal for its rate would have to name its topic, so one that is over the limits is only skipped.
+                if requests::charge(cx, session, bytes).is_ok() {
+                    self.answer(cx, id, &ToDevice::Unsupported(Box::new(unknown)));
+                }
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),

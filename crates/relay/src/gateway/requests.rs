@@ -57,10 +57,15 @@ impl Gateway {
     }
 }
 
+/// For a request of any kind, known or not.
+pub(super) fn charge(cx: &Context, session: &mut Session, bytes: usize) -> Result<(), Refusal> {
+    session.requests.try_spend(cx.now(), 1, cx.limits.device_requests_per_s.into(), REQUEST_BURST)?;
+    session.bytes.try_spend(cx.now(), bytes as u64, cx.limits.device_bytes_per_s.into(), RATE_BURST)
+}
+
 fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -> Result<(), Refusal> {
     let limits = &cx.limits;
-    session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
-    session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), RATE_BURST)?;
+    charge(cx, session, bytes)?;
     match request {
         _ if bytes > MAX_MESSAGE_BYTES => {
             Err(Refusal::TooLarge { what: "a request".into(), limit: MAX_MESSAGE_BYTES as u64 })

@@ -66,3 +66,22 @@ fn an_owner_hands_back_a_request_that_a_newer_gateway_has_passed_on() {
     let request = ToRelay::Unknown(later(&ToRelay::Request(REQUEST), 3));
     assert_eq!(replies, [(9, ToDevice::Unsupported(Box::new(request)))]);
 }
+
+#[test]
+fn no_more_is_handed_back_than_a_device_may_send() {
+    let few_requests = Limits { device_requests_per_s: 1, ..Limits::default() };
+    for limits in [few_requests, Limits { device_bytes_per_s: 20_000, ..Limits::default() }] {
+        let mut rig = Rig::new(1, [1; 5], limits);
+        let client = rig.connect(node(0, 0), 1);
+        rig.run_ms(10);
+        let unknown = encode(&ToRelay::Unknown(later(&ToRelay::Request(REQUEST), 10_000)));
+        let mut handed_back = |count| {
+            (0..count).for_each(|_| rig.send_frame(client, &unknown));
+            rig.run_ms(2000);
+            std::mem::take(&mut rig.clients[client].got).len()
+        };
+        let of_flood = handed_back(200);
+        assert!((1..20).contains(&of_flood), "{of_flood}");
+        assert_eq!(handed_back(1), 1);
+    }
+}
