@@ -1,6 +1,6 @@
-"""Turns a copy of the source into a later release, with further messages, fields and a feature.
+"""Turns a copy of the source into a later release, with further messages, fields, a feature and a payload.
 
-Its devices and nodes send all of that without asking what the other end knows.
+Its devices and nodes send the messages and fields without asking what the other end knows.
 """
 
 import re
@@ -11,6 +11,14 @@ LAST_VARIANT = r"(?=\n    /// Of a later release)"
 FIELD = "\n    #[serde(default)]\n    pub further: u64,"
 SEND_FURTHER = "self.send_message(&ToRelay::Request(Request::Further { topic }));"
 FEATURE = 'Feature { number: 61, name: "further", scope: Scope::Relays },'
+SEAL_FURTHER = "None if !core.context.config.federation.features.is_empty() => Payload::Further(update.clone()),"
+MATCHES_OF_PAYLOADS = [
+    ("opening", "fn open_inline", "update"),
+    ("opening", "fn peek", "update"),
+    ("opening", "fn open<", "update"),
+    ("repeats", "fn look_into", "update"),
+    ("waiting_blobs", "Payload::Blob", "_"),
+]
 
 # A file, a pattern, and what goes after its first match.
 ADDITIONS = [
@@ -45,6 +53,13 @@ ADDITIONS = [
     ("relay/src/owner/mod.rs", r"\| PeerMessage::Unknown\(_\)", "| PeerMessage::Further(_)"),
     ("wire/src/peer.rs", r"pub struct Pong \{.*?(?=\n\})", FIELD),
     ("relay/src/owner/mod.rs", r"let pong = Pong \{", "further: 300,"),
+    # A payload, in which devices send all small updates once the feature is on.
+    ("device/src/sealing.rs", r"enum Payload \{.*?(?=\n\})", "Further(Bytes),"),
+    ("device/src/outbox/entry.rs", r"encode\(&match \*blob \{", SEAL_FURTHER),
+    *(
+        (f"device/src/board/replica/{name}.rs", rf"{place}.*?Payload::Update\(\w+\)", f"| Payload::Further({field})")
+        for name, place, field in MATCHES_OF_PAYLOADS
+    ),
 ]
 
 

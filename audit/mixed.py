@@ -92,6 +92,31 @@ class Upgrade(Faults):
         nodes[0].start()
         self.recover()
 
+    def upgrade_a_reader(self) -> None:
+        """An earlier device says that it cannot read a later one's edit, and merges it once it is upgraded."""
+        formed = self.operators.formed
+
+        def run(program: Path, home: str, *words: str | Path, code: int = 0) -> subprocess.CompletedProcess[str]:
+            command = [program, "--home", formed.parent / "readers" / home, *words]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            if done.returncode != code:
+                raise SystemExit(f"{words} exited with {done.returncode}: {done.stderr}")
+            return done
+
+        init = ("init", "--federation", formed / "devices.toml")
+        run(self.later, "writer", *init)
+        reader = run(self.earlier, "reader", *init).stdout.strip()
+        group = run(self.later, "writer", "group", "create").stdout.strip()
+        run(self.later, "writer", "group", "add", group, reader)
+        run(self.later, "writer", "board", "set", group, "key", "later")
+        show = ("board", "show", group, "--json")
+        unread = run(self.earlier, "reader", *show, "--timeout", "5", code=3)
+        if "waiting: a newer release" not in unread.stderr or json.loads(unread.stdout):
+            raise SystemExit(f"the earlier device was not told that it lacks an edit: {unread}")
+        if json.loads(run(self.later, "reader", *show).stdout) != {"key": "later"}:
+            raise SystemExit("the upgraded device lacks the edit")
+        print("an upgraded device has merged the edit that it could not read")
+
 
 def status(node: Node) -> Event:
     return dict(json.loads(operator(node.program, "status", "--config", node.config, "--json")))
@@ -135,7 +160,7 @@ def main() -> None:
     parser.add_argument("--later", type=Path, required=True)
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
     parser.add_argument("--short", action="store_true", help="a light load, and no rest between the steps")
-    parser.add_argument("--expect-unknown", action="store_true", help="the later release sends further messages")
+    parser.add_argument("--expect-unknown", action="store_true", help="the later release has further messages and a payload")
     args = parser.parse_args()
     folder, releases = args.dir.resolve(), [args.earlier.resolve(), args.later.resolve()]
     earlier, later = (release / "tessellate" for release in releases)
@@ -159,6 +184,8 @@ def main() -> None:
             raise SystemExit("the releases did not differ")
         upgrade.journal, upgrade.hold = Journal(folder / "features.log"), 0
         upgrade.turn_on_features()
+        if args.expect_unknown:
+            upgrade.upgrade_a_reader()
     finally:
         clear_away(earlier, folder)
     raise SystemExit(0 if judge(folder) else 1)

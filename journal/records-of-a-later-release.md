@@ -21,4 +21,4 @@ The record stays among the waiting ones, which are stored, so an upgrade merges 
 A device that lacks a feature cannot check a relay's own kind of record, so a lying relay can keep a board unsynced for it until it is upgraded.
 A device skips a real later record if its writer has been removed and the device has not heard of the feature. That takes a relay that withholds the charter, for the whole time from the activation to the removal.
 
-The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. No test has a real later payload merged after an upgrade, since the simulator has one release's code.
+The four scripts in `crates/sim/tests/edits/unreadable.rs` cover both conditions and the fakes. The simulator has one release's code, so it is `scripts/mixed-releases` that merges a real later payload after an upgrade.

@@ -36,7 +36,10 @@ export interface ClientEvents {
   devices: () => void;
   /** A board that no tab has open has an edit of another device that the app has not seen. */
   changed: (board: BoardId) => void;
-  /** A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again. */
+  /**
+   * A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again.
+   * Or the app needs a newer release, to be served at all or to read the whole of a board.
+   */
   delayed: (reason: string) => void;
   /** The device failed, and starts again from what it had stored unless it has stopped. Or a browser has no room for its writes. */
   error: (error: Error) => void;
