@@ -174,6 +174,8 @@ impl Faults {
                 }
                 return vec![Repair::Start(device.into())];
             }
+            // The node's last word is one packet, which may be lost.
+            Fault::ShutDown if world.now().0.count_ones().is_multiple_of(2) => world.shut_down(node),
             Fault::ShutDown => world.terminate(node),
             Fault::Kill => world.kill(server),
             Fault::KillMidStep => world.kill_after_steps(node, rng.random_range(0..40)),
