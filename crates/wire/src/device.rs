@@ -288,6 +288,13 @@ pub enum ToDevice {
     Release(Release),
     /// Hands back a message that the gateway, or the owner that it was for, does not know.
     Unsupported(Box<ToRelay>),
+    /// This `AskWitnesses` was not passed on to these relays, whose owners of the topic are down. So no answer of theirs
+    /// is worth waiting for, though their other nodes may be in reach.
+    Unasked {
+        topic: Topic,
+        nonce: u64,
+        relays: RelaySet,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -198,6 +198,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.holdings.handle_few(topic, nonce);
                 core.context.agenda.touch(topic);
             }
+            ToDevice::Unasked { topic, nonce, relays } => {
+                core.context.holdings.handle_unasked(topic, nonce, relays);
+                core.context.agenda.touch(topic);
+            }
             ToDevice::Presence { board, records } => {
                 self.boards
                     .get_mut(&board)

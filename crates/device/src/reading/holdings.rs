@@ -70,6 +70,8 @@ struct Asked {
     /// It was asked once, and in a hurry.
     is_timed: bool,
     is_race: bool,
+    /// The relays to which the topic's owner has not passed it on.
+    unasked: RelaySet,
 }
 
 #[derive(Clone, Copy)]
@@ -114,6 +116,12 @@ impl Holdings {
         self.topics.get(&topic).is_some_and(|tracker| tracker.few >= Some(question))
     }
 
+    /// The relays that never got this question, by the word of the topic's owner.
+    pub fn unasked(&self, topic: Topic, question: Question) -> RelaySet {
+        let asked = self.topics.get(&topic).and_then(|tracker| tracker.find(question.nonce));
+        asked.map(|asked| asked.unasked).unwrap_or_default()
+    }
+
     /// Which of these relays was the first to answer the last race, and how long its last answer took.
     pub fn quickest(&self, topic: Topic, among: RelaySet) -> Option<(RelayId, Duration)> {
         let timings = &self.topics.get(&topic)?.timings;
@@ -146,7 +154,7 @@ impl Holdings {
         let is_timed = repeated.and_then(|index| asked.remove(index)).is_none() && !is_routine;
         while asked.pop_front_if(|asked| asked.at + FORGOTTEN_AFTER <= now).is_some() {}
         let is_race = is_timed && relays.len() > SAVED_RELAYS;
-        asked.push_back(Asked { question, at: now, is_timed, is_race });
+        asked.push_back(Asked { question, at: now, is_timed, is_race, unasked: RelaySet::default() });
         if is_race {
             // An early race follows an outage or a hiccup, and may have the wrong winner.
             let is_early = race.is_some_and(|(until, _)| now < until);
@@ -163,7 +171,7 @@ impl Holdings {
         now: Time,
     ) -> Option<Answer> {
         let tracker = self.topics.get_mut(&witness.statement.topic)?;
-        let &Asked { question, at, is_timed, is_race } = tracker.find(witness.statement.nonce)?;
+        let &Asked { question, at, is_timed, is_race, .. } = tracker.find(witness.statement.nonce)?;
         let (relay, answers) = (witness.relay, &mut tracker.answers);
         let is_known = answers.iter().any(|known| known.relay == relay && known.holds == witness.statement);
         if !is_known && federation.is_some_and(|federation| !witness.is_current(federation)) {
@@ -191,6 +199,11 @@ impl Holdings {
         if let Some(tracker) = self.topics.get_mut(&topic) {
             tracker.few = tracker.few.max(tracker.find(nonce).map(|asked| asked.question));
         }
+    }
+
+    pub(crate) fn handle_unasked(&mut self, topic: Topic, nonce: u64, relays: RelaySet) {
+        let asked = self.topics.get_mut(&topic).into_iter().flat_map(|tracker| &mut tracker.asked);
+        asked.filter(|asked| asked.question.nonce == nonce).for_each(|asked| asked.unasked = relays);
     }
 
     /// Times were taken through the last relay. What was signed stays true.

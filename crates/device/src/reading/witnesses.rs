@@ -372,7 +372,9 @@ impl Round {
             true => Quorum::ThreeOfFew,
             false => Quorum::Four,
         };
-        let expected = self.asked.iter().filter(|relay| context.link.reachable().contains(*relay)).collect();
+        let (reachable, unasked) = (context.link.reachable(), holdings.unasked(topic, self.question));
+        let expected =
+            self.asked.iter().filter(|it| reachable.contains(*it) && !unasked.contains(*it)).collect();
         (Tally { words, quorum, expected, is_behind: reader.is_behind }, read)
     }
 

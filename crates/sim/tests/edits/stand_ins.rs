@@ -155,3 +155,20 @@ fn at_once_when_their_owner_says_that_it_is_stopping() {
     assert!(type_for(&mut world, pair, group, 5) < 3);
     world.settle();
 }
+
+/// The owner's relay stays in reach through its other node.
+#[test]
+fn a_sync_does_not_wait_for_an_owner_that_is_down() {
+    let mut world = World::with(Setup { owners: [2, 1, 1, 1, 1], ..Setup::new(89_000_001) });
+    let (devices, group) = team::<2>(&mut world);
+    pin(&mut world, devices[0], relay(0));
+    world.terminate(world.federation().owner(relay(0), group.shard()));
+    world.run_for(ms(3000));
+    for device in devices {
+        let (board, began) = (group.first_board(), world.now());
+        world.act(device, |device| device.sync_board(board));
+        world.run_until("it is synced", |world| world.device(device).board_status(board).is_synced);
+        let took = world.now() - began;
+        assert!(ms(1) < took && took < ms(700), "it took {took:?}");
+    }
+}

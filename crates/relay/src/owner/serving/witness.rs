@@ -92,6 +92,20 @@ impl<S: Store> Owner<S> {
         if owners.len() == RELAYS && owners.iter().filter(is_storing).count() < WITH_ONE_SIGNER {
             self.shared.audiences.links.reply(session, asker.pace, &ToDevice::FewWitnesses { topic, nonce });
         }
+        // Of a relay that has no other node, devices hear that it is out of reach.
+        let is_down = |owner: &&NodeId| {
+            let has_other_nodes = cx.federation.operator(owner.relay).nodes.len() > 1;
+            has_other_nodes && **owner != cx.id && cx.peers.round_trip(**owner).is_none()
+        };
+        let relays: RelaySet = owners.iter().filter(is_down).map(|owner| owner.relay).collect();
+        // A sync would wait for them as for stragglers.
+        if owners.len() == RELAYS && !is_routine && !relays.is_empty() {
+            self.shared.audiences.links.reply(
+                session,
+                asker.pace,
+                &ToDevice::Unasked { topic, nonce, relays },
+            );
+        }
         if is_asked {
             self.bear_witness(self.shared.cx.id, asker, topic, nonce);
         }
