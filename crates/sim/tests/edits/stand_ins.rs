@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
@@ -170,5 +171,24 @@ fn a_sync_does_not_wait_for_an_owner_that_is_down() {
         world.run_until("it is synced", |world| world.device(device).board_status(board).is_synced);
         let took = world.now() - began;
         assert!(ms(1) < took && took < ms(700), "it took {took:?}");
+    }
+}
+
+/// A known issue. The removal waits for the node as for one that may only be late.
+#[test]
+#[should_panic(expected = "just after the stop")]
+fn a_removal_does_not_wait_for_an_owner_that_has_just_stopped() {
+    for (rest, when) in [(ms(2000), "long after"), (ms(250), "just after")] {
+        let mut world = World::new(89_000_002);
+        let ([ann, bob], group) = team(&mut world);
+        world.terminate(world.federation().owner(relay(4), group.shard()));
+        world.run_for(rest);
+        let (began, user) = (world.now(), world.user(bob));
+        world.commit(ann, group, Change::Remove { user });
+        world.act(ann, |device| device.sync_board(group.first_board()));
+        world
+            .run_until("it is synced", |world| world.device(ann).board_status(group.first_board()).is_synced);
+        let took = world.now() - began;
+        assert!(took < ms(1500), "{when} the stop it took {took:?}");
     }
 }
