@@ -161,7 +161,7 @@ impl<S: Store> Node<S> {
     /// The node has said that it is stopping. It counts as silent from now, and not only after a timeout.
     pub fn handle_peer_stopped(&mut self, node: NodeId) {
         let cx = &mut self.owner.shared.cx;
-        cx.peers.note_stopped(node);
+        cx.peers.note_stopped(node, cx.now());
         self.gateway.uplinks.handle_stopped(cx, node);
         self.gateway.restart_unlinked(cx);
     }

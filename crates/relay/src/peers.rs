@@ -43,8 +43,8 @@ pub struct Peer {
     pub is_catching_up: bool,
     /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
     pub silence: Duration,
-    /// It has said so since its last answer.
-    has_stopped: bool,
+    /// When it said that it was stopping, unless it has answered a later heartbeat.
+    stopped_at: Option<Time>,
     checked_at: Option<Time>,
     answered_at: Time,
     /// When any message last came, and when one last ended a silence or was the first.
@@ -282,7 +282,8 @@ impl Peers {
         let Pong { sent_us, can_vote, is_repaired, is_level, health, takes_batches, .. } = pong;
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
-        peer.has_stopped = false;
+        // The notice may have overtaken this answer.
+        peer.stopped_at.take_if(|at| *at < Time(sent_us));
         let took = now - Time(sent_us);
         let sample = took.min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
@@ -304,8 +305,8 @@ impl Peers {
     }
 
     /// The next [`Peers::expire`] finds it silent.
-    pub fn note_stopped(&mut self, node: NodeId) {
-        self.peers.get_mut(&node).into_iter().for_each(|peer| peer.has_stopped = true);
+    pub fn note_stopped(&mut self, node: NodeId, now: Time) {
+        self.peers.get_mut(&node).into_iter().for_each(|peer| peer.stopped_at = Some(now));
     }
 
     /// Whether any peer has just fallen silent.
@@ -316,10 +317,9 @@ impl Peers {
         self.keepers
             .values_mut()
             .for_each(|keeper| keeper.is_up &= now - keeper.answered_at <= SILENCE + own_lag);
-        let silent = self
-            .peers
-            .values_mut()
-            .filter(|peer| peer.is_up && (peer.has_stopped || now - peer.answered_at > SILENCE + own_lag));
+        let silent = self.peers.values_mut().filter(|peer| {
+            peer.is_up && (peer.stopped_at.is_some() || now - peer.answered_at > SILENCE + own_lag)
+        });
         silent.map(|peer| peer.is_up = false).count() > 0
     }
 
