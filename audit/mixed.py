@@ -160,7 +160,9 @@ def main() -> None:
     parser.add_argument("--later", type=Path, required=True)
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
     parser.add_argument("--short", action="store_true", help="a light load, and no rest between the steps")
-    parser.add_argument("--expect-unknown", action="store_true", help="the later release has further messages and a payload")
+    parser.add_argument(
+        "--expect-unknown", action="store_true", help="the later release has further messages and a payload"
+    )
     args = parser.parse_args()
     folder, releases = args.dir.resolve(), [args.earlier.resolve(), args.later.resolve()]
     earlier, later = (release / "tessellate" for release in releases)
