@@ -189,6 +189,6 @@ fn a_removal_does_not_wait_for_an_owner_that_has_just_stopped() {
         world
             .run_until("it is synced", |world| world.device(ann).board_status(group.first_board()).is_synced);
         let took = world.now() - began;
-        assert!(took < ms(1500), "{when} the stop it took {took:?}");
+        assert!(took < ms(1000), "{when} the stop it took {took:?}");
     }
 }
