@@ -21,6 +21,7 @@ After both were mended, 700 of 700 passed, those 500 among them.
 
 Two of 200 undo seeds then failed, after many relays had lost their disks. Such a relay learns of old snapshots from the notices in the retained logs, though their blobs are long freed, and with them their lists.
 Nothing could be shown to include a mark without its list, so that snapshot stood for good, and readers waited for its blob. A snapshot whose list has not come by the time of its trim now counts as freed.
+It takes two snapshots that have raced, since a later list holds every other mark: `a_wiped_relay_offers_no_snapshot_whose_list_of_retired_logs_is_gone`.
 A relay also begins no round unless it has the snapshot to start from.
 
 **Result.** With 140 logs, the longest list between a device and a relay has under 20 heads: `notices_heads_cursors_fences_and_witnesses_do_not_grow_with_crashes`.

@@ -1,5 +1,6 @@
 //! Seeded runs in which writers make and confirm wrong snapshots while relays fail, hours pass and members join.
 //! One member objects within a day. At rest every member must have every saved edit, and again days later.
+//! Every relay must then have an attachment that those snapshots released.
 //! `UNDO_SEEDS=A..B` plays others.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,7 +12,7 @@ use rayon::prelude::*;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Setup, World, ms, relay};
-use tessellate_wire::{GroupId, NodeId, Rng};
+use tessellate_wire::{GroupId, NodeId, RelayId, Rng, Topic};
 
 const STEPS: usize = 40;
 const DAY_S: i64 = 24 * 3600;
@@ -106,9 +107,11 @@ impl Run {
 
     /// Returns whether any member had taken in a wrong snapshot.
     fn play(&mut self) -> bool {
-        let group = self.group;
+        let (group, board) = (self.group, self.group.first_board());
         (0..self.rng.random_range(0..STEPS / 2)).for_each(|_| self.step());
         self.edit();
+        let attachment =
+            self.world.act(self.writers[0], |core| core.add_attachment(board, &[7; 1_000])).unwrap();
         self.world.settle();
         // Only once records have been erased does undoing need an earlier snapshot.
         if self.rng.random_ratio(2, 3) {
@@ -120,7 +123,8 @@ impl Run {
         self.spare_s = DAY_S - 3600;
         let erasing = self.world.expect_wrong_snapshots(self.writers[0], group);
         for writer in &self.writers {
-            self.world.act(*writer, |core| core.spoil_snapshots(group.first_board(), erasing.clone()));
+            self.world.act(*writer, |core| core.spoil_snapshots(board, erasing.clone()));
+            self.world.act(*writer, |core| core.make_up_release(board, attachment));
         }
         (0..STEPS).for_each(|_| self.step());
         // The bug is mended.
@@ -146,6 +150,11 @@ impl Run {
         self.pass(2 * DAY_S);
         self.add_viewer();
         self.world.settle();
+        for relay in RelayId::ALL {
+            let owner = self.world.federation().owner(relay, group.shard());
+            let logs = self.world.store(owner).logs(&Topic::Blob(board, attachment));
+            assert!(!logs.is_empty(), "{relay:?} has erased a live attachment");
+        }
         let is_rebuilt = |event: &Event| matches!(event, Event::Rebuilt { .. });
         self.viewers.iter().any(|viewer| self.world.events(*viewer).iter().any(is_rebuilt))
     }

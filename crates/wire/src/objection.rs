@@ -12,7 +12,7 @@ use crate::{BoardId, DeviceId, Topic, decode};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round {
     pub number: u64,
-    /// How many records lay under the snapshots that it started from.
+    /// How many records lay under the largest snapshot that it started from.
     pub from: u64,
 }
 
@@ -45,7 +45,7 @@ pub struct Retained {
     pub snapshots: Records,
     /// A record that objects to the newest round, if there is one.
     pub objection: Option<Bytes>,
-    /// The [`Round::from`] of a new round, if the subscriber may read from there. So may a second writer.
+    /// The fewest records under a snapshot that a new round starts from, if the subscriber may read from there. So may a second writer.
     pub next_from: Option<u64>,
     /// A further objection by the subscriber's user would change nothing, and is refused.
     pub has_objected: bool,

@@ -111,6 +111,11 @@ impl<D: Document> Board<D> {
     }
 
     #[cfg(feature = "faults")]
+    pub fn make_up_release(&mut self, blob: BlobId) {
+        self.full.iter_mut().for_each(|full| full.snapshotting.faults.releases.push(blob));
+    }
+
+    #[cfg(feature = "faults")]
     pub fn make_up_proof(&mut self, digest: tessellate_wire::Hash) {
         self.full.iter_mut().for_each(|full| full.snapshotting.faults.proofs.push(digest));
     }

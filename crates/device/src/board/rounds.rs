@@ -103,7 +103,7 @@ impl Offers {
     }
 
     /// With only the earliest snapshots that have this many records, and after which the relay has all the rest.
-    /// Also returns how many records lie under those.
+    /// Also returns how many records lie under the largest of those.
     pub fn earliest(&self, from: u64) -> (Offers, u64) {
         let mut all: Vec<SnapshotNotice> = self.all_records().filter_map(notice_in).collect();
         let rounds: Vec<Round> = all.iter().map(SnapshotNotice::round).collect();
@@ -113,7 +113,7 @@ impl Offers {
         all.retain(|notice| records_under(&notice.covers) >= from);
         let is_enough = |count: &usize| (*count > 0 || from == 0) && self.is_reached_by(&all[..*count]);
         let chosen = &all[..(0..all.len()).find(is_enough).unwrap_or(all.len())];
-        (self.only(chosen), records_under(&reach_of(chosen).heads()))
+        (self.only(chosen), chosen.iter().map(|notice| records_under(&notice.covers)).max().unwrap_or(0))
     }
 
     fn is_reached_by(&self, notices: &[SnapshotNotice]) -> bool {

@@ -55,6 +55,7 @@ pub(super) struct Snapshotting {
 pub(super) struct Faults {
     pub updates: Vec<Bytes>,
     pub proofs: Vec<Hash>,
+    pub releases: Vec<BlobId>,
 }
 
 struct Draft {
@@ -366,6 +367,7 @@ impl Faults {
     fn apply_to(&self, fold: &mut Fold) {
         self.updates.iter().for_each(|update| fold.add_update(update.clone()));
         self.proofs.iter().for_each(|digest| fold.replica.pending.evidence.make_up_proof(*digest));
+        self.releases.iter().for_each(|blob| fold.replica.spend(*blob));
     }
 }
 

@@ -23,6 +23,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards.get_mut(&id).expect("the board is open").spoil_snapshots(update.into());
     }
 
+    /// Has those snapshots release an attachment that nobody has removed.
+    #[cfg(feature = "faults")]
+    pub fn make_up_release(&mut self, id: BoardId, blob: tessellate_wire::BlobId) {
+        self.boards.get_mut(&id).expect("the board is open").make_up_release(blob);
+    }
+
     /// Whether [`Device::recover_board`] is under way.
     pub fn is_recovering(&self, id: BoardId) -> Result<bool, Error> {
         match self.core.standing(id.group) {

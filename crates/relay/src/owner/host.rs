@@ -71,6 +71,7 @@ impl<S: Store> Owner<S> {
         } else {
             self.shared.group(group).access.retain(|(_, access)| *access == Access::Write);
         }
+        self.snapshot_questions.handle_epoch(&mut self.shared, group.first_board());
     }
 
     fn evict(&mut self, group: GroupId, refusal: Refusal, is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool) {

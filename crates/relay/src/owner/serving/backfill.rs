@@ -99,9 +99,9 @@ impl Backfill {
     ) -> Result<(), Refusal> {
         shared.shorten(&topic, &mut cursor);
         match topic {
-            Topic::Board(board) => shared.skip_hidden(caller.user, board, &mut cursor),
+            Topic::Board(board) => shared.skip_hidden(caller.device, board, &mut cursor),
             Topic::Blob(board, blob)
-                if shared.topic(&topic).is_gone() || shared.is_hidden(caller.user, board, blob) =>
+                if shared.topic(&topic).is_gone() || shared.is_hidden(caller.device, board, blob) =>
             {
                 return Err(Refusal::Gone);
             }

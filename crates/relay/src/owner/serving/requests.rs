@@ -217,7 +217,7 @@ impl<S: Store> Owner<S> {
                 self.shared.audiences.note_served(&topic, self.shared.cx.now());
             }
             let snapshots = self.shared.snapshot_notices(&topic);
-            let trimmed = self.shared.trimmed_for(caller.user, topic);
+            let trimmed = self.shared.trimmed_for(caller.device, topic);
             let retained = self.shared.retained_for(caller, topic);
             let state = self.shared.topic(&topic);
             let (epoch, heads) = (state.epoch(), state.heads());

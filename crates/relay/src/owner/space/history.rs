@@ -22,8 +22,9 @@ pub struct History {
     epoch: Option<u64>,
     /// Of the trims that are kept, and of the confirmed snapshots that have yet to be trimmed by.
     curtains: Vec<Curtain>,
-    /// Of each user that is behind any of them.
-    joined: Map<UserId, u64>,
+    /// When each device's user has joined, if that is behind any of them. Its seat says who that is, since any user
+    /// can certify any device for a session.
+    joined: Map<DeviceId, u64>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
     /// Those that devices are not told of.
@@ -49,8 +50,8 @@ struct Curtain {
 }
 
 impl History {
-    pub fn joined(&self, user: UserId) -> u64 {
-        self.joined.get(&user).copied().unwrap_or(0)
+    pub fn joined(&self, device: DeviceId) -> u64 {
+        self.joined.get(&device).copied().unwrap_or(0)
     }
 
     pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
@@ -66,29 +67,35 @@ impl History {
         self.curtains.iter().filter(move |curtain| curtain.epoch < joined)
     }
 
-    fn curtains_of(&self, user: UserId) -> impl Iterator<Item = &Curtain> {
-        self.curtains_since(self.joined(user))
+    fn curtains_of(&self, device: DeviceId) -> impl Iterator<Item = &Curtain> {
+        self.curtains_since(self.joined(device))
     }
 
     fn note_members(&mut self, roster: &Roster) {
         let oldest = self.curtains.iter().map(|curtain| curtain.epoch).min().unwrap_or(u64::MAX);
-        self.joined = first_seatings(roster);
+        let first = first_seatings(roster);
+        self.joined =
+            roster.seats().filter_map(|(device, seat)| Some((device, *first.get(&seat.user)?))).collect();
         self.joined.retain(|_, joined| *joined > oldest);
         if !self.objectors.is_empty() {
             self.users = roster.seats().map(|(device, seat)| (device, seat.user)).collect();
             let writers = self.users.iter().filter(|(device, _)| roster.access(**device) == Access::Write);
             let writers: BTreeSet<(u64, UserId)> =
-                writers.map(|(_, user)| (self.joined(*user), *user)).collect();
+                writers.map(|(device, user)| (self.joined(*device), *user)).collect();
             self.second_writer_joined = writers.iter().take(2).next_back().map_or(0, |(joined, _)| *joined);
+            // Writers answer no objection whose author they do not know. It must not stand in for one that they would.
+            let is_known =
+                |record: &[u8]| Header::of(record).and_then(|it| roster.user_of(it.author)).is_some();
+            self.objectors.retain(|objector| objector.round != self.round || is_known(&objector.record));
         }
     }
 }
 
 impl<S: Store> Shared<S> {
-    /// Where the topic's logs begin for this user.
-    pub(in crate::owner) fn trimmed_for(&mut self, user: UserId, topic: Topic) -> Heads {
+    /// Where the topic's logs begin for this member.
+    pub(in crate::owner) fn trimmed_for(&mut self, device: DeviceId, topic: Topic) -> Heads {
         let Topic::Board(board) = topic else { return self.topic(&topic).trimmed() };
-        let joined = self.history(board).joined(user);
+        let joined = self.history(board).joined(device);
         self.trimmed_since(joined, board)
     }
 
@@ -110,11 +117,11 @@ impl<S: Store> Shared<S> {
     }
 
     /// Moves a reader's cursor past what the reader may not have.
-    pub(in crate::owner) fn skip_hidden(&mut self, user: UserId, board: BoardId, cursor: &mut Heads) {
-        if self.history(board).curtains_of(user).next().is_none() {
+    pub(in crate::owner) fn skip_hidden(&mut self, device: DeviceId, board: BoardId, cursor: &mut Heads) {
+        if self.history(board).curtains_of(device).next().is_none() {
             return;
         }
-        for (log, start) in self.trimmed_for(user, Topic::Board(board)) {
+        for (log, start) in self.trimmed_for(device, Topic::Board(board)) {
             if head_of(cursor, log).position < start.position {
                 cursor.retain(|(named, _)| *named != log);
                 cursor.push((log, start));
@@ -122,13 +129,13 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    pub(in crate::owner) fn is_hidden(&mut self, user: UserId, board: BoardId, blob: BlobId) -> bool {
+    pub(in crate::owner) fn is_hidden(&mut self, device: DeviceId, board: BoardId, blob: BlobId) -> bool {
         if self.topic(&Topic::Board(board)).has_branches() {
             return false;
         }
         let history = self.history(board);
-        let Some(joined) = history.joined.get(&user).copied() else { return false };
-        let is_named = history.curtains_of(user).any(|curtain| curtain.blobs.contains(&blob));
+        let Some(joined) = history.joined.get(&device).copied() else { return false };
+        let is_named = history.curtains_of(device).any(|curtain| curtain.blobs.contains(&blob));
         is_named || self.dropped_in(board, blob).is_some_and(|epoch| epoch < joined)
     }
 

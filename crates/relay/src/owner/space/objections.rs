@@ -32,9 +32,11 @@ impl<S: Store> Owner<S> {
         record: &[u8],
     ) -> Result<(), Refusal> {
         self.shared.heavy_reads.check(board.group.0)?;
+        // It is noted only once it can be dated.
+        self.shared.erasable_until_s().ok_or(Refusal::Later { retry_ms: 1_000 })?;
         let (_, Objection { round }) =
             Objection::in_record(board, record).ok_or(Refusal::Malformed("this is no objection".into()))?;
-        match self.shared.has_objected(board, caller.device, caller.user, round) {
+        match self.shared.has_objected(board, caller.device, round) {
             true => Err(Refusal::Quota("a user's objections".into())),
             false => Ok(()),
         }
@@ -42,9 +44,7 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn note_objection(&mut self, board: BoardId, record: &[u8]) {
         let shared = &mut self.shared;
-        if shared.heavy_reads.are_spent_on(board.group.0)
-            || shared.history(board).objectors.iter().any(|known| known.record == record)
-        {
+        if shared.history(board).objectors.iter().any(|known| known.record == record) {
             return;
         }
         let Some((device, Objection { round })) = Objection::in_record(board, record) else { return };
@@ -58,7 +58,7 @@ impl<S: Store> Owner<S> {
         else {
             return;
         };
-        if !shared.has_objected(board, device, user, round) {
+        if !shared.has_objected(board, device, round) {
             tracing::warn!(?board, ?user, "a member objects to a snapshot");
             let mut retention = shared.retention_of(board);
             let objector = Objector { user, round, record: Bytes::copy_from_slice(record) };
@@ -76,12 +76,14 @@ impl<S: Store> Shared<S> {
         let (round, objection) = (history.round, history.open_objection().cloned());
         history.objectors.first()?;
         let earlier = self.earlier_snapshots(board);
-        let open = earlier.iter().filter(|one| !self.is_hidden(caller.user, board, one.notice.blob));
+        let open = earlier.iter().filter(|one| !self.is_hidden(caller.device, board, one.notice.blob));
         Some(Box::new(Retained {
             snapshots: open.flat_map(|one| &one.records).collect(),
             objection,
-            next_from: self.next_from(board).filter(|from| self.may_read_from(caller.user, board, *from)),
-            has_objected: self.has_objected(board, caller.device, caller.user, round),
+            next_from: (self.next_from(board))
+                .filter(|from| self.may_read_from(caller.device, board, *from))
+                .map(|from| self.least_start(board, &earlier).map_or(from, |least| least.min(from))),
+            has_objected: self.has_objected(board, caller.device, round),
         }))
     }
 
@@ -106,17 +108,22 @@ impl<S: Store> Shared<S> {
             }
         };
         let from = self.next_from(board);
-        keep_if_any(&mut |writer| from.is_some_and(|from| self.may_read_from(writer.user, board, from)));
+        keep_if_any(&mut |writer| from.is_some_and(|from| self.may_read_from(writer.device, board, from)));
         let history = self.history(board);
         keep_if_any(&mut |writer| !history.signers.contains(&writer.device));
     }
 
-    /// Whether an objection calls for a new round that one of these users could begin.
-    pub(super) fn can_answer_objection(&mut self, board: BoardId, users: &[UserId]) -> bool {
+    /// Whether an objection to the newest round is unanswered.
+    pub(super) fn is_objected_to(&mut self, board: BoardId) -> bool {
+        !self.retention_of(board).objectors.is_empty() && self.history(board).open_objection().is_some()
+    }
+
+    /// Whether an objection calls for a new round that one of these writers could begin.
+    pub(super) fn can_answer_objection(&mut self, board: BoardId, writers: &[Caller]) -> bool {
         self.history(board).open_objection().is_some()
-            && self
-                .next_from(board)
-                .is_some_and(|from| users.iter().any(|user| self.may_read_from(*user, board, from)))
+            && self.next_from(board).is_some_and(|from| {
+                writers.iter().any(|writer| self.may_read_from(writer.device, board, from))
+            })
     }
 
     /// A round starts as far back as two writers may read. One that starts from the doubted snapshot mends nothing.
@@ -128,8 +135,17 @@ impl<S: Store> Shared<S> {
         Some(records_under(&starts)).filter(|from| *from < doubted && (*from == 0 || has_start()))
     }
 
-    fn may_read_from(&mut self, user: UserId, board: BoardId, from: u64) -> bool {
-        records_under(&self.trimmed_for(user, Topic::Board(board))) <= from
+    /// Snapshots that have raced lead to a round's start only together, and each has fewer records than that.
+    fn least_start(&mut self, board: BoardId, earlier: &[Snapshot]) -> Option<u64> {
+        let common = self.history(board).second_writer_joined;
+        let starts = self.trimmed_since(common, board);
+        let under = || earlier.iter().filter(|one| one.lies_under(&starts));
+        let last = under().filter(|one| under().all(|other| !other.replaces(one)));
+        last.map(|one| records_under(&one.notice.covers)).min()
+    }
+
+    fn may_read_from(&mut self, device: DeviceId, board: BoardId, from: u64) -> bool {
+        records_under(&self.trimmed_for(device, Topic::Board(board))) <= from
     }
 
     /// The replaced ones whose blobs are here.
@@ -147,9 +163,10 @@ impl<S: Store> Shared<S> {
     }
 
     /// A writer could spoil the board anyway, so it may ask for round after round.
-    fn has_objected(&mut self, board: BoardId, device: DeviceId, user: UserId, round: u64) -> bool {
+    fn has_objected(&mut self, board: BoardId, device: DeviceId, round: u64) -> bool {
         let is_writer = self.access(board.group, device) == Access::Write;
-        let own = self.history(board).objectors.iter().find(|objector| objector.user == user);
+        let history = self.history(board);
+        let own = history.objectors.iter().find(|objector| Some(objector.user) == history.user_of(device));
         own.is_some_and(|own| !is_writer || own.round >= round)
     }
 }

@@ -68,6 +68,8 @@ struct RetainedBlob {
     blob: BlobId,
     trim: u64,
     epoch: u64,
+    /// What it goes back on the books with, if its release was wrong.
+    usage: Usage,
 }
 
 impl Retention {
@@ -164,9 +166,10 @@ impl<S: Store> Shared<S> {
         for blob in blobs {
             let topic = Topic::Blob(board, blob);
             if !self.is_dropped(board, blob) {
-                let row = RetainedBlob { blob, trim: trim.number, epoch: trim.epoch };
+                let own = self.write_off_blob(board, blob);
+                let row = RetainedBlob { blob, trim: trim.number, epoch: trim.epoch, usage: own };
                 Table::Retained.put(&mut self.store, &topic.key(), &row);
-                usage = usage.plus(self.write_off_blob(board, blob));
+                usage = usage.plus(own);
             }
         }
         if self.has_budget_for(usage.stored) {
@@ -180,8 +183,18 @@ impl<S: Store> Shared<S> {
         self.erase_due(board);
     }
 
-    /// A full group's trims wait for nothing. If the budget is spent, what the board already had outside its quota
-    /// goes first, unless an objection holds that. So filling a group again and again takes no more of the disk.
+    /// Takes back the release of a blob that is still retained.
+    pub(super) fn reinstate(&mut self, board: BoardId, blob: BlobId) {
+        let topic = Topic::Blob(board, blob);
+        if let Some(RetainedBlob { usage, .. }) = Table::Retained.get(&self.store, &topic.key()) {
+            Table::Retained.delete(&mut self.store, &topic.key());
+            self.settle_usage(topic, usage);
+        }
+    }
+
+    /// A full group's trims do not wait for the budget. If that is spent, what the board already had outside its quota
+    /// goes first, so filling a group again and again takes no more of the disk. An unanswered objection needs that
+    /// data, but the group's next snapshot answers it.
     pub(super) fn end_waiting(&mut self, board: BoardId) {
         if !self.is_over_quota(board.group) || self.heavy_reads.are_spent_on(board.group.0) {
             return;
@@ -189,7 +202,10 @@ impl<S: Store> Shared<S> {
         let mut retention = self.retention_of(board);
         let Some(first) = retention.trims.iter().position(|trim| trim.waiting > 0) else { return };
         let waiting: u64 = retention.trims.iter().map(|trim| trim.waiting).sum();
-        if !self.has_budget_for(waiting) && retention.objectors.is_empty() {
+        if !self.has_budget_for(waiting) {
+            if self.is_objected_to(board) {
+                return;
+            }
             self.erase_trims(board, &mut retention, first);
         }
         for trim in retention.trims.iter_mut().filter(|trim| trim.waiting > 0) {

@@ -35,8 +35,8 @@ const NOTICES: u64 = 2;
 pub struct SnapshotQuestions {
     open: Map<BoardId, Question>,
     timers: BTreeSet<(Time, BoardId)>,
-    /// Notices from logs that came in a turn with no time left for them.
-    pub(super) deferred: Vec<(BoardId, Vec<u8>)>,
+    /// Notices and objections from logs that could not be noted when they came.
+    pub(super) deferred: Vec<(BoardId, Kind, Vec<u8>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -171,6 +171,13 @@ impl SnapshotQuestions {
         self.consider(shared, board);
     }
 
+    /// The writers may now be those who can answer an objection.
+    pub fn handle_epoch(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        if !shared.audiences.listeners(&Topic::Board(board)).is_empty() && shared.is_objected_to(board) {
+            self.consider(shared, board);
+        }
+    }
+
     /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
     pub fn ask_open_boards(
         &mut self,
@@ -234,8 +241,7 @@ fn weigh_objection(shared: &mut Shared<impl Store>, board: BoardId) -> Option<Ne
     let live = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| *seat == Seat::Live);
     let mut live: Vec<_> = live.map(|(caller, _)| *caller).collect();
     live.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
-    let users: Vec<_> = live.iter().map(|caller| caller.user).collect();
-    shared.can_answer_objection(board, &users).then_some(Need { left: 0, unconfirmed: None })
+    shared.can_answer_objection(board, &live).then_some(Need { left: 0, unconfirmed: None })
 }
 
 fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {

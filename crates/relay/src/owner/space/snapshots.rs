@@ -6,7 +6,7 @@ use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, Run, head_of};
 use tessellate_wire::record::{Endorsement, Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
-use tessellate_wire::retired::mark_in;
+use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
 use super::snapshot_list::{Snapshot, Snapshots};
@@ -18,6 +18,7 @@ use crate::owner::shared::Shared;
 
 /// Room for the standing snapshots, and for the one that each retained trim starts from.
 const MAX_NOTICES_FROM_PEER: usize = 160;
+const MAX_REPLACED_FOR_PEER: usize = 8;
 const MAX_DEFERRED_NOTICES: usize = 64;
 
 impl<S: Store> Shared<S> {
@@ -46,10 +47,20 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn notices_for_peer(&self, topic: &Topic, cursor: &Heads) -> Records {
         let standing = self.snapshot_notices(topic);
         let Topic::Board(board) = topic else { return standing };
-        let trims = if standing.0.is_empty() { Vec::new() } else { self.retention_of(*board).trims };
+        if standing.0.is_empty() {
+            return standing;
+        }
+        let (trims, listed) = (self.retention_of(*board).trims, self.snapshots_of(*board));
         let is_unread = |(log, base): &(LogId, Head)| head_of(cursor, *log).position < base.position;
         let earlier =
             trims.iter().filter(|trim| trim.bases.iter().any(is_unread)).flat_map(|trim| &trim.earlier);
+        // These are no trim's yet, and the peer will not ask again.
+        let replaced = (listed.0.iter())
+            .filter(|one| {
+                one.is_confirmed && one.covers().iter().any(|head| !is_mark(head) && is_unread(head))
+            })
+            .filter(|one| listed.is_replaced(one));
+        let earlier = earlier.chain(replaced.take(MAX_REPLACED_FOR_PEER));
         standing
             .iter()
             .chain(earlier.flat_map(|snapshot| &snapshot.records).map(|record| &record[..]))
@@ -122,28 +133,30 @@ impl<S: Store> Owner<S> {
         if state.epoch() < Some(epoch) {
             self.run_epochs(|epochs, host| epochs.catch_up(host, board.group, None));
         }
-        if header.kind == Kind::Snapshot {
-            self.note_or_defer_snapshot(board, bytes);
-        } else if header.kind == Kind::Objection {
-            self.note_objection(board, bytes);
+        if matches!(header.kind, Kind::Snapshot | Kind::Objection) {
+            self.note_or_defer(board, header.kind, bytes);
         } else if is_due {
             self.snapshot_questions.consider(&mut self.shared, board);
         }
     }
 
-    /// A node that missed a confirmation would give newcomers what the snapshot keeps from them.
-    fn note_or_defer_snapshot(&mut self, board: BoardId, bytes: &[u8]) {
-        if !self.shared.heavy_reads.are_spent_on(board.group.0) {
+    /// A node that missed a confirmation would give newcomers what the snapshot keeps from them. One that missed an
+    /// objection, or dated it by a wrong clock, would erase too soon or never.
+    fn note_or_defer(&mut self, board: BoardId, kind: Kind, bytes: &[u8]) {
+        let has_time = !self.shared.heavy_reads.are_spent_on(board.group.0);
+        if has_time && kind == Kind::Snapshot {
             self.note_snapshot(board, bytes, None);
+        } else if has_time && self.shared.erasable_until_s().is_some() {
+            self.note_objection(board, bytes);
         } else if self.snapshot_questions.deferred.len() < MAX_DEFERRED_NOTICES {
-            self.snapshot_questions.deferred.push((board, bytes.to_vec()));
+            self.snapshot_questions.deferred.push((board, kind, bytes.to_vec()));
         }
     }
 
     pub(in crate::owner) fn note_deferred_snapshots(&mut self) {
-        for (board, bytes) in std::mem::take(&mut self.snapshot_questions.deferred) {
+        for (board, kind, bytes) in std::mem::take(&mut self.snapshot_questions.deferred) {
             if self.shared.cx.owns(board.group.shard()) {
-                self.note_or_defer_snapshot(board, &bytes);
+                self.note_or_defer(board, kind, &bytes);
             }
         }
     }

@@ -105,8 +105,18 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let (earlier, unconfirmed): (Vec<_>, Vec<_>) = replaced.into_iter().partition(|old| old.is_confirmed);
     let is_spent =
         |freed: &BlobId| *freed != blob && snapshots.0.iter().all(|kept| kept.notice.blob != *freed);
-    let named = earlier.iter().flat_map(|old| old.notice.releases.iter().chain([&old.notice.blob]));
-    let blobs: BTreeSet<BlobId> = named.chain(&applied.notice.releases).copied().filter(is_spent).collect();
+    // A wrong snapshot may have released a live attachment. The round that leaves it behind names the others again.
+    let confirmed = || snapshots.0.iter().chain(&earlier).chain([&applied]).filter(|one| one.is_confirmed);
+    let is_void = |one: &&Snapshot| {
+        let (number, records) = (one.notice.round().number, records_under(&one.notice.covers));
+        confirmed().any(|later| later.notice.round().voids(number, records))
+    };
+    let (void, sound): (Vec<_>, Vec<_>) = earlier.iter().chain([&applied]).partition(is_void);
+    let released = sound.into_iter().flat_map(|one| &one.notice.releases);
+    let named = released.chain(earlier.iter().map(|old| &old.notice.blob));
+    let blobs: BTreeSet<BlobId> = named.copied().filter(is_spent).collect();
+    let doubted = void.into_iter().filter(|_| !is_void(&&applied)).flat_map(|one| &one.notice.releases);
+    doubted.filter(|doubted| !blobs.contains(doubted)).for_each(|doubted| shared.reinstate(board, *doubted));
     // A peer's word alone frees nothing.
     let proposals = unconfirmed.iter().filter(|old| !old.signers.is_empty()).map(|old| old.notice.blob);
     for proposal in proposals.filter(|proposal| is_spent(proposal) && !blobs.contains(proposal)) {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tessellate_device::membership::Role;
-use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, GroupId, Topic};
 
-use super::{add_attachment, pass_hours, remove_attachment, snapshot, world};
+use super::{add_attachment, change_user, pass_hours, remove_attachment, snapshot, world};
 use crate::{add_member, await_key, message_to, meter, move_to, relay_of, team};
 
 /// How many edits or chunks its relay hands a device that asks for all of a topic, as changed code might.
@@ -101,4 +101,47 @@ fn a_wiped_relay_refuses_a_newcomer_too() {
     move_to(&mut world, guest, relay(3));
     assert_eq!([attachment, first].map(|topic| pry(&mut world, guest, topic)), [0, 0]);
     assert_eq!((pry(&mut world, guest, Topic::of_group(group)), since_joining), (3, 3));
+}
+
+#[test]
+fn a_newcomer_gets_no_more_by_a_second_device_or_as_another_user() {
+    let mut world = world(4, |_| {});
+    let ([ann, _], group) = team(&mut world);
+    let [attachment, first] = board_with_a_past(&mut world, ann, group);
+    let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+    let second_device = world.link_device(guest);
+    world.run_until("it has a seat", |world| world.is_member(second_device, group));
+    change_user(&mut world, guest, 1);
+    for device in [second_device, guest] {
+        let handed = [Topic::of_group(group), attachment, first].map(|topic| pry(&mut world, device, topic));
+        assert_eq!(handed, [0; 3], "the past reaches {device:?}");
+    }
+}
+
+#[test]
+fn a_user_who_is_removed_and_added_again_is_a_newcomer() {
+    let mut world = world(5, |_| {});
+    let ([ann, bob], group) = team(&mut world);
+    world.set(bob, group, "early", "1");
+    world.settle();
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    let [attachment, first] = board_with_a_past(&mut world, ann, group);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_until("it is back", |world| world.is_member(bob, group));
+    world.settle();
+    assert_eq!([Topic::of_group(group), attachment, first].map(|topic| pry(&mut world, bob, topic)), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the past reaches the guest")]
+fn honest_relays_refuse_a_newcomer_on_a_board_of_which_one_has_told_two_stories() {
+    let mut world = world(6, |_| {});
+    let ([ann, bob], group) = team(&mut world);
+    world.make_liar(relay(0), &[Lie::TwoStories], 0.5);
+    crate::snapshots::write(&mut world, ann, group, 40);
+    world.stop_tampering();
+    world.settle();
+    let [attachment, _] = board_with_a_past(&mut world, bob, group);
+    let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+    assert_eq!(pry(&mut world, guest, attachment), 0, "the past reaches the guest");
 }

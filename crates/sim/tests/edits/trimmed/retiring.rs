@@ -8,14 +8,13 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::record::Record;
+use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::retired::mark_in;
 use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
-use super::{pass_hours, snapshot, world};
-use crate::liars;
-use crate::snapshots::{absent_viewer, trimmed_at};
-use crate::{add_member, await_key, count_events, team};
+use super::{pass_hours, race, snapshot, world};
+use crate::snapshots::{absent_viewer, ask_for_snapshot, trimmed_at};
+use crate::{add_member, await_key, count_events, liars, message_to, meter, team};
 
 /// Every relay crashes and then takes an edit, so many times.
 fn crash(world: &mut World, writers: &[Dev; 5], group: GroupId, rounds: usize) {
@@ -167,4 +166,54 @@ fn a_reader_that_has_stepped_back_in_a_retired_log_loads_the_snapshot_again() {
     assert!(world.device(viewer).board_status(board).is_synced);
     world.start(cat);
     world.settle();
+}
+
+/// Snapshots that have raced have different marks. The retained logs name both, and their lists are freed.
+#[test]
+fn a_wiped_relay_offers_no_snapshot_whose_list_of_retired_logs_is_gone() {
+    let mut world = world(3, |_| {});
+    world.device_config.retire_after_logs = 1;
+    let (writers @ [ann, ..], group) = team::<5>(&mut world);
+    snapshot(&mut world, ann, group);
+    race(&mut world, &writers[..2], group);
+    snapshot(&mut world, ann, group);
+    world.wipe(relay(3));
+    world.start(relay(3));
+    world.run_until("it has recovered", |world| world.has_recovered(relay(3)));
+    world.run_for(Duration::from_secs(60));
+
+    let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    let surplus = meter(&mut world, move |packet| match message_to(packet, newcomer) {
+        Some(ToDevice::Heads { snapshots, .. }) => {
+            let headers = snapshots.iter().filter_map(Header::of);
+            headers.filter(|header| header.kind == Kind::Snapshot).count().saturating_sub(2)
+        }
+        _ => 0,
+    });
+    world.open(newcomer, group);
+    await_key(&mut world, newcomer, group, "d0 2");
+    assert_eq!(surplus.get(), 0, "a freed snapshot still stands");
+}
+
+#[test]
+#[should_panic(expected = "a retirement passes for an edit")]
+fn a_closed_board_that_has_read_every_edit_reports_no_change_across_a_retirement() {
+    let mut world = world(4, |_| {});
+    world.device_config.retire_after_logs = 1;
+    let ([ann, bob], group) = team(&mut world);
+    let viewer = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.open(viewer, group);
+    [ann, bob].into_iter().for_each(|writer| _ = world.set(writer, group, &format!("{writer:?}"), "1"));
+    world.settle();
+    world.run_for(ms(5_000));
+    world.close(viewer, group);
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(ms(40_000));
+    pass_hours(&mut world, 25);
+    assert!(trimmed_at(&mut world, relay(2), group) > 0);
+    let changes = |world: &World| count_events(world, viewer, |event| matches!(event, Event::Changed { .. }));
+    let before = changes(&world);
+    world.restart(relay(2));
+    world.run_for(ms(20_000));
+    assert_eq!(changes(&world), before, "a retirement passes for an edit");
 }

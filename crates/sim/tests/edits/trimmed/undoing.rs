@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
-use tessellate_device::membership::Role;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, World, relay};
 use tessellate_wire::device::Request;
 use tessellate_wire::{GroupId, RelayId};
 
-use super::{pass_hours, snapshot, world};
-use crate::snapshots::{absent_viewer, trimmed_at, write};
+use super::{add_attachment, change_user, pass_hours, race, relays_with, remove_attachment, snapshot, world};
+use crate::snapshots::{absent_viewer, blobs, trimmed_at, write};
 use crate::{add_member, await_key, count_events, meter, request_from, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -168,4 +168,215 @@ fn a_newcomers_objection_shows_it_nothing_from_before_its_joining() {
     await_key(&mut world, guest, group, "early");
     assert_eq!(count_events(&world, guest, |event| matches!(event, Event::Merged { .. })), 0);
     world.settle();
+}
+
+/// The writers' programs are replaced by sound ones.
+fn mend(world: &mut World, writers: &[Dev], group: GroupId) {
+    for writer in writers {
+        world.restart(*writer);
+        open(world, *writer, group);
+    }
+}
+
+/// Whether a user who joins once all that was retained is erased gets the edit.
+fn latecomer_has_edit(world: &mut World, admin: Dev, group: GroupId) -> bool {
+    world.run_for(2 * MINUTE);
+    (0..2).for_each(|_| pass_hours(world, 25));
+    let latecomer = add_member(world, admin, group, 4, Role::Viewer);
+    open(world, latecomer, group);
+    has_edit(world, latecomer, group)
+}
+
+#[test]
+fn an_attachment_that_a_wrong_snapshot_has_released_is_kept_and_a_removed_one_is_not() {
+    let mut world = world(6, |_| {});
+    let ([ann], group) = team(&mut world);
+    let (board, viewer) = (group.first_board(), absent_viewer(&mut world, ann, group));
+    let [live, removed] = [100_000, 1_000].map(|bytes| add_attachment(&mut world, ann, group, bytes));
+    remove_attachment(&mut world, ann, group, removed);
+    world.act(ann, |core| core.make_up_release(board, live));
+    (0..2).for_each(|_| snapshot(&mut world, ann, group));
+    open(&mut world, viewer, group);
+    mend(&mut world, &[ann], group);
+    world.recover(viewer, group);
+    world.run_for(MINUTE);
+    // It hears of the wrong snapshots after the new round.
+    world.wipe(relay(3));
+    world.start(relay(3));
+    world.settle();
+    world.run_for(MINUTE);
+    (0..2).for_each(|_| pass_hours(&mut world, 25));
+    assert_eq!([live, removed].map(|blob| relays_with(&mut world, group, blob)), [5, 0]);
+    world.run_until("the viewer has it", |world| {
+        world.act(viewer, |core| core.attachment(board, live)).unwrap().is_some()
+    });
+}
+
+#[test]
+fn a_removed_viewers_objection_does_not_stand_in_for_a_members() {
+    let mut world = world(7, |_| {});
+    let ([ann], group) = team(&mut world);
+    let [leaver, objector] = [(); 2].map(|()| absent_viewer(&mut world, ann, group));
+    lose_an_edit(&mut world, &[ann], group);
+    world.close(ann, group);
+    open(&mut world, leaver, group);
+    world.recover(leaver, group);
+    world.commit(ann, group, Change::Remove { user: world.user(leaver) });
+    open(&mut world, objector, group);
+    world.recover(objector, group);
+    assert!(has_edit(&world, objector, group), "the objector lacks a saved edit");
+    mend(&mut world, &[ann], group);
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn a_viewer_objects_once_whichever_user_it_signs_in_as() {
+    let mut world = world(8, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    snapshot(&mut world, ann, group);
+    open(&mut world, viewer, group);
+    world.recover(viewer, group);
+    world.run_for(MINUTE);
+    change_user(&mut world, viewer, 1);
+    open(&mut world, viewer, group);
+    let posts = meter(&mut world, move |packet| {
+        usize::from(matches!(request_from(packet, viewer), Some(Request::Notice { .. })))
+    });
+    world.act(viewer, |core| core.recover_board(group.first_board())).unwrap();
+    world.run_for(MINUTE);
+    assert_eq!(posts.get(), 0, "the relay asks for a second objection");
+}
+
+/// The budget is spent, and each round adds and removes nearly half a quota.
+#[test]
+fn objections_neither_let_a_group_fill_the_disk_nor_keep_it_full() {
+    let mut world =
+        world(9, |limits| (limits.group_stored_bytes, limits.keep_trimmed_bytes) = (1_000_000, 0));
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    open(&mut world, viewer, group);
+    for round in 0..12 {
+        let attachment = add_attachment(&mut world, ann, group, 450_000);
+        remove_attachment(&mut world, ann, group, attachment);
+        snapshot(&mut world, ann, group);
+        world.recover(viewer, group);
+        world.run_for(MINUTE);
+        assert!(
+            blobs(&mut world, group) <= 10,
+            "{} blobs are kept in round {round}",
+            blobs(&mut world, group)
+        );
+    }
+    world.settle();
+}
+
+#[test]
+fn an_objection_holds_no_longer_for_a_wrong_clock_of_the_relay_that_takes_it() {
+    let mut world = world(10, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    snapshot(&mut world, ann, group);
+    open(&mut world, viewer, group);
+    crate::move_to(&mut world, viewer, relay(2));
+    crate::pin(&mut world, viewer, relay(2));
+    crate::cut_from_peers(&mut world, relay(2));
+    world.jump_clock(relay(2), 1_000 * super::HOUR_S, Duration::ZERO);
+    world.act(viewer, |core| core.recover_board(group.first_board())).unwrap();
+    world.run_for(MINUTE);
+    world.heal();
+    world.run_for(2 * MINUTE);
+    (0..3).for_each(|_| pass_hours(&mut world, 25));
+    assert!(trimmed_at(&mut world, relay(2), group) > 0, "the trim is never erased");
+}
+
+#[test]
+#[should_panic(expected = "a saved edit is gone")]
+fn all_get_the_edit_back_though_the_second_writer_joined_after_the_wrong_snapshot() {
+    let mut world = world(11, |_| {});
+    let ([ann], group) = team(&mut world);
+    lose_an_edit(&mut world, &[ann], group);
+    let editor = add_member(&mut world, ann, group, 2, Role::Editor);
+    open(&mut world, editor, group);
+    mend(&mut world, &[ann], group);
+    world.recover(ann, group);
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn they_do_if_an_admin_makes_that_writer_a_viewer_meanwhile() {
+    let mut world = world(11, |_| {});
+    let ([ann], group) = team(&mut world);
+    lose_an_edit(&mut world, &[ann], group);
+    let editor = add_member(&mut world, ann, group, 2, Role::Editor);
+    open(&mut world, editor, group);
+    mend(&mut world, &[ann], group);
+    world.recover(ann, group);
+    world.run_for(MINUTE);
+    world.commit(ann, group, Change::SetRole { user: world.user(editor), role: Role::Viewer });
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+#[should_panic(expected = "a saved edit is gone")]
+fn a_viewer_can_object_to_a_wrong_answer_to_its_objection() {
+    let mut world = world(12, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    lose_an_edit(&mut world, &[ann], group);
+    open(&mut world, viewer, group);
+    world.recover(viewer, group);
+    world.run_for(MINUTE);
+    mend(&mut world, &[ann], group);
+    world.recover(viewer, group);
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn a_round_starts_from_several_snapshots_that_have_raced() {
+    assert!((13..21).filter(|seed| undo_after_a_race(*seed)).count() > 1, "one always includes the others");
+}
+
+/// Returns whether the race has left several standing.
+fn undo_after_a_race(seed: u64) -> bool {
+    let mut world = world(seed, |_| {});
+    let (writers @ [ann, ..], group) = team::<5>(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    world.set(ann, group, "early", "1");
+    race(&mut world, &writers, group);
+    pass_hours(&mut world, 25);
+    let are_several = blobs(&mut world, group) > 1;
+    spoil(&mut world, &writers, group);
+    snapshot(&mut world, ann, group);
+    mend(&mut world, &writers, group);
+    open(&mut world, viewer, group);
+    assert!(!has_edit(&world, viewer, group), "the snapshot is right");
+    world.recover(viewer, group);
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+    are_several
+}
+
+#[test]
+fn a_relay_that_is_filled_before_its_peers_have_trimmed_can_undo_that_trim() {
+    let mut world = world(14, |limits| limits.trim_grace_s = 100);
+    let ([ann, bob], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    world.set(ann, group, "early", "1");
+    snapshot(&mut world, ann, group);
+    world.run_for(2 * MINUTE);
+    pass_hours(&mut world, 25);
+    // So the notices in the logs do not show that the first snapshot is confirmed.
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    spoil(&mut world, &[ann], group);
+    snapshot(&mut world, ann, group);
+    world.kill(ann);
+    world.wipe(relay(3));
+    world.start(relay(3));
+    world.run_for(4 * MINUTE);
+    world.start(viewer);
+    crate::move_to(&mut world, viewer, relay(3));
+    open(&mut world, viewer, group);
+    assert!(!has_edit(&world, viewer, group), "the snapshot is right");
+    world.recover(viewer, group);
+    assert!(has_edit(&world, viewer, group), "a saved edit is gone");
 }
