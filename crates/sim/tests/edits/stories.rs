@@ -1,12 +1,17 @@
 //! Readers get through a liar's stories, whatever each relay calls them, and blame no honest relay.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_relay::Limits;
+use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{LogId, Run, head_of};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::liars::{logs_at, tell};
@@ -166,4 +171,50 @@ fn a_spoiled_record_sends_a_reader_back_only_to_what_witnesses_have_confirmed() 
     world.set(ann, group, "last", "1");
     world.run_for(Duration::from_secs(1));
     assert!(records_paged(&mut world, bob, group, "last") < 10);
+}
+
+/// Relay 2 and the liar hold a short story that parts from the long one where the others have since trimmed.
+#[test]
+#[should_panic(expected = "it never synced")]
+fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
+    let limits = Limits { snapshot_after_records: 20, trim_grace_s: 2, ..Setup::new(5).limits };
+    // With the other way of founding, the three do not all trim in time.
+    let mut world = World::with(Setup { limits, founds_alone: false, ..Setup::new(5) });
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, bob, relay(1));
+    tell_stories(&mut world, group, &[(0, 1, "ab")]);
+    world.run_for(Duration::from_secs(15));
+    write(&mut world, ann, group, 30);
+    await_trim(&mut world, group);
+
+    let trimmed = [0, 1, 3].map(|seat| (relay(seat), trimmed_at(&mut world, relay(seat), group)));
+    let is_repair_held = Rc::new(Cell::new(true));
+    let is_held = is_repair_held.clone();
+    world.tamper(move |packet| {
+        let has_short = |seat: Option<RelayId>| seat == Some(relay(2)) || seat == Some(relay(4));
+        let is_across = has_short(packet.from.relay()) && !has_short(packet.to.relay());
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message
+            && is_held.get()
+            && is_across
+        {
+            pages.iter_mut().for_each(|page| page.runs.retain(|run| run.log.relay != relay(4)));
+        }
+        Fate::Deliver
+    });
+    tell_stories(
+        &mut world,
+        group,
+        &[(2, 1, "x"), (4, 1, "x"), (0, 1, "cdef"), (1, 1, "cdef"), (3, 1, "cdef")],
+    );
+    world.run_for(Duration::from_secs(5));
+    write(&mut world, ann, group, 60);
+    world.run_until("three have trimmed again", |world| {
+        trimmed.iter().all(|(relay, before)| trimmed_at(world, *relay, group) > *before)
+    });
+    is_repair_held.set(false);
+    world.run_for(Duration::from_secs(30));
+
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
+    assert!(world.run_within(Duration::from_secs(60), is_synced), "it never synced");
 }
