@@ -88,10 +88,12 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let context = &mut self.core.context;
         let is_renewing = context.is_sharing(id) || board.is_renewal_due(context);
-        let Some(backstage) = &mut context.backstage else { return };
-        if context.config.watch_closed_boards && count_foreign(board, self.core.id) > backstage.seen {
+        let has_news = |backstage: &Backstage| count_foreign(board, self.core.id) > backstage.seen;
+        if context.config.watch_closed_boards && context.backstage.as_ref().is_some_and(has_news) {
             News::note_read(&mut context.rows, id, None);
+            self.news.tell(context, id);
         }
+        let Some(backstage) = &mut context.backstage else { return };
         let is_busy = backstage.notice.is_some() || is_renewing || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;

@@ -119,7 +119,7 @@ impl News {
         let Some(peek) = self.peeks.get_mut(&board).filter(|peek| peek.fetch.is_asked()) else {
             return false;
         };
-        let mut arrivals = Vec::new();
+        let (mut arrivals, named) = (Vec::new(), peek.cursor.heads().len());
         // If not, what the device lacks has been trimmed, or lies in another story.
         let do_all_fit =
             runs.iter().all(|run| peek.cursor.read(&Topic::Board(board), run, &mut arrivals).is_ok());
@@ -128,7 +128,9 @@ impl News {
         peek.pages += 1;
         let is_stale = std::mem::take(&mut peek.is_page_stale);
         let is_short = has_more || !peek.target.is_empty();
-        let is_withheld = is_short && (peek.pages >= MAX_PAGES || arrivals.is_empty() && !is_stale);
+        // A relay sends retired logs that it has yet to erase. The next fetch names those, and so gets further.
+        let has_advanced = !arrivals.is_empty() || peek.cursor.heads().len() > named;
+        let is_withheld = is_short && (peek.pages >= MAX_PAGES || !has_advanced && !is_stale);
         if !do_all_fit || is_withheld || has_unseen_edit(&context.rows, own, board, &arrivals) {
             News::note_read(&mut context.rows, board, None);
             self.tell(context, board);
@@ -172,7 +174,7 @@ impl News {
         peek.is_some_and(|peek| peek.must_subscribe)
     }
 
-    fn tell<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+    pub fn tell<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
         if self.told.insert(board) {
             context.emit(Event::Changed { board });
         }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, World, relay};
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
 
 use crate::trimmed::{newcomers::pry, snapshot};
-use crate::{add_member, await_key, team, trimmed};
+use crate::{add_member, await_key, cut_from_peers, move_to, team, trimmed};
 
 /// Bob is shown one edit and loses power. Ann makes one more while he is a member, and one after she has removed him.
 fn remove_after_a_power_cut(seed: u64) -> (World, Dev, GroupId) {
@@ -74,6 +74,58 @@ fn a_removed_newcomer_gets_nothing_from_before_it_joined() {
     world.commit(ann, group, Change::Remove { user: world.user(guest) });
     world.run_for(Duration::from_secs(5));
     assert_eq!(pry(&mut world, guest, Topic::of_group(group)), 1);
+}
+
+/// How many edits each relay hands the device when it pries.
+fn pry_everywhere(world: &mut World, device: Dev, group: GroupId) -> [usize; 5] {
+    RelayId::ALL.map(|relay| {
+        move_to(world, device, relay);
+        // Its own fetch must not be counted too.
+        world.run_for(Duration::from_secs(2));
+        pry(world, device, Topic::of_group(group))
+    })
+}
+
+/// The guest and a copy of its store have a seat at each relay in turn. Its own then goes through a fault.
+#[test]
+fn neither_it_nor_a_copy_pries_out_a_later_edit_whatever_its_relay_has_been_through() {
+    let faults: [fn(&mut World, NodeId); 6] = [
+        |_, _| {},
+        |world, owner| world.pause(owner),
+        |world, owner| world.power_off(owner),
+        |world, owner| world.shut_down(owner),
+        |world, owner| cut_from_peers(world, owner.relay),
+        |world, owner| {
+            world.move_shards(owner.relay, &[1]);
+            let others = world.nodes().into_iter().filter(|node| *node != owner);
+            others.for_each(|node| world.tell_map(node));
+        },
+    ];
+    for (seed, fault) in (0..).zip(faults.iter().cycle().take(24)) {
+        let mut world = World::new(seed);
+        let ([ann], group) = team(&mut world);
+        let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+        world.open(guest, group);
+        world.set(ann, group, "shown", "1");
+        await_key(&mut world, guest, group, "shown");
+        let copy = world.copy_device(guest);
+        world.open(copy, group);
+        assert_eq!(pry_everywhere(&mut world, copy, group), [1; 5]);
+        let owner = world.federation().owner(relay(2), group.shard());
+        fault(&mut world, owner);
+        world.commit(ann, group, Change::Remove { user: world.user(guest) });
+        for _ in 0..3 {
+            world.set(ann, group, "secret", "1");
+            world.run_for(Duration::from_secs(1));
+        }
+        world.end_faults();
+        world.run_for(Duration::from_secs(20));
+        for device in [guest, copy] {
+            let handed = pry_everywhere(&mut world, device, group);
+            assert!(handed.iter().all(|edits| *edits <= 1) && handed.contains(&1), "{handed:?} in {seed}");
+        }
+        world.settle();
+    }
 }
 
 /// A known issue: only the relay that has sent it knows of that.

@@ -1,5 +1,6 @@
 //! A closed board has news only if it has an edit that the app has not seen.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessellate_device::Event;
@@ -10,7 +11,7 @@ use tessellate_wire::log::{Head, Run};
 use tessellate_wire::{GroupId, Topic};
 
 use crate::snapshots::{ask_for_snapshot, ask_to_confirm, await_trim};
-use crate::{await_key, count_events, meter, pin, request_from, snapshots, team};
+use crate::{await_key, count_events, meter, pin, relay_of, request_from, snapshots, team};
 
 /// Whether the app is told, by now or after either of two restarts.
 fn has_news(world: &mut World, device: Dev, group: GroupId) -> bool {
@@ -107,6 +108,23 @@ fn checking_a_snapshot_in_the_background_neither_makes_news_nor_ends_it() {
     }
 }
 
+#[test]
+fn news_does_not_wait_for_the_end_of_such_a_check() {
+    let mut world = snapshots::world(4, 5_000);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(ann, group, "first", "1");
+    await_key(&mut world, bob, group, "first");
+    world.close(bob, group);
+    world.run_for(Duration::from_secs(30));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(5));
+    ask_to_confirm(&mut world, bob, 1, group);
+    let is_told = |world: &World| world.events(bob).contains(&Event::Changed { board: group.first_board() });
+    assert!(!world.run_within(Duration::from_millis(500), |world| is_told(world)));
+    world.set(ann, group, "second", "1");
+    assert!(world.run_within(Duration::from_secs(1), |world| is_told(world)), "it is not told");
+}
+
 /// It puts more records in the place of Ann's edit than her log has, and none is an edit.
 #[test]
 fn a_relay_cannot_hide_news_behind_records_of_its_own_making() {
@@ -127,4 +145,35 @@ fn a_relay_cannot_hide_news_behind_records_of_its_own_making() {
     });
     world.set(ann, group, "key", "1");
     assert!(has_news(&mut world, bob, group));
+}
+
+/// More boards are peeked at than can be at once, and the reader's relay dies meanwhile.
+#[test]
+fn among_many_closed_boards_just_those_with_anothers_edit_have_news() {
+    for seed in 0..4 {
+        let mut world = World::new(seed);
+        let [ann, bob] = world.add_users();
+        let groups: Vec<GroupId> = (0..60).map(|_| world.group_of(ann, &[bob])).collect();
+        for group in &groups {
+            world.set(bob, *group, "key", "own");
+            world.close(bob, *group);
+        }
+        world.run_for(Duration::from_secs(5));
+        world.kill(bob);
+        let edited: BTreeSet<GroupId> = groups.iter().copied().filter(|group| group.0[0] % 3 > 0).collect();
+        edited.iter().for_each(|group| _ = world.set(ann, *group, "news", "1"));
+        world.run_for(Duration::from_secs(5));
+        let told = |world: &World| -> BTreeSet<GroupId> {
+            let is_told =
+                |group: &GroupId| world.events(bob).contains(&Event::Changed { board: group.first_board() });
+            groups.iter().copied().filter(is_told).collect()
+        };
+        world.start(bob);
+        world.run_until("it is told of one", |world| !told(world).is_empty());
+        assert_ne!(told(&world), edited);
+        let own = relay_of(&world, bob).unwrap();
+        [own, own.others().next().unwrap()].into_iter().for_each(|relay| world.kill(relay));
+        world.run_for(Duration::from_secs(15));
+        assert_eq!(told(&world), edited);
+    }
 }

@@ -272,3 +272,31 @@ fn an_edit_is_confirmed_while_three_relays_are_full() {
         alice.ok(&["board", "set", &group, "key", value, "--timeout", "20"]);
     }
 }
+
+/// Relay 0 has lost what it saved with relay 1, which is slow to pass that on. So relay 1 might be making it up.
+#[test]
+fn a_command_names_the_relay_whose_claim_its_board_lacks() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let show = ["board", "show", &group, "--json"];
+    assert!(!bob.run(&show).stderr.contains("alone says"));
+    relays.kill(2..5);
+    (0..40).for_each(|key| alice.set(&group, &key.to_string(), &"x".repeat(50_000)));
+    relays.kill(0..2);
+    relays.wipe(0);
+    relays.restart([0, 2, 3, 4]);
+    relays.wait_until_ready();
+    relays.cluster.nodes[1].config.limits.repair_bytes_per_s = 1;
+    relays.node(1).save().unwrap();
+    relays.restart([1]);
+    let note = "note: relay frankfurt alone says that it holds more";
+    eventually(|| bob.run(&[&show[..], &["--relay", "tokyo"]].concat()).stderr.contains(note));
+
+    relays.kill([1]);
+    relays.cluster.nodes[1].config.limits = Default::default();
+    relays.node(1).save().unwrap();
+    relays.restart([1]);
+    eventually(|| bob.board(&group).as_object().unwrap().len() == 40);
+    assert!(!bob.run(&show).stderr.contains("alone says"));
+}

@@ -217,3 +217,40 @@ fn a_closed_board_that_has_read_every_edit_reports_no_change_across_a_retirement
     world.run_for(ms(20_000));
     assert_eq!(changes(&world), before, "a retirement passes for an edit");
 }
+
+/// Relays keep their records for a day, and send them to whoever does not name those logs.
+#[test]
+fn retired_logs_are_no_news_on_a_closed_board_and_hide_none() {
+    let mut world = world(3, |_| {});
+    let (writers @ [ann, bob, ..], group) = team::<5>(&mut world);
+    crash(&mut world, &writers, group, 14);
+    snapshot(&mut world, ann, group);
+    let is_news = |world: &World| world.events(bob).contains(&Event::Changed { board: group.first_board() });
+    world.set(bob, group, "own", "1");
+    world.close(bob, group);
+    assert!(!world.run_within(Duration::from_secs(10), |world| is_news(world)), "its own edit is news");
+    world.set(ann, group, "news", "1");
+    assert!(world.run_within(Duration::from_secs(2), |world| is_news(world)));
+}
+
+/// A known issue: only the snapshot says which logs its mark stands for.
+#[test]
+#[should_panic(expected = "the mark is news")]
+fn nor_are_logs_that_were_retired_and_erased_while_it_was_closed() {
+    let mut world = world(3, |_| {});
+    let (writers @ [ann, ..], group) = team::<5>(&mut world);
+    let viewer = add_member(&mut world, ann, group, 0, Role::Viewer);
+    crash(&mut world, &writers, group, 14);
+    world.open(viewer, group);
+    world.run_for(Duration::from_secs(30));
+    world.close(viewer, group);
+    let told = |world: &World| count_events(world, viewer, |event| matches!(event, Event::Changed { .. }));
+    let before = told(&world);
+    crate::snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(40));
+    assert_eq!(told(&world), before);
+    pass_hours(&mut world, 25);
+    world.restart(viewer);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(told(&world), before, "the mark is news");
+}

@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, bail};
 use tessellate_sdk::{
     Client, DeviceStanding, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store,
 };
+use tessellate_wire::ids::RELAYS;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -46,8 +47,9 @@ impl Session {
             bail!("{} holds no device; run `tessellate init` first", home.display());
         }
         let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
+        let relays = relay_names(&options);
         let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session::start(client, home, deadline, notices)?.run(work).await
+        Session::start(client, relays, home, deadline, notices)?.run(work).await
     }
 
     /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
@@ -66,8 +68,9 @@ impl Session {
             bail!("{} already holds a device", home.display());
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
+        let relays = relay_names(&options);
         let client = Client::create(storage, options, enrolment()?)?;
-        let result = Session::start(client, home, deadline, notices)?.run(work).await;
+        let result = Session::start(client, relays, home, deadline, notices)?.run(work).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
             vacate(home, &arguments).await?;
         }
@@ -76,6 +79,7 @@ impl Session {
 
     fn start(
         client: Client,
+        relay_names: [String; RELAYS],
         home: &Path,
         deadline: Instant,
         notices: watch::Receiver<Notices>,
@@ -84,6 +88,7 @@ impl Session {
         Ok(Session {
             postponed: Postponed::in_home(home, Some(client.device())),
             client,
+            relay_names,
             deadline,
             waiting_at_start,
             notices,
@@ -165,6 +170,10 @@ async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, E
     }
 }
 
+fn relay_names(options: &Options) -> [String; RELAYS] {
+    options.config.federation.relays.each_ref().map(|operator| operator.name.clone())
+}
+
 fn options(
     file: FederationFile,
     arguments: &SessionArguments,
@@ -172,8 +181,8 @@ fn options(
     let mut options = Options::from(file);
     options.config.watch_closed_boards = false;
     if let Some(wanted) = &arguments.relay {
-        let names = options.config.federation.relays.each_ref().map(|operator| operator.name.as_str());
-        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == wanted);
+        let names = relay_names(&options);
+        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == *wanted);
         let relay =
             relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
         options.config.preferred_relay = Some(relay);

@@ -11,7 +11,7 @@ use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status};
 use tessellate_wire::Refusal;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -38,6 +38,7 @@ pub struct ShutOut(Refusal);
 pub struct Session {
     pub client: Client,
     pub postponed: Postponed,
+    relay_names: [String; RELAYS],
     deadline: Instant,
     waiting_at_start: usize,
     notices: watch::Receiver<Notices>,
@@ -148,7 +149,7 @@ impl Session {
         if let Some(relay) = board.status()?.claimed_by {
             output::note(format!(
                 "note: relay {} alone says that it holds more of this board, and has not supplied it",
-                relay.index()
+                self.relay_names[relay.index()]
             ));
         }
         self.confirm(drain(board.group())).await
