@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
-use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, Shard};
 
 use crate::office::Office;
 use crate::{cut_from_peers, message_to, meter, pin, relay_of, team};
@@ -191,4 +191,21 @@ fn a_removal_does_not_wait_for_an_owner_that_has_just_stopped() {
         let took = world.now() - began;
         assert!(took < ms(1000), "{when} the stop it took {took:?}");
     }
+}
+
+#[test]
+fn a_pong_that_comes_after_the_farewell_does_not_bring_a_node_back() {
+    let mut world = World::new(1);
+    let [node, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), Shard(0)));
+    world.run_for(Duration::from_secs(2));
+    let pongs = meter(&mut world, move |packet| {
+        let is_pong = matches!(packet.message, Message::Peer(PeerMessage::Pong(_)));
+        usize::from(is_pong && (packet.from, packet.to) == (node.into(), peer.into()))
+    });
+    while pongs.get() == 0 {
+        world.run_for(ms(1));
+    }
+    world.terminate(node);
+    world.run_for(ms(250));
+    assert!(world.status(peer).unwrap().peers.iter().all(|peer| peer.is_up == (peer.node != node)));
 }
