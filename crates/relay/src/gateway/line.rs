@@ -37,6 +37,12 @@ impl Line {
         ahead > ONE_FLIGHT_BYTES && (ahead > carried || now - seen_at > LINE_RATE_HOLDS)
     }
 
+    /// Half a second's worth, which covers any round trip, if the line's rate is known.
+    pub fn room_for_bulk(&self, now: Time) -> Option<usize> {
+        let (carried, seen_at) = self.carried;
+        (carried > 0 && now - seen_at <= LINE_RATE_HOLDS).then_some(carried / 2)
+    }
+
     /// Returns whether the frame is to be the probe.
     pub fn note_frame(&mut self, bytes: usize, now: Time) -> bool {
         let harmless = (now - self.unprobed.began).as_secs_f32() * HARMLESS_BYTES_PER_S;

@@ -135,8 +135,12 @@ impl Session {
 
     /// Whether live records must wait for room on the line, so that answers can overtake them.
     fn holds_back(&mut self, topic: Topic, bytes: usize, now: Time) -> bool {
-        (bytes <= ONE_FLIGHT_BYTES && self.line.is_full(self.queued_bytes + bytes, now))
-            || Parts::holds_back(&mut self.parts, topic, bytes, now)
+        let is_full = bytes <= ONE_FLIGHT_BYTES && self.line.is_full(self.queued_bytes + bytes, now);
+        // The window knows nothing of the frames that filled the line, and would put a whole flight behind them.
+        if is_full && let (Some(parts), Some(room)) = (&mut self.parts, self.line.room_for_bulk(now)) {
+            parts.sender.shrink_window_to(room);
+        }
+        is_full || Parts::holds_back(&mut self.parts, topic, bytes, now)
     }
 
     fn has_no_room_for_cursors(&self, now: Time) -> bool {

@@ -60,6 +60,19 @@ fn so_is_one_on_the_narrowest_line() {
     assert_keys_are_seen_beside_edits(64, 400, 0, ms(3000));
 }
 
+/// Bulk once put a whole flight behind the frames that had filled the line, and the best of 48 worlds took 1.3 s.
+#[test]
+fn the_narrowest_line_holds_no_key_for_a_second_in_any_world() {
+    for seed in 100..108 {
+        let mut world = World::new(seed);
+        let ([ann, bob], group) = team(&mut world);
+        world.narrow(ann, 64, 64);
+        let flood = |world: &mut World| _ = world.set(bob, group, "flood", &"x".repeat(400));
+        let slowest = slowest_key(&mut world, [ann, bob], group, flood);
+        assert!(slowest < ms(1000), "a key stayed unseen for {slowest:?} in world {seed}");
+    }
+}
+
 #[test]
 fn so_is_one_whose_line_was_full_long_before_its_first_key() {
     assert_keys_are_seen_beside_edits(256, 4_000, 200, ms(1000));

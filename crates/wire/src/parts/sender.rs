@@ -60,6 +60,11 @@ impl Sender {
         self.window.would_block(bytes, now)
     }
 
+    /// Other frames have shown that the link holds no more than this. The window can grow again.
+    pub fn shrink_window_to(&mut self, bytes: usize) {
+        self.window.shrink_to(bytes);
+    }
+
     /// Whether a frame of this size would leave the receiver too long without a sign of life.
     pub fn must_cut(&self, bytes: usize, now: Time) -> bool {
         bytes > WHOLE_BYTES && (bytes > self.window.part_bytes() || self.window.is_stale(now))

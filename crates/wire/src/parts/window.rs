@@ -129,6 +129,10 @@ impl Window {
         }
     }
 
+    pub fn shrink_to(&mut self, bytes: usize) {
+        self.bytes = self.bytes.min(bytes.max(FIRST_BYTES));
+    }
+
     pub fn note_sent(&mut self, bytes: usize, now: Time) {
         self.sent += bytes as u64;
         let share = self.spread_over.mul_f64(bytes as f64 / self.bytes as f64);
