@@ -27,6 +27,6 @@ It also took a far line for a full one, and dropped 16 of 73 cursors there. It h
 | Send all live records as bulk past some rate | Every write to a busy board's readers would cost the gateway a read, and a device dials no standby during bulk. |
 
 **Cost.** A session that gets over 4 kB a second sends an acknowledgement for each 4 KiB, and at most one for each round trip. A sudden burst of over 12 KiB of small records can wait a round trip, as one large record already did.
-At 240 kB/s the slowest edit took 460 ms in place of 260 on a far line, while the rate was learnt. A session takes about 70 more bytes. On 64 kbit/s, what has left before the gateway knows can still hold keys once for 1.9 s.
+At 240 kB/s the slowest edit took 460 ms in place of 260 on a far line, while the rate was learnt. A session takes about 70 more bytes. On 64 kbit/s keys were still held once for 1.9 s, which had [another cause](bulk-follows-a-full-line.md).
 
 **Tests.** `crates/sim/tests/edits/full_downlinks.rs`. The five of typists failed before.
