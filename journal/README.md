@@ -79,6 +79,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - ["Synced", without an edit that was saved seconds ago](synced-during-a-removal.md)
 - [Reviewing removal](reviewing-removal.md)
 - [Reviewing the tests that were changed](reviewing-changed-tests.md)
+- [Why an old group cannot be rid of short blob ids](short-blob-ids-in-old-groups.md)
 
 ## Failures
 
@@ -153,6 +154,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [When the lab measured itself](lab-generator-limits.md)
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
+- [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
 
 ## Trials with their code
 
@@ -229,6 +231,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [An edit in a reloaded subdocument was called saved, and was lost or garbled](bugs/reloaded-subdocument-loses-edit.md)
 - [A tab could not store its edits once the app's server was gone](bugs/second-tab-cannot-take-over.md)
 - [The package took senseless arguments, and a closed client kept things](bugs/senseless-arguments-and-closed-clients.md)
+- [Clearing a board filled the disk, and the device no longer opened](bugs/shredding-fills-the-disk.md)
+- [Two new checks turned down what 0.5.0 allowed](bugs/checks-that-refused-too-much.md)
 
 ### The command line
 
@@ -294,6 +298,19 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Text that was deleted before a board was shared reached its guests](bugs/deleted-text-reaches-later-guest.md)
 - [A closed board had news that were the user's own edits](bugs/own-edits-are-news.md)
 - [A sync ended at once, though two witnesses named a saved edit](bugs/sync-ignores-two-witnesses.md)
+- [A guest who was added just before a removal got deleted text](bugs/add-before-removal-skips-renewal.md)
+- [A device gave two logs one name, and panicked](bugs/log-renamed-onto-a-retired-one.md)
+- [A newcomer could read deleted content by signing in as another user](bugs/newcomer-signs-in-as-another-user.md)
+- [An objection could make a node keep far too much, or for far too long](bugs/objection-keeps-too-much.md)
+- [An objection could stay unanswered though a writer was there](bugs/objection-never-answered.md)
+- [Retired logs were news on a closed board](bugs/retired-logs-are-news.md)
+- [A new round could start from the wrong snapshot, or not at all](bugs/round-starts-from-wrong-snapshot.md)
+- [Undoing a snapshot did not save an attachment that it had wrongly released](bugs/undo-erases-live-attachment.md)
+- **Open:** [Content that no edit has deleted reaches later guests](bugs/hidden-content-reaches-later-guest.md)
+- **Open:** [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
+- **Open:** [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
+- [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
+- [A closed board's news waited for the end of a snapshot's check](bugs/news-waits-for-a-snapshot-check.md)
 
 ### Removal, revocation and consensus
 
@@ -355,6 +372,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The recovery key of a promoted admin had no seat](bugs/member-admin-without-recovery-seat.md)
 - [A device signed out before the one that it linked had its seats](bugs/linked-device-misses-boards.md)
 - [Four answers about membership were not so](bugs/membership-answers-that-were-not-so.md)
+- [`group add` said that it had added a member whose role it left alone](bugs/add-claims-a-member.md)
+- [A removal kept the link that its user had joined by](bugs/lasting-link-forgets-its-user.md)
+- [A new device saved edits that only it could ever read](bugs/new-device-founds-without-the-recovery-key.md)
 
 ### Stalls
 
@@ -383,6 +403,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A member could not save at two relays that missed its add](bugs/core-two-relays-missed-my-add.md)
 - [A large edit was never saved with two relays](bugs/data-two-relays-large-edit.md)
 - **Open:** [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
+- **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 
 ### Hostile input at relays
 
@@ -399,6 +420,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [One user's snapshot notices crashed four relays](bugs/review-snapshot-row-crash.md)
 - [Repeated intents passed every quota and the reserve](bugs/review-intents-fill-disks.md)
 - [Two answers to pulls panicked four relays](bugs/review-liar-graft-panic.md)
+- [Unknown requests were outside a connection's limits](bugs/unknown-requests-have-no-limit.md)
 
 ### Space and quotas
 
@@ -467,6 +489,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Without its empty journal file, a node's index preferred old values](bugs/missing-journal-rolls-back.md)
 - [`status --wait` never ended against a node of another release](bugs/status-waits-on-another-release.md)
 - [A node that had stopped counted as up](bugs/stopped-node-counts-as-up.md)
+- [A full node blocked its own remedy](bugs/full-node-refuses-add-node.md)
+- [Commands panicked when their reader had gone](bugs/commands-panic-on-a-closed-pipe.md)
 
 ### The whiteboard app
 
@@ -475,7 +499,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A viewer's edit was called saved, and other faults around refused work](bugs/clients-refused-work-in-the-package-and-app.md)
 - [A lone relay stores a directory's record again at every resend](bugs/lone-relay-stores-directory-records-again.md)
 - [A device dialled a second relay just as a slow record had arrived](bugs/second-dial-after-a-slow-record.md)
-- [A removed copy of a device calls a saved edit refused](bugs/removed-copy-calls-a-saved-edit-refused.md)
+- **Partly open:** [A removed copy of a device calls a saved edit refused](bugs/removed-copy-calls-a-saved-edit-refused.md)
 - [The simulator remembers a gain of shards that was undone](bugs/simulator-remembers-a-gain-that-was-undone.md)
 - [A sync that a partition interrupted lacked a saved edit](bugs/sync-across-a-partition-lacks-an-edit.md)
 - [A paste lost shapes, an export emptied a backup, and a wrong argument crashed the device](bugs/clients-faults-in-the-last-fixes.md)
@@ -507,3 +531,5 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The lab counted a person's absence as a stall](bugs/lab-counts-an-absence-as-a-stall.md)
 - [The lab blamed a catch-up that it had not waited for](bugs/lab-cuts-a-catch-up-short.md)
 - [The lab miscounted nodes' work around a fault](bugs/lab-miscounts-nodes-around-a-fault.md)
+- [The simulator blamed a gateway for what another relay's owner served](bugs/check-blames-a-gateway.md)
+- [A browser test missed the word that the store was full](bugs/test-missed-a-full-store.md)

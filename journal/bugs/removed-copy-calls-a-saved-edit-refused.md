@@ -21,3 +21,6 @@ Attachments are only called refused, and go out by themselves if the device may 
 
 **Tests.** `a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved`, `a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost`, `a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved` and `an_edit_from_before_a_restart_is_refused_like_any_other`.
 The simulator checks every removed device's refusals, and `backup-calls-saved-edit-refused` plants the bug.
+
+**Still open.** A model reviewer found that this only narrows the bug: the edit is still called refused, with a flag beside it, and the simulator's check proves little, since every removed device sets the flag.
+An edit that the command line had put off is kept through `keep_refused`, which never sets it. So `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` is expected to fail again.

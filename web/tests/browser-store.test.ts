@@ -161,12 +161,15 @@ async function fillStorage({ page, line }: User): Promise<{ attachments: string[
     map.set('first', noise());
     const attachments = [];
     for (let id; (id = await add().catch(() => undefined));) attachments.push(id);
+    const other = new Promise<never>((_, reject) =>
+      client.on('error', (error) => error.message.includes('wait for room') || reject(error)),
+    );
     const stored = () =>
       new Promise<true>((resolve) =>
         provider.on('save-state', (state) => state === 'local' && resolve(true)),
       );
     do map.set(String(map.size), noise());
-    while (await Promise.race([failed, stored()]));
+    while (await Promise.race([failed, other, stored()]));
     return { attachments, keys: map.size };
   });
 }

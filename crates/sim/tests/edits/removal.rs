@@ -270,3 +270,26 @@ fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
         assert_eq!(device.may_be_saved(board, edit), Ok(is_saved));
     }
 }
+
+/// A known issue: relays tell a removed device nothing more of the board.
+#[test]
+#[should_panic(expected = "it calls a saved edit refused")]
+fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    (0..5).for_each(|seat| world.kill(relay(seat)));
+    world.set(bob, group, "key", "1");
+    world.run_for(Duration::from_secs(1));
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    await_key(&mut world, ann, group, "key");
+    world.run_for(Duration::from_secs(10));
+    world.destroy(bob);
+    world.commit(ann, group, Change::Remove { user: world.user(backup) });
+    world.start(backup);
+    world.run_for(Duration::from_secs(30));
+    assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
+    let status = world.device(backup).board_status(group.first_board());
+    assert_eq!(status.refused, 0, "it calls a saved edit refused");
+}
