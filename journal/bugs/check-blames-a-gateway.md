@@ -21,3 +21,5 @@ We did not make gateways drop such replies. They would have to read them and loo
 - Requests to a node's own owner are no packets, so only `Restart` or `Hello` makes the check forget a stand-in. If a request to the old stand-in leaves after the `Restart`, the node's own records are judged as that stand-in's until the next one. No run is known to do so.
 
 The same review found the change to `trimmed_board_with_a_removal_withheld` in `late_relays.rs` as strict as before. It drops only the removed device's `Carry` to relay 4, which keeps up the scripts' premise that relay 4 lacks the epoch. Their seeds, waits and assertions are unchanged.
+
+**After that review** the check judges the gateway's node again, unless the owner that served lies, and the guarantee has its earlier wording. The seeds had only called for excusing a liar.

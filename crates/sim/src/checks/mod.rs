@@ -137,7 +137,7 @@ impl Checks {
             self.synced.see_witness(device, witness);
         }
         self.dials.see(packet);
-        self.removals.see(packet, &self.epochs);
+        self.removals.see(packet, &self.epochs, self.liars);
         self.trims.see(packet, self.liars);
         self.see_forgery(packet);
     }

@@ -29,7 +29,7 @@ pub struct Removals {
     /// The epoch that a record's origin held before the record was sent.
     taken_in: Map<(LogId, Hash), u64>,
     /// By the newest epoch that was chosen when a device was handed records: the latest epoch that was known before
-    /// one of them was sent, to its origin or to the owner that served it.
+    /// one of them was sent, to its origin, to the owner that served it or to the gateway.
     handed: BTreeMap<(Dev, GroupId, u64), (u64, Hash)>,
     edits_from_liar: Set<(Dev, (GroupId, EditId))>,
     /// How many edits had been made when a liar last handed the device a chunk of a snapshot.
@@ -53,7 +53,7 @@ impl Removals {
         }
     }
 
-    pub fn see(&mut self, packet: &Packet, epochs: &Epochs) {
+    pub fn see(&mut self, packet: &Packet, epochs: &Epochs, liars: RelaySet) {
         self.see_submission(packet);
         self.servers.see(packet);
         match (&packet.message, packet.from, packet.to) {
@@ -68,13 +68,13 @@ impl Removals {
                 batch.entries.iter().for_each(|entry| self.see_taken(node, &entry.topic, &entry.run))
             }
             (Message::ToDevice(ToDevice::Run { topic, run }), Place::Node(node), Place::Device(device)) => {
-                self.see_handed(node, device, topic, run, epochs)
+                self.see_handed(node, device, topic, run, epochs, liars)
             }
             (
                 Message::ToDevice(ToDevice::Page { topic, runs, .. }),
                 Place::Node(node),
                 Place::Device(device),
-            ) => runs.iter().for_each(|run| self.see_handed(node, device, topic, run, epochs)),
+            ) => runs.iter().for_each(|run| self.see_handed(node, device, topic, run, epochs, liars)),
             _ => {}
         }
     }
@@ -190,14 +190,27 @@ impl Removals {
         }
     }
 
-    fn see_handed(&mut self, gateway: NodeId, device: Dev, topic: &Topic, run: &Run, epochs: &Epochs) {
+    fn see_handed(
+        &mut self,
+        gateway: NodeId,
+        device: Dev,
+        topic: &Topic,
+        run: &Run,
+        epochs: &Epochs,
+        liars: RelaySet,
+    ) {
         let (Topic::Board(BoardId { group, .. }) | Topic::Blob(BoardId { group, .. }, _)) = *topic else {
             return;
         };
         let (newest, owner) = (epochs.newest(group).unwrap_or(0), self.servers.owner(gateway, device, topic));
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
             let known_at_origin = self.taken_in.get(&(run.log, digest)).copied();
-            if let Some(epoch) = known_at_origin.max(self.known_before(owner, group, &digest)) {
+            // A gateway passes on unread what a lying stand-in serves.
+            let known_at_gateway =
+                self.known_before(gateway, group, &digest).filter(|_| !liars.contains(owner.relay));
+            if let Some(epoch) =
+                known_at_origin.max(known_at_gateway).max(self.known_before(owner, group, &digest))
+            {
                 let latest = self.handed.entry((device, group, newest)).or_insert((epoch, digest));
                 *latest = (epoch, digest).max(*latest);
             }
