@@ -66,7 +66,8 @@ fn a_changed_key_of_a_row_that_cannot_be_had_again_stops_the_device() {
     alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
     let copy = Home::empty(relays.path("copy"));
     let mut rows = SqliteStorage::open(&alice.path).unwrap().scan(&[]).unwrap();
-    rows.retain(|(key, _)| key[0].is_ascii_uppercase() || key[0] == b'o');
+    // Membership's tables and the outbox. Those from X to Z are a board's, and can be had again.
+    rows.retain(|(key, _)| matches!(key[0], b'A'..=b'W' | b'o'));
     assert!(rows.iter().any(|(key, _)| key[0] == b'o'));
     for (key, value) in rows {
         for index in [0, key.len() - 1] {
