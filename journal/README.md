@@ -309,6 +309,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - **Open:** [Content that no edit has deleted reaches later guests](bugs/hidden-content-reaches-later-guest.md)
 - **Open:** [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
 - **Open:** [A used link code ends an add's wait for its renewal](bugs/used-link-code-ends-a-renewal-wait.md)
+- **Open:** [A snapshot that has raced a renewal gives a newcomer deleted text](bugs/racing-snapshot-holds-deleted-text.md)
 - **Open:** [A value that is set during a rebuild does not replace the device's own earlier one](bugs/overwrite-during-a-rebuild.md)
 - **Open:** [A device that loses a board's footing keeps a wrong snapshot](bugs/lost-footing-keeps-a-wrong-snapshot.md)
 - **Open:** [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
