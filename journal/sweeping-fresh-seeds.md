@@ -133,3 +133,21 @@ Seeds 6,000,000 to 6,200,000 were fresh. They ran in 25 shares, and four of thos
 | 6017063 | A reader on 64 kbit/s lacked a saved edit for 101 s. | Checks of two snapshots filled its line ahead of the blobs that the edit needed. Since 38bd449 a check waits for those, and the run rests in 57 s. |
 | 6059454 | A member was two epochs behind until 65.5 s. | The committer, on 64 kbit/s, kept losing its turn and returned to the liar three times. **Not mended.** |
 | 6134468 | An upload at 64 kbit/s sent too many bytes. | Not traced. |
+
+## The sweep at 62f503c5
+
+Seeds 95,000,000 to 95,100,000 were fresh, and 23 failed. None was seen to lose an honest writer's saved edit or to fork a group. Model testers traced ten of them, from traces that hide records' contents, so the causes are partly inferred. None is fixed or has a script.
+Parts of the ranges that begin at 64,000,000 and 97,000,000, and at each million from 81 to 93, were used while this code was written.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 95001792, 95009136, 95015125, 95018087, 95022494, 95025569 | A newcomer was given deleted text. | [A used link code](bugs/used-link-code-ends-a-renewal-wait.md), [racing snapshots](bugs/racing-snapshot-holds-deleted-text.md) and [a rebuild](bugs/overwrite-during-a-rebuild.md) |
+| 95044669, 95050233, 95067842, 95068586, 95073657, 95080259, 95082786, 95090720, 95098610 | The same | Not traced |
+| 95078859; 95057822 and 95081649 are not traced | Two devices computed different snapshots from the same inputs. | A relay had changed its key, and only one device had the new charter. The other kept a fence under that key as a waiting record. So the charter is an input that the notice does not name. Merely waiting for the key would let a made-up one stop all snapshots. |
+| 95030258; 95063392 is not traced | Members' boards differed at rest. | Writers had signed rival edits. While one device rebuilt, a page that a fold had asked for came ahead of the snapshot, and was merged. `note_snapshot` ignores `is_base` for a snapshot that it has heard of, so the device never read afresh. Any snapshot that is merged over other records should clear `is_read_afresh`, and such pages should stay unmerged. |
+| 95045569 | A device lacked an epoch's key. | It proposed a checkpoint and crashed before entering it. A liar withheld that epoch and offered it as a checkpoint, and a Welcome seats everyone but its committer. `handle_trimmed` should ignore a checkpoint for the device's very next epoch, which an honest relay would send itself. |
+| 95094960 | The trunks carried 26 times what the devices sent, against a limit of 20. | The check. Forgers' packets enter through `World::inject` and are not counted. With them it is about 7 times. |
+| 95090071 | A board did not come to rest. | Not traced |
+
+The audit's first list kept all 17 of its rules on five real relays at that commit, without the lab's background load. Three recorded loads had 15,000 edits and 83 faults, with no lost edit or fork.
+In one of them a removed device read edits while it and their senders were cut off with the same two relays, which the guarantees list as what cannot hold.
