@@ -409,6 +409,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - **Open:** [A fault costs work in proportion to a user's groups](bugs/work-grows-with-groups-and-owners.md)
 - **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
+- **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
 
 ### Hostile input at relays
 
