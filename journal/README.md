@@ -126,6 +126,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The figures of 0.3.0 and before](figures-of-0.3.md)
 - [The figures of single parts](figures-of-the-parts.md)
 - [The figures of 0.5.0, in the lab's new terms](figures-of-0.5.md)
+- [What 0.6 costs an edit](what-0.6-costs-an-edit.md)
 
 ## The app and the package
 
