@@ -7,4 +7,5 @@
 **Cause.** The frozen worker has a transaction open. [The design](../a-frozen-tab.md) assumed that a tab freezes between two tasks, and a write begins and commits within one. We infer that Chromium can pause a worker inside a task.
 A tab that gets the `freeze` event ends its worker, and the test withholds that event.
 
-**Test.** The test probes the store after the freeze. If it is held for ten seconds, that run is marked as expected to fail, and both tabs must still save after the thaw. Every other run has all its earlier assertions.
+**Test.** The test probes the store after the freeze. If it is held for ten seconds, the tab is thawed early, all the other assertions must still hold, and only then is the run marked as expected to fail.
+A model reviewer found that a first form of this excused too much.

@@ -95,18 +95,15 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   await second.waitForFunction(() => map.size >= 50, 0, { polling: 5 });
   const thaw = await freeze(ada.page);
   const frozenAt = Date.now();
-  if (await isStoreHeld(second)) {
-    context.todo('a known issue: a worker that is frozen unwarned inside a write holds the store');
-    await thaw();
-    await Promise.all(writing);
-    assert.fail('the second tab could save only after the thaw');
-  }
+  const isHeld = await isStoreHeld(second);
+  // If that does not free the store, something else holds it.
+  if (isHeld) await thaw();
   await writing[1];
   context.diagnostic(`saved ${Date.now() - frozenAt} ms after the freeze`);
   assert.equal(await hostsIn(second), 1);
   await second.evaluate(() => provider.board.rotateKeys());
 
-  await thaw();
+  if (!isHeld) await thaw();
   await writing[0];
   await ada.page.evaluate(() => provider.board.rename('Thawed'));
   await eventually(async () => assert.equal(await hostsIn(ada.page), 0));
@@ -116,6 +113,8 @@ test('another tab takes over from a frozen one under load, which loses nothing w
   const third = await resume(await openTab(ada), board);
   await save(third, 'after', 'a restart');
   await becomes(bo.page, () => map.size, 2 * edits + 1);
+  if (isHeld) context.todo('a known issue: a worker that is frozen unwarned inside a write holds the store');
+  assert.ok(!isHeld, 'the second tab could save only after the thaw');
 });
 
 test('a tab takes over, and starts again after each freeze, without the app’s server', async () => {
@@ -245,19 +244,6 @@ test('a host whose worker is busy for long is left alone', async () => {
 });
 
 /** A tab has one worker at most. One that runs the device waits for the tabs' locks, and one that stands by does not. */
-/** Whether a transaction keeps every other out of the store for ten seconds. */
-function isStoreHeld(page: Page): Promise<boolean> {
-  return page.evaluate(async () => {
-    const request = indexedDB.open('tessellate');
-    await new Promise((resolve) => (request.onsuccess = resolve));
-    return new Promise<boolean>((resolve) => {
-      setTimeout(() => resolve(true), 10_000);
-      request.result.transaction('hosts').objectStore('hosts').count().onsuccess = () => resolve(false);
-      request.result.close();
-    });
-  });
-}
-
 async function hostsIn(page: Page): Promise<number> {
   assert.ok(page.workers().length <= 1);
   const isHost = await page.workers()[0]?.evaluate(async () => {
@@ -289,4 +275,17 @@ async function freeze(page: Page, { isWarned = false } = {}): Promise<() => Prom
     await session.send('Page.setWebLifecycleState', { state: 'active' });
     await session.send('Emulation.setFocusEmulationEnabled', { enabled: true });
   };
+}
+
+/** Whether a transaction keeps every other out of the store for ten seconds. */
+function isStoreHeld(page: Page): Promise<boolean> {
+  return page.evaluate(async () => {
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    return new Promise<boolean>((resolve) => {
+      setTimeout(() => resolve(true), 10_000);
+      request.result.transaction('hosts').objectStore('hosts').count().onsuccess = () => resolve(false);
+      request.result.close();
+    });
+  });
 }
