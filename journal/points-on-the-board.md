@@ -47,10 +47,24 @@ and the box jumps back when the first reconnects. Version 0.5 could keep both. N
 
 The position that a resize writes again beats whatever an Undo puts back, which is older. It loses to any move that it did not know of, since moves now raise their rank.
 
+## A line's resize beside a move
+
+Resizing a line at first placed its points. They then stayed when someone moved the line meanwhile, though the rest of its group went with that move. Only the last option was built.
+
+| Option | Against it |
+|---|---|
+| A move is an offset of the whole line. | It carries off a tip that someone has aimed, which is the first bug again. |
+| A shift for each point, each a property. | A point that one places while another resizes gets the place and the shift, and ends where nobody put it. |
+| A move adds a small fraction to the rank, to beat the points that a resize writes again. | Of two moves the longer drag wins for a line and the later for a box, which tears a group. |
+| One property `shifts`, tied to the points by marks, and a second number in the rank. | Chosen. |
+
+A resize writes `shifts`, and writes the points again with the ranks that it saw. A move sets the rank's second number to the time. That gives the order that was needed: what an Undo puts back, the point that a resize holds, an unseen move, a placing.
+A placed point gets a new mark, so no shift from before or beside that placing applies to it. The second number also makes the later of two moves win for a line, where the order of client ids used to decide.
+
+A turn gives new marks too, so it overrides a simultaneous resize. Shifts that turn with the line would keep both, but a move beside a turn would then pair one's points with the other's angle, and bend the line.
+
 ## What it costs
 
-A line has no position apart from its points, and resizing it places them. They stay when someone moves the line meanwhile, also if the other shapes of its group go with that move.
-That is a known issue. A shift for each point would need three ranks above what an Undo puts back: the point that a resize holds, an unseen move, and a placing.
 Moving a line writes an entry for each point, where it wrote one. Other shapes move for 9 bytes more than before.
 
 ## Tests

@@ -100,8 +100,7 @@ test('a box that one turns while the other resizes it has both the angle and the
   assert.ok(Math.abs((shapes[0]?.angle ?? 0) - Math.PI / 2) < 0.1, 'it has not turned');
 });
 
-const todo = 'a known issue: resizing a line places its points';
-test('a line goes with its group when one moves that and the other resizes it', { todo }, async () => {
+test('a line goes with its group when one moves that and the other resizes it', async () => {
   await draw('rectangle', [400, 200], [500, 300]);
   await draw('line', [450, 350], [700, 400]);
   await press(ada, 'Control+a', 'Control+g');
@@ -113,6 +112,32 @@ test('a line goes with its group when one moves that and the other resizes it', 
   });
   assertAt((await handlesOf(bo, 'rectangle'))[0], [400, 400]);
   assertAt((await handlesOf(bo, 'line'))[0], [x, y + 200]);
+});
+
+test('a bent arrow that one resizes while the other moves it has both, and Undo takes back either', async () => {
+  await draw('arrow', [400, 200], [700, 200]);
+  await pull(ada, [450, 200], [550, 200], [550, 300]);
+  await agree(both);
+  const drawn = await handlesOf(bo, 'arrow');
+  let resized: Point[] = [];
+  const isAt = async (points: Point[], down: number) => {
+    const handles = await handlesOf(bo, 'arrow');
+    for (const [at, [x, y]] of points.entries()) assertAt(handles[at], [x, y + down]);
+  };
+  await apart(both, async () => {
+    await move(ada, [400, 200], [400, 400]);
+    await pull(bo, [400, 200], [714, 314], [814, 364]);
+    resized = await handlesOf(bo, 'arrow');
+  });
+  assertAt(resized[2], [800, 200], 20);
+  await isAt(resized, 200);
+  await undo();
+  await isAt(resized, 0);
+  await press(ada, 'Control+y');
+  await agree(both);
+  await press(bo, 'Control+z');
+  await agree(both);
+  await isAt(drawn, 200);
 });
 
 test('of two resizes of a box at once, the later stands with all its corners', async () => {

@@ -38,14 +38,19 @@ class Member {
     return pointsOf(geometry.fromParts(this.store.read().get('line') ?? {}, middleOf) as unknown as Shape);
   }
 
-  edit(change: (line: Properties) => Properties): void {
+  edit(change: (line: Properties) => Properties, isResize = false): void {
     const stored = this.store.read().get('line') ?? {};
     const line = geometry.fromParts(stored, middleOf);
     const before = geometry.toParts(line, middleOf, geometry.partsOf(stored, middleOf));
-    const after = geometry.toParts(change(line), middleOf, before);
-    const placed = geometry.placedIn(before, after, { isResize: false, isTowed: false });
+    const after = geometry.toParts(change(line), middleOf, before, isResize);
+    const placed = geometry.placedIn(before, after, { isResize, isTowed: false });
     this.store.history.stopCapturing();
     this.store.write([{ id: 'line', before, after, placed, ranks: this.store.ranksOf('line') }]);
+  }
+
+  resize(factor: number): void {
+    const points = this.points.map(([x, y]): Point => [x * factor, y * factor]);
+    this.edit(({ angle }) => lineThrough(points, angle), true);
   }
 
   hear(other: Member): void {
@@ -54,7 +59,7 @@ class Member {
   }
 }
 
-test('a point stays where it was placed, unless someone who has seen it there moves or turns the line', () => {
+test('a point stays where it was placed, unless someone who has seen it there moves, turns or resizes the line', () => {
   let checks = 0;
   for (let seed = 0; seed < SEEDS; seed++) {
     const random = prng.create(seed + 1);
@@ -74,6 +79,7 @@ test('a point stays where it was placed, unless someone who has seen it there mo
         'bend',
         'move',
         'turn',
+        'resize',
         'undo',
         'undo',
         'redo',
@@ -89,6 +95,9 @@ test('a point stays where it was placed, unless someone who has seen it there mo
       } else if (action === 'move' || action === 'turn') {
         const [x, y] = anywhere();
         mover.edit((line) => ({ ...line, ...(action === 'move' ? { x, y } : { angle: x / 160 }) }));
+        placed = placed.filter((point) => !mover.known.has(point));
+      } else if (action === 'resize') {
+        mover.resize(0.5 + prng.real53(random));
         placed = placed.filter((point) => !mover.known.has(point));
       } else {
         const [points, point] = [placer.points, anywhere()];
@@ -107,6 +116,64 @@ test('a point stays where it was placed, unless someone who has seen it there mo
     checks += placed.length;
   }
   assert.ok(checks > SEEDS);
+});
+
+test('of any moves and resizes of a line at once, the last of each kind stand', (t) => {
+  t.mock.timers.enable({ apis: ['Date'] });
+  for (let seed = 0; seed < SEEDS; seed++) {
+    const random = prng.create(seed + 1);
+    const anywhere = (): Point => [prng.real53(random) * 1000, prng.real53(random) * 1000];
+    const members = [new Member(), new Member(), new Member()];
+    for (const { doc } of members) doc.clientID = prng.uint32(random, 0, 2 ** 32 - 1);
+    const meet = () => members.forEach((from) => members.forEach((to) => to.hear(from)));
+    let wanted = [anywhere(), anywhere(), anywhere()];
+    const made = lineThrough(wanted, seed % 3);
+    members[0]?.store.write([{ id: 'line', after: seed % 2 ? made : geometry.toParts(made, middleOf) }]);
+    meet();
+    for (let round = 0; round < 5; round++) {
+      let [right, down] = [0, 0];
+      for (const member of members) {
+        t.mock.timers.tick(1000);
+        if (prng.bool(random)) {
+          member.resize(prng.oneOf(random, [0.5, 0.8, 1.5]));
+          wanted = member.points;
+        } else {
+          [right, down] = anywhere();
+          member.edit((line) => ({ ...line, x: Number(line.x) + right, y: Number(line.y) + down }));
+        }
+      }
+      meet();
+      wanted = wanted.map(([x, y]) => [x + right, y + down]);
+      for (const { points } of members)
+        assert.ok(
+          wanted.every((point, at) => isNear(point, points[at] as Point)),
+          `seed ${seed}`,
+        );
+    }
+  }
+});
+
+test('a resized line stays when the other undoes an earlier move', () => {
+  const [sizer, mover] = [new Member(), new Member()];
+  sizer.store.write([
+    {
+      id: 'line',
+      after: lineThrough(
+        [
+          [0, 0],
+          [100, 50],
+        ],
+        0,
+      ),
+    },
+  ]);
+  mover.hear(sizer);
+  for (const y of [50, 90]) mover.edit((line) => ({ ...line, y }));
+  sizer.hear(mover);
+  sizer.resize(2);
+  mover.hear(sizer);
+  mover.store.history.undo();
+  assert.deepEqual(mover.points, sizer.points);
 });
 
 test('Redo brings back a point that was placed beside a move, whichever of the two comes later in the array', () => {

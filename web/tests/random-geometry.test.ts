@@ -119,6 +119,40 @@ class History {
 }
 
 for (let seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+  test(`a group with a line and an arrow has both one’s resizes and the other’s moves, seed ${seed}`, async () => {
+    const random = prng.create(seed + 1);
+    const way = (): Point =>
+      [0, 1].map(() => prng.oneOf(random, [-1, 1]) * prng.int32(random, 20, 30)) as Point;
+    const plus = (a: Point, b: Point): Point => [a[0] + b[0], a[1] + b[1]];
+    const handles = async (person: Person) =>
+      (await Promise.all(['rectangle', 'line', 'arrow'].map((type) => handlesOf(person, type)))).flat();
+    const [ada] = both;
+    for (const { line } of both) line.mend();
+    await newBoard(...both);
+    await ada.draw('line', [420, 260], [560, 300]);
+    await ada.draw('arrow', [420, 400], [520, 340]);
+    await ada.draw('rectangle', [600, 380], [720, 480]);
+    await fill(ada, '#a5d8ff');
+    await press(ada, 'Control+a', 'Control+g');
+    for (let round = 0; round < 3; round++) {
+      const [mover, sizer] = prng.bool(random) ? both : [both[1], both[0]];
+      let wanted: Point[] = [];
+      await apart(both, async () => {
+        const [first, corner] = (await handles(sizer)) as [Point, Point];
+        const [inBox, grip, moved] = [between(first, corner), plus(corner, [6, 6]), way()];
+        const steps = [
+          () => pull(sizer, inBox, grip, plus(grip, way())),
+          () => move(mover, inBox, plus(inBox, moved)),
+        ];
+        for (const step of prng.bool(random) ? steps : steps.reverse()) await step();
+        const resized = await handles(sizer);
+        assert.notDeepEqual(resized[1], corner);
+        wanted = resized.map((point) => plus(point, moved));
+      });
+      for (const [at, point] of (await handles(mover)).entries()) assertAt(point, wanted[at] as Point);
+    }
+  });
+
   test(`what one person placed last stays there while the other moves and undoes, seed ${seed}`, async () => {
     const [mover, placer] = seed % 2 ? both : [both[1], both[0]];
     // A failure in the last history may have left a line cut.

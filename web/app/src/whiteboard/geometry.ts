@@ -1,9 +1,12 @@
 // Excalidraw counts a line's points from its first one, so a change to that point changes all the others. Here each
 // is a property of its own, in the board's coordinates, and means the same whatever becomes of the rest.
 // Likewise a resize can displace any other shape's first corner. That goes into `shift`, apart from where it was moved to.
+// What a resize does to a line's points goes into `shifts`, for the same reason.
+
+import { uint32 } from 'lib0/random';
 
 import { firstIndexes, indexBetween, isIndex } from './indexes';
-import { type Properties, isSame } from './store';
+import { BEND, type Properties, isPart, isSame } from './store';
 
 export type Point = [x: number, y: number];
 /** The point that a line in Excalidraw's form turns around, which depends on how it curves. */
@@ -17,8 +20,9 @@ interface Route {
   endIsSpecial: unknown;
 }
 
-/** The rest of a bend's name sorts it between its neighbours. */
-const BEND = 'bend/';
+/** A point gets a new mark unless it goes with the whole line. A shift counts only for the point that has its mark. */
+type Marked = [x: number, y: number, ...mark: number[]];
+
 const RELATIVE = 'x y width height points fixedSegments startIsSpecial endIsSpecial'.split(' ');
 const SIZE = ['width', 'height'];
 /** Less than this is rounding, and no edit. */
@@ -34,6 +38,12 @@ export function toParts(
   isResize = false,
 ): Properties {
   if (!isLine(shape)) return withShift(shape, last, isResize);
+  const shown = withoutShifts(last);
+  const parts = shownPartsOf(shape, middleOf, shown);
+  return last.start ? withShifts(parts, shown, last, isResize) : parts;
+}
+
+function shownPartsOf(shape: Properties, middleOf: MiddleOf, last: Properties): Properties {
   const points = shownPointsOf(shape, middleOf);
   const parts = Object.fromEntries(Object.entries(shape).filter(([name]) => !RELATIVE.includes(name)));
   const keep = (name: string, point: Point | undefined) =>
@@ -69,7 +79,7 @@ export function partsOf(stored: Properties, middleOf: MiddleOf): Properties {
 export function fromParts(stored: Properties, middleOf: MiddleOf): Properties {
   if (!isLine(stored)) return withoutShift(stored);
   if (!Object.keys(stored).some(isPart)) return stored;
-  const parts = partsOf(stored, middleOf);
+  const parts = withoutShifts(partsOf(stored, middleOf));
   const shape = Object.fromEntries(Object.entries(parts).filter(([name]) => !isPart(name)));
   const [start, end, route] = [parts.start as Point, parts.end as Point, parts.route as Route | null];
   if (shape.elbowed && route) {
@@ -116,17 +126,54 @@ export function placedIn(before: Properties, after: Properties, { isResize, isTo
     const moves = isSized || after.containerId ? [] : ['x', 'y', 'angle'];
     return [...(isSized && isResize ? ['width'] : []), ...['containerId', ...moves].filter(hasChanged)];
   }
+  if (hasChanged('shifts')) return ['shifts'];
   const moved = Object.keys(after).filter((name) => isPart(name) && hasChanged(name));
   const points = moved.filter((name) => name !== 'route');
-  const shiftOf = (name: string) => {
-    const [from, to] = [before[name], after[name]] as (Point | null | undefined)[];
-    return from && to ? [to[0] - from[0], to[1] - from[1]] : undefined;
-  };
-  const isShift = ['end', ...bendsIn(after)].every((name) => isNear(shiftOf(name), shiftOf('start')));
-  if (isTowed || hasChanged('angle') || (hasChanged('start') && isShift)) return [];
+  if (isTowed || hasChanged('angle') || isMove(before, after)) return [];
   // Excalidraw works a route out anew when an end moves.
   return points.length > 0 ? points : moved;
 }
+
+function isMove(before: Properties, after: Properties): boolean {
+  const wayOf = (name: string) => before[name] && minus(after[name] as Point, before[name] as Point);
+  return (
+    !isSame(before.start, after.start) && pointsIn(after).every((name) => isNear(wayOf(name), wayOf('start')))
+  );
+}
+
+/** `parts` has a line's points as they show now, `shown` as they showed, and `last` as they were stored. */
+function withShifts(parts: Properties, shown: Properties, last: Properties, isResize: boolean): Properties {
+  const names = pointsIn(parts).filter((name) => last[name]);
+  const changed = names.filter((name) => parts[name] !== shown[name]);
+  const stored: Properties = { ...parts, ...(!!last.shifts && { shifts: last.shifts }) };
+  for (const name of names) stored[name] = last[name];
+  const less = (name: string, part: unknown): Marked => [
+    ...minus(parts[name] as Point, part as Point),
+    ...(last[name] as Marked).slice(2),
+  ];
+  if (isResize && changed.length > 0)
+    return { ...stored, shifts: Object.fromEntries(names.map((name) => [name, less(name, last[name])])) };
+  const isWhole = isMove(shown, parts);
+  for (const name of changed)
+    stored[name] = isWhole ? less(name, shiftOf(last, name)) : [...(parts[name] as Point), uint32()];
+  return stored;
+}
+
+function withoutShifts(parts: Properties): Properties {
+  if (!parts.start) return parts;
+  const shown = pointsIn(parts).map((name): [string, Point] => {
+    const [[x, y], [right, down]] = [parts[name] as Marked, shiftOf(parts, name)];
+    return [name, [x + right, y + down]];
+  });
+  return { ...parts, ...Object.fromEntries(shown) };
+}
+
+function shiftOf(parts: Properties, name: string): Marked {
+  const shift = (parts.shifts as Partial<Record<string, Marked>> | null | undefined)?.[name];
+  return shift && shift[2] === (parts[name] as Marked)[2] ? shift : [0, 0];
+}
+
+const minus = (a: Point, b: Point): Point => [a[0] - b[0], a[1] - b[1]];
 
 /** A resize changes only the shift, and anything else only the position. */
 function withShift(shape: Properties, last: Properties, isResize: boolean): Properties {
@@ -147,7 +194,7 @@ function withoutShift({ shift, ...shape }: Properties): Properties {
   return { ...shape, x: Number(shape.x) + Number(shift[0]), y: Number(shape.y) + Number(shift[1]) };
 }
 
-const isPart = (name: string) => ['start', 'end', 'route'].includes(name) || name.startsWith(BEND);
+const pointsIn = (parts: Properties) => ['start', ...bendsIn(parts), 'end'];
 
 const bendsIn = (parts: Properties) =>
   Object.keys(parts)

@@ -106,7 +106,8 @@ export class ShapeBinding {
   private writeShapes(): void {
     const scene = this.scene();
     const changed = new Map(this.changedIn(scene).map((element) => [element.id, element]));
-    const { isResize } = this;
+    const wasResizing = this.isResize;
+    const { selectedElementIds } = this.api.getAppState();
     this.isResize = isResizing(this.api.getAppState());
     if (changed.size === 0) return;
     const towed = new Set<string>();
@@ -126,7 +127,8 @@ export class ShapeBinding {
 
     const [edits, deleted]: [Edit[], string[]] = [[], []];
     for (const [id, element] of changed) {
-      const { shape: before, ranks = new Map<string, number>() } = this.agreed.get(id) ?? {};
+      const { shape: before, ranks = new Map() as Ranks } = this.agreed.get(id) ?? {};
+      const isResize = wasResizing && (!towed.has(id) || id in selectedElementIds);
       const after = isGone(element)
         ? undefined
         : toParts(toShape(element, scene), middleOf, before, isResize);

@@ -1,7 +1,7 @@
 // How shapes are kept in the document. The map `shapes` has each as it was made, and the array `changes` has
-// `[id, properties, rank]` for what has changed since. Of two changes to one property the higher rank wins, and then the
-// later in the array. Placing something by hand raises its rank and carrying it along keeps that, so nothing that is
-// only carried beats a placing that it did not know of.
+// `[id, properties, ...rank]` for what has changed since. Of two changes to one property the higher rank wins, and then
+// the later in the array. Placing something by hand raises its rank's first number and carrying it along keeps that, so
+// nothing that is only carried beats a placing that it did not know of. Carrying a line's point raises the second.
 // The array `deletions` hides shapes. Undo takes the user's own entry out of it, and so copies nothing back.
 
 import * as Y from 'yjs';
@@ -11,10 +11,11 @@ import { UndoHistory } from '../undo-history';
 import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
-type Change = [id: string, properties: Properties, rank?: unknown];
+type Change = [id: string, properties: Properties, ...rank: unknown[]];
 type Deletion = [deleter: string, ids: unknown[]];
-/** By property. One that was never placed by hand has none. */
-export type Ranks = Map<string, number>;
+type Rank = [placed: number, carried: number];
+/** By property. */
+export type Ranks = Map<string, Rank>;
 
 export interface Edit {
   id: string;
@@ -37,7 +38,12 @@ const TOGETHER = [
 ];
 
 /** A resize writes these again, so that nobody's Undo carries off its corners. A move that it did not know of does. */
-const HELD_BY_RESIZE = ['x', 'angle'];
+function heldBy(placed: string[], { shifts }: Properties): string[] {
+  if (placed.includes('shifts')) return Object.keys(shifts as Properties);
+  return placed.includes('width') ? ['x', 'angle'] : [];
+}
+
+const UNRANKED: Rank = [0, 0];
 
 export class ShapeStore {
   /** Tracks only this store's writes. */
@@ -89,7 +95,7 @@ export class ShapeStore {
       if (cached?.parts.length === parts.length && parts.every((part, at) => part === cached.parts[at])) {
         this.cache.set(id, cached);
       } else {
-        changes.sort((a, b) => rankOf(a) - rankOf(b));
+        changes.sort((a, b) => byRank(rankOf(a), rankOf(b)));
         const layers = [made, ...changes.map(([, properties]) => properties)];
         if (words !== null) layers.push({ originalText: words });
         this.cache.set(id, { parts, changes, shape: Object.fromEntries(layers.flatMap(Object.entries)) });
@@ -100,7 +106,7 @@ export class ShapeStore {
 
   /** Those of a shape as it was last read. */
   ranksOf(id: string): Ranks {
-    const ranked = (this.cache.get(id)?.changes ?? []).filter(rankOf);
+    const ranked = (this.cache.get(id)?.changes ?? []).filter(isRanked);
     return new Map(ranked.flatMap((change) => Object.keys(change[1]).map((name) => [name, rankOf(change)])));
   }
 
@@ -109,7 +115,7 @@ export class ShapeStore {
     const pushed: Change[] = [];
     const outdated = new Map<string, (change: Change) => boolean>();
     this.doc.transact(() => {
-      for (const { id, before, after, placed = [], ranks = new Map<string, number>() } of edits) {
+      for (const { id, before, after, placed = [], ranks = new Map<string, Rank>() } of edits) {
         const { originalText: words, ...properties } = after ?? {};
         if (!before || !after) {
           if (typeof words === 'string') writeText(this.doc, this.watchText(id), words);
@@ -118,18 +124,23 @@ export class ShapeStore {
           outdated.set(id, () => true);
         } else if (this.shapes.has(id)) {
           // By the clock, so that the later of two placings wins however long either drag was.
-          const raised = Math.max(Date.now(), ...[...ranks.values()].map((rank) => rank + 1));
+          const raised = Math.max(Date.now(), ...[...ranks.values()].flat().map((time) => time + 1));
           const written: Ranks = new Map();
-          const held = placed.includes('width') ? HELD_BY_RESIZE : [];
+          const held = heldBy(placed, properties);
           for (const changed of differences(before, properties, [...placed, ...held])) {
             const names = Object.keys(changed);
-            const seen = Math.max(...names.map((name) => ranks.get(name) ?? 0));
-            const rank = names.some((name) => placed.includes(name)) ? raised : seen;
-            pushed.push(rank ? [id, changed, rank] : [id, changed]);
+            let rank =
+              names
+                .map((name) => ranks.get(name) ?? UNRANKED)
+                .sort(byRank)
+                .at(-1) ?? UNRANKED;
+            if (names.some((name) => placed.includes(name))) rank = [raised, 0];
+            else if (held.length === 0 && names.some(isPart)) rank = [rank[0], raised];
+            pushed.push([id, changed, ...rank.slice(0, rank.findLastIndex(Boolean) + 1)]);
             for (const name of names) for (const map of [written, ranks]) map.set(name, rank);
           }
           outdated.set(id, (old) =>
-            Object.keys(old[1]).every((name) => rankOf(old) <= (written.get(name) ?? -1)),
+            Object.keys(old[1]).every((name) => byRank(rankOf(old), written.get(name) ?? [-1, 0]) <= 0),
           );
         }
       }
@@ -186,7 +197,7 @@ export class ShapeStore {
         const isNew = id.clock >= (this.undoneAt.get(step)?.get(id.client) ?? 0);
         for (const key of Object.keys(change[1]).map((name) => `${change[0]}/${name}`)) {
           if (!item.deleted && isNew) runs = (undone.get(key) ?? []).reduce(without, runs);
-          else if (item.deleted && rankOf(change) && Y.isDeleted(step.deletions, id))
+          else if (item.deleted && isRanked(change) && Y.isDeleted(step.deletions, id))
             undone.set(key, [...(undone.get(key) ?? []), [id.client, id.clock, 1]]);
         }
       }
@@ -254,7 +265,20 @@ function differences(before: Properties, after: Properties, forced: string[]): P
   );
 }
 
-const rankOf = ([, , rank]: Change): number => (Number.isFinite(rank) ? Math.max(0, rank as number) : 0);
+const timeOf = (value: unknown): number => (Number.isFinite(value) ? Math.max(0, value as number) : 0);
+
+const rankOf = ([, , placed, carried]: Change): Rank => [timeOf(placed), timeOf(carried)];
+
+const isRanked = (change: Change): boolean => rankOf(change).some(Boolean);
+
+const byRank = (a: Rank, b: Rank): number => a[0] - b[0] || a[1] - b[1];
+
+/** The rest of a bend's name sorts it between its neighbours. */
+export const BEND = 'bend/';
+
+/** Whether a property says where a line runs. */
+export const isPart = (name: string): boolean =>
+  ['start', 'end', 'route', 'shifts'].includes(name) || name.startsWith(BEND);
 
 export const isSame = (a: unknown, b: unknown): boolean =>
   a === b || (typeof a === 'object' && JSON.stringify(a) === JSON.stringify(b));
