@@ -9,5 +9,14 @@ It held no new record, which the device took for a relay that withholds, and tha
 
 **Test.** `retired_logs_are_no_news_on_a_closed_board_and_hide_none`.
 
-**Still open.** If logs are retired and erased while the board is closed, relays name only a mark, and only the snapshot says what that stands for. The device calls it news, as it does all that it cannot look at.
-A fix would fetch the list of retired logs. `nor_are_logs_that_were_retired_and_erased_while_it_was_closed` is expected to fail.
+**Its second half.** If records were erased while the board was closed, the device could not look at them, and called that news. They could be only notices, or a mark for logs that it had read.
+
+| Option | Verdict |
+|---|---|
+| Fetch the list of retired logs | It explains a mark, and not erased notices or fences. |
+| Put a digest of the streams into each notice | A third signed form, and no help for snapshots that exist. |
+| Read the board in the background, and count the edits that this merges | Chosen. It is the rule that checks of snapshots already used, and it judges a snapshot as an open board does. |
+
+So what a peek cannot settle is no longer news, whatever the reason. It costs one download of the snapshot, only on a board that the device already stores. A single relay's claim that outlasts the sync still counts as news. So do records that contradict a witness, and a reading that has not ended after five minutes at a relay that is failing. Without those, a liar which the device cannot leave hid an edit, as an existing script showed.
+
+**Tests.** `a_closed_board_that_has_read_every_edit_reports_no_change_across_a_retirement`, `nor_are_logs_that_were_retired_and_erased_while_it_was_closed` and `an_edit_that_only_a_snapshot_still_holds_is_news`.

@@ -51,12 +51,11 @@ pub struct Context<S> {
     pub(crate) sharing: Map<BoardId, Sharing>,
     pub(crate) differing_folds: u64,
     pub(crate) stream: StreamId,
-    pub(crate) backstage: Option<Backstage>,
+    pub(crate) backstage: Map<BoardId, Backstage>,
 }
 
 /// A board that the device has opened by itself. The app sees nothing of it.
 pub(crate) struct Backstage {
-    pub board: BoardId,
     /// The signed notice, until the check begins.
     pub notice: Option<Bytes>,
     pub until: Time,
@@ -106,7 +105,7 @@ impl<S: Store> Context<S> {
     }
 
     pub(crate) fn is_backstage(&self, board: BoardId) -> bool {
-        self.backstage.as_ref().is_some_and(|backstage| backstage.board == board)
+        self.backstage.contains_key(&board)
     }
 
     /// Whether `at` has come. If not, the topic is attended to then.

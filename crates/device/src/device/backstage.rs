@@ -1,4 +1,4 @@
-//! Opening a board that the app has closed, for a snapshot or to check what own edits build on.
+//! Opening a board that the app has closed, for a snapshot, to check what own edits build on, or to look for news.
 //!
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
@@ -14,6 +14,9 @@ use crate::reading::news::News;
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Edits, Store};
 
+/// Each is whole in memory, and shares the link with the boards that the app waits for.
+const AT_ONCE: usize = 4;
+
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(&mut self, id: BoardId, confirm: Option<Bytes>) {
         let context = &mut self.core.context;
@@ -21,7 +24,7 @@ impl<S: Store, D: Document> Device<S, D> {
             return;
         }
         context.agenda.touch(Topic::Board(id));
-        if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.board == id) {
+        if let Some(backstage) = context.backstage.get_mut(&id) {
             backstage.until = context.clock.now + LONGEST_BACKSTAGE;
             if confirm.is_some() {
                 return backstage.notice = confirm;
@@ -29,86 +32,104 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if let Some(board) = self.boards.get_mut(&id) {
             board.handle_snapshot_wanted(&mut self.core, confirm.as_deref());
-        } else if confirm.is_some() {
+        } else if confirm.is_some() && self.core.standing(id.group) == Standing::Writer {
             self.open_backstage(id, confirm);
         }
     }
 
-    /// Only an open board can find out that relays hold what its edits build on, or condense edits that a quota keeps out.
-    pub(super) fn open_if_held_back(&mut self, id: BoardId) {
-        let is_needed = self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id);
-        if is_needed {
+    /// Only an open board can find out that relays hold what its edits build on, condense edits that a quota keeps out,
+    /// or tell what a snapshot stands for.
+    pub(super) fn open_if_needed(&mut self, id: BoardId) {
+        if self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id) {
             self.open_backstage_or_retry(id);
+        }
+        if self.needs_reading(id) && !self.boards.contains_key(&id) {
+            self.open_backstage(id, None);
         }
     }
 
-    /// Returns whether it could. If not, the board is soon attended to again.
+    fn needs_reading(&self, id: BoardId) -> bool {
+        self.news.needs_reading(id) && self.core.epoch(id.group).is_some()
+    }
+
+    /// For a writer's work. Returns whether it could. If not, the board is attended to again.
     pub(super) fn open_backstage_or_retry(&mut self, id: BoardId) -> bool {
-        let is_open = self.open_backstage(id, None);
-        if !is_open {
+        let is_writer = self.core.standing(id.group) == Standing::Writer;
+        if !is_writer {
             self.core.context.agenda.wake(Topic::Board(id), self.core.context.now() + TRY_AGAIN_AFTER);
         }
-        is_open
+        is_writer && self.open_backstage(id, None)
+    }
+
+    /// Gives each free place to a board that has waited for one.
+    pub(super) fn fill_backstage(&mut self) {
+        let free = AT_ONCE.saturating_sub(self.core.context.backstage.len());
+        for id in std::iter::from_fn(|| self.awaiting_backstage.pop_first()).take(free) {
+            self.core.context.agenda.touch(Topic::Board(id));
+        }
     }
 
     /// Returns whether it could.
     fn open_backstage(&mut self, id: BoardId, notice: Option<Bytes>) -> bool {
-        let can_open = self.core.context.backstage.is_none()
-            && !self.outbox.light.contains(&id)
-            && self.core.standing(id.group) == Standing::Writer;
-        if can_open {
-            let context = &mut self.core.context;
-            context.backstage = Some(Backstage {
-                board: id,
-                notice,
-                until: context.now() + LONGEST_BACKSTAGE,
-                busy_at: Time(0),
-                seen: 0,
-            });
-            let document = D::empty(context.rng.random());
-            let board = Board::open(&mut self.core, &self.outbox, id, document);
-            self.core
-                .context
-                .backstage
-                .iter_mut()
-                .for_each(|it| it.seen = count_foreign(&board, self.core.id));
-            self.follow_live(id, board);
+        if self.outbox.light.contains(&id) {
+            return false;
         }
-        can_open
+        let context = &mut self.core.context;
+        if context.backstage.len() >= AT_ONCE {
+            self.awaiting_backstage.insert(id);
+            return false;
+        }
+        let until = context.now() + LONGEST_BACKSTAGE;
+        context.backstage.insert(id, Backstage { notice, until, busy_at: Time(0), seen: 0 });
+        let document = D::empty(context.rng.random());
+        let board = Board::open(&mut self.core, &self.outbox, id, document);
+        let seen = count_foreign(&board, self.core.id);
+        self.core.context.backstage.entry(id).and_modify(|backstage| backstage.seen = seen);
+        self.follow_live(id, board);
+        true
     }
 
     /// Checks the snapshot once the board is read, and closes the board after that.
     pub(super) fn advance_backstage(&mut self, id: BoardId) {
-        let context = &mut self.core.context;
-        let backstage = context.backstage.as_mut().filter(|backstage| backstage.board == id);
+        let backstage = self.core.context.backstage.get_mut(&id);
         let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&id)) else { return };
+        let has_merged_news = count_foreign(board, self.core.id) > backstage.seen;
+        let is_over = backstage.until <= self.core.context.clock.now;
         if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
             board.handle_snapshot_wanted(&mut self.core, Some(&notice));
             self.core.context.agenda.touch(Topic::Board(id));
         }
         let context = &mut self.core.context;
         let is_renewing = context.is_sharing(id) || board.is_renewal_due(context);
-        let has_news = |backstage: &Backstage| count_foreign(board, self.core.id) > backstage.seen;
-        if context.config.watch_closed_boards && context.backstage.as_ref().is_some_and(has_news) {
+        // The claimant may be the only honest relay with a saved edit.
+        let has_claim = board.is_synced() && self.news.end_reading(id) && board.claimant().is_some();
+        let is_withheld = is_over
+            && self.news.needs_reading(id)
+            && context.link.has_strikes(context.now())
+            && !board.has_all_in_reach();
+        if context.config.watch_closed_boards && (has_merged_news || has_claim || is_withheld) {
             News::note_read(&mut context.rows, id, None);
+            self.news.end_reading(id);
             self.news.tell(context, id);
         }
-        let Some(backstage) = &mut context.backstage else { return };
+        let Some(backstage) = context.backstage.get_mut(&id) else { return };
         let is_busy = backstage.notice.is_some() || is_renewing || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;
         }
-        let is_needed =
-            is_busy || self.outbox.held_back(id).is_some() || self.outbox.has_edits_behind_quota(id);
-        let until = if is_needed { backstage.until } else { backstage.busy_at + LINGER };
-        if context.is_due(Topic::Board(id), until) {
+        let (until, busy_at) = (backstage.until, backstage.busy_at);
+        let is_needed = is_busy
+            || self.outbox.held_back(id).is_some()
+            || self.outbox.has_edits_behind_quota(id)
+            || self.needs_reading(id);
+        if self.core.context.is_due(Topic::Board(id), if is_needed { until } else { busy_at + LINGER }) {
             self.leave_backstage(id);
         }
     }
 
     /// Must come before the app changes the board, since the document here is not the app's.
     pub(super) fn leave_backstage(&mut self, id: BoardId) {
-        if self.core.context.backstage.take_if(|backstage| backstage.board == id).is_some() {
+        if self.core.context.is_backstage(id) {
             self.close_board(id);
         }
     }
@@ -119,11 +140,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.shown_board(id).map(Board::merged_edits).unwrap_or_default()
     }
 
-    /// For the simulator's checks: the board that is open without the app's knowledge.
+    /// For the simulator's checks: the boards that are open without the app's knowledge.
     #[doc(hidden)]
-    pub fn unshown_document(&self) -> Option<(BoardId, &D)> {
-        let id = self.core.context.backstage.as_ref()?.board;
-        Some((id, self.boards.get(&id)?.document()?))
+    pub fn unshown_documents(&self) -> impl Iterator<Item = (BoardId, &D)> {
+        self.core.context.backstage.keys().filter_map(|id| Some((*id, self.boards.get(id)?.document()?)))
     }
 
     /// For the simulator's checks: how often it has computed another snapshot than a writer with the same inputs.

@@ -20,12 +20,12 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
     /// A board may be opened before the device has joined its group.
     pub fn open_board(&mut self, id: BoardId, document: D) -> Result<(), Error> {
-        self.core.context.backstage.take_if(|backstage| backstage.board == id);
+        self.core.context.backstage.remove(&id);
         self.boards.get_mut(&id).into_iter().for_each(|board| board.close(&mut self.core, &mut self.outbox));
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         self.core.context.rows.check()?;
         self.outbox.light.remove(&id);
-        News::note_opened(&mut self.core.context.rows, id);
+        self.news.note_opened(&mut self.core.context.rows, id);
         // Only the relay's answer will show how much there is to load.
         self.core.context.link.note_bulk(self.core.context.clock.now);
         self.follow_live(id, board);
@@ -46,7 +46,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Edits in the outbox still go out.
     pub fn close_board(&mut self, id: BoardId) {
-        self.core.context.backstage.take_if(|backstage| backstage.board == id);
+        self.core.context.backstage.remove(&id);
         if let Some(mut board) = self.boards.remove(&id) {
             self.shorthand.forget(id);
             board.close(&mut self.core, &mut self.outbox);

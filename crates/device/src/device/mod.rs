@@ -17,7 +17,7 @@ mod turn;
 mod upkeep;
 mod withheld;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,7 @@ pub struct Device<S, D> {
     outbox: Outbox,
     subscriptions: Subscriptions,
     boards: Map<BoardId, Board<D>>,
+    awaiting_backstage: BTreeSet<BoardId>,
     closed_boards: ClosedBoards,
     news: News,
     shorthand: tessellate_wire::shorthand::Reader,
@@ -210,8 +211,7 @@ impl<S: Store, D: Document> Device<S, D> {
             errands: Default::default(),
             held: Default::default(),
             absent_blobs: Default::default(),
-
-            backstage: None,
+            backstage: Default::default(),
             config,
             clock,
             rng,
@@ -237,6 +237,7 @@ impl<S: Store, D: Document> Device<S, D> {
             outbox,
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
+            awaiting_backstage: BTreeSet::new(),
             closed_boards: ClosedBoards::default(),
             news: News::default(),
             shorthand: Default::default(),

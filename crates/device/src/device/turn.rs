@@ -141,6 +141,7 @@ impl<S: Store, D: Document> Device<S, D> {
         while let Some(errand) = self.core.context.errands.pop_front() {
             self.run_errand(errand);
         }
+        self.fill_backstage();
         for topic in self.core.context.agenda.take_due(now) {
             self.attend_to(topic);
             has_worked = true;
@@ -269,7 +270,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn attend_to_board(&mut self, id: BoardId) {
         let Some(board) = self.boards.get_mut(&id) else {
             self.news.advance(&mut self.core.context, id);
-            return self.open_if_held_back(id);
+            return self.open_if_needed(id);
         };
         let was_synced = board.is_synced();
         if board.advance(&mut self.core, &mut self.outbox) {

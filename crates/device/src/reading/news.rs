@@ -2,6 +2,7 @@
 //!
 //! Longer logs do not show that, since they also take own edits, repeats, fences and notices. So the device *peeks*: it
 //! fetches what is new and reads only the headers, until one is another device's edit that the stored board lacks.
+//! Records that are erased or withheld cannot be peeked at. The device then reads the board, unknown to the app.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BoardId, DeviceId, Refusal, Set, Topic};
+use tessellate_wire::{BoardId, DeviceId, Map, Refusal, Set, Topic};
 
 use super::cursor::{Arrival, Cursor, Relation};
 use super::exchange::Exchange;
@@ -41,11 +42,15 @@ pub(crate) struct News {
     running: Set<BoardId>,
     /// Those that the app has been told of, since they were last subscribed to.
     told: Set<BoardId>,
+    /// Those that a peek could not settle, with the heads that it did not reach.
+    to_read: Map<BoardId, Heads>,
+    /// The same once they have been read. Those heads lead to no second reading.
+    read: Map<BoardId, Heads>,
 }
 
 struct Peek {
     cursor: Cursor,
-    /// What relays have named. If the own one does not supply it, it counts as news.
+    /// What relays have named.
     target: Heads,
     /// The relay's one hint is spent.
     must_subscribe: bool,
@@ -56,7 +61,8 @@ struct Peek {
 }
 
 impl News {
-    pub fn note_opened<S: Store>(rows: &mut Rows<S>, board: BoardId) {
+    pub fn note_opened<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
+        self.to_read.remove(&board);
         rows.delete(Table::News.of_board(board));
     }
 
@@ -65,6 +71,15 @@ impl News {
         if !has_news(rows, board) {
             rows.put(Table::News.of_board(board), &heads.map_or(Stored::News, Stored::NoNews));
         }
+    }
+
+    pub fn needs_reading(&self, board: BoardId) -> bool {
+        self.to_read.contains_key(&board)
+    }
+
+    /// Returns whether the board was being read for news.
+    pub fn end_reading(&mut self, board: BoardId) -> bool {
+        self.to_read.remove(&board).map(|heads| self.read.insert(board, heads)).is_some()
     }
 
     /// A new session owes no page, and names every board's heads.
@@ -91,7 +106,8 @@ impl News {
         };
         let mut cursor = Cursor::stored(&context.rows, board);
         let mut target = heads.cloned().unwrap_or_default();
-        target.retain(|held| !is_passed(&cursor, held) && !looked_at.contains(held));
+        let was_read = |held| self.read.get(&board).is_some_and(|heads| heads.contains(&held));
+        target.retain(|held| !is_passed(&cursor, held) && !looked_at.contains(held) && !was_read(*held));
         if heads.is_some() && target.is_empty() {
             return;
         }
@@ -131,9 +147,15 @@ impl News {
         // A relay sends retired logs that it has yet to erase. The next fetch names those, and so gets further.
         let has_advanced = !arrivals.is_empty() || peek.cursor.heads().len() > named;
         let is_withheld = is_short && (peek.pages >= MAX_PAGES || !has_advanced && !is_stale);
-        if !do_all_fit || is_withheld || has_unseen_edit(&context.rows, own, board, &arrivals) {
+        // The own relay has sent other records than a witness holds, so it may be lying to a reader too.
+        let is_contradicted =
+            peek.target.iter().any(|&(log, head)| peek.cursor.relation(log, head) == Relation::Conflicts);
+        if is_contradicted || has_unseen_edit(&context.rows, own, board, &arrivals) {
             News::note_read(&mut context.rows, board, None);
             self.tell(context, board);
+        } else if !do_all_fit || is_withheld {
+            self.to_read.insert(board, std::mem::take(&mut peek.target));
+            context.agenda.touch(Topic::Board(board));
         } else if is_short {
             context.agenda.touch(Topic::Board(board));
             return false;

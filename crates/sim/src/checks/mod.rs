@@ -194,7 +194,7 @@ impl Checks {
             !self.must_folds_agree || core.differing_folds() == 0,
             "{device:?} computes another snapshot from the same inputs"
         );
-        if let Some((board, document)) = core.unshown_document() {
+        for (board, document) in core.unshown_documents() {
             let text = read_text(document);
             self.edits.see_merged(
                 board.group,

@@ -196,7 +196,6 @@ fn a_wiped_relay_offers_no_snapshot_whose_list_of_retired_logs_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "a retirement passes for an edit")]
 fn a_closed_board_that_has_read_every_edit_reports_no_change_across_a_retirement() {
     let mut world = world(4, |_| {});
     world.device_config.retire_after_logs = 1;
@@ -233,9 +232,8 @@ fn retired_logs_are_no_news_on_a_closed_board_and_hide_none() {
     assert!(world.run_within(Duration::from_secs(2), |world| is_news(world)));
 }
 
-/// A known issue: only the snapshot says which logs its mark stands for.
+/// Only the snapshot says which logs its mark stands for.
 #[test]
-#[should_panic(expected = "the mark is news")]
 fn nor_are_logs_that_were_retired_and_erased_while_it_was_closed() {
     let mut world = world(3, |_| {});
     let (writers @ [ann, ..], group) = team::<5>(&mut world);
@@ -253,4 +251,28 @@ fn nor_are_logs_that_were_retired_and_erased_while_it_was_closed() {
     world.restart(viewer);
     world.run_for(Duration::from_secs(10));
     assert_eq!(told(&world), before, "the mark is news");
+}
+
+#[test]
+fn an_edit_that_only_a_snapshot_still_holds_is_news() {
+    let mut world = world(4, |_| {});
+    world.device_config.retire_after_logs = 1;
+    let ([ann, bob], group) = team(&mut world);
+    let viewer = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.open(viewer, group);
+    world.set(ann, group, "seen", "1");
+    await_key(&mut world, viewer, group, "seen");
+    world.close(viewer, group);
+    world.run_for(ms(5_000));
+    world.kill(viewer);
+    world.set(bob, group, "unseen", "1");
+    world.run_for(ms(30_000));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(ms(40_000));
+    pass_hours(&mut world, 25);
+    assert!(trimmed_at(&mut world, relay(2), group) > 0);
+    let told = |world: &World| count_events(world, viewer, |event| matches!(event, Event::Changed { .. }));
+    let before = told(&world);
+    world.start(viewer);
+    assert!(world.run_within(ms(5_000), |world| told(world) > before));
 }
