@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use strum::{EnumIter, IntoEnumIterator};
 use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{Shard, decode, encode};
+use tessellate_wire::{GroupId, Shard, TopicKey, decode, encode};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, EnumIter)]
 #[repr(u8)]
@@ -91,6 +91,16 @@ pub enum Table {
     Uploads = b'x',
     /// A group and an epoch that came without its Welcome.
     Unwelcomed = b'y',
+    /// A board, to its place in `Edited`, or a group, to how many boards count against its limit.
+    Boards = b'0',
+    /// A group and a position in the feed, to the board that was last listed there.
+    Edited = b'1',
+    /// A further board, to who has edited it.
+    Authors = b'2',
+    /// A group, to the removals for which some of its boards may owe a fence.
+    Removals = b'3',
+    /// A board that may have a snapshot which awaits its confirmation.
+    Proposed = b'4',
 }
 
 /// What becomes of a table's rows when their shard moves to another node.
@@ -119,7 +129,11 @@ impl Table {
                 InAMove::Rebuilt
             }
             // It pulls the records and their notices, which lead to these.
-            Cuts | Trims | Retained | Usage | Samples | Carrying => InAMove::Rebuilt,
+            Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed => {
+                InAMove::Rebuilt
+            }
+            // The note of each board says which fence it owes.
+            Authors | Removals => InAMove::Rebuilt,
             Forks | Intents | Snapshots | Released | Uploads | LastSent => InAMove::Noted,
             // These are not in order of shard. Pledges are noted, and seatings follow from the epochs.
             Pledges | Seatings => InAMove::Apart,
@@ -162,6 +176,18 @@ impl Table {
     /// The first `limit` rows whose id is at least `from`, with their keys.
     pub fn scan_from(self, store: &(impl Store + ?Sized), from: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
         store.scan(&self.key(from)[..]..&[self as u8 + 1][..], limit)
+    }
+
+    /// The same, of those whose id begins with the group's.
+    pub fn scan_group(
+        self,
+        store: &impl Store,
+        group: GroupId,
+        from: &[u8],
+        limit: usize,
+    ) -> Vec<(Bytes, Bytes)> {
+        let end = [&self.key(&group.0)[..], &[u8::MAX; TopicKey::MAX_BYTES]].concat();
+        store.scan(&self.key(from)[..]..&end[..], limit)
     }
 
     /// The same, of a table that is in order of shard and before `end_shard`.

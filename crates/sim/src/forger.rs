@@ -42,15 +42,23 @@ impl World {
 
     /// Puts these on the writer's socket, past its outbox and the checks of what honest devices send.
     pub fn submit_forged(&mut self, writer: Dev, topic: Topic, records: &[Unsealed], rng: &mut Rng) {
-        let (Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. }) =
-            self.device(writer).connectivity()
-        else {
-            return;
-        };
-        for record in self.forge(writer, topic, records, rng) {
-            let request = Request::Submit { topic, records: Records::one(&record), resend: false };
+        if self.device(writer).connectivity() != Connectivity::Offline {
+            for record in self.forge(writer, topic, records, rng) {
+                self.send_as(
+                    writer,
+                    Request::Submit { topic, records: Records::one(&record), resend: false },
+                );
+            }
+        }
+    }
+
+    /// Puts a request on the device's socket, if it has one, past its core.
+    pub fn send_as(&mut self, device: Dev, request: Request) {
+        if let Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. } =
+            self.device(device).connectivity()
+        {
             let message = Message::ToRelay(ToRelay::Request(request));
-            self.inject(Packet { from: writer.into(), to: node.into(), message });
+            self.inject(Packet { from: device.into(), to: node.into(), message });
         }
     }
 

@@ -37,6 +37,6 @@ pub use runner::{Command, Violation, run_seeds};
 pub use seeded::{Outcome, run_moving_seed, run_seed};
 pub use thief::{Theft, keys_mail};
 pub use world::{
-    Dev, Fate, LATER_FEATURE, Message, Packet, Place, Setup, SimDevice, Traffic, Weather, World, ms, relay,
-    time_for,
+    Dev, Fate, LATER_FEATURE, Message, NamesBoard, Packet, Place, Setup, SimDevice, Traffic, Weather, World,
+    ms, nth_board, relay, time_for,
 };

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -15,6 +16,8 @@ byte_string!(
 impl BoardKey {
     /// Of the board that a group has from its start.
     pub const FIRST: BoardKey = BoardKey([0; 16]);
+    /// Of the board that holds the titles of the others.
+    pub const INDEX: BoardKey = BoardKey([u8::MAX; 16]);
 }
 
 /// A group's first board is written just as the group's id is, in text and in bytes. So what was signed or stored
@@ -28,6 +31,11 @@ pub struct BoardId {
 impl GroupId {
     pub const fn first_board(self) -> BoardId {
         BoardId { group: self, key: BoardKey::FIRST }
+    }
+
+    /// All that a board of this group can be called.
+    pub const fn boards(self) -> RangeInclusive<BoardId> {
+        self.first_board()..=BoardId { group: self, key: BoardKey([u8::MAX; 16]) }
     }
 }
 

@@ -12,6 +12,7 @@ use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};
+use crate::news::{Known, News};
 use crate::objection::Retained;
 use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
@@ -77,8 +78,8 @@ pub enum Request {
         resend: bool,
     },
     /// Answered by [`ToDevice::Heads`]. Replaces any earlier subscription to the topic.
-    /// A board's subscribers also hear of its epochs. A device that is not a member is refused, but stays
-    /// on a waiting list and is sent its Welcome if it is added.
+    /// The subscribers of a group or of its first board hear of its epochs. A device that is not a member is refused,
+    /// but stays on a waiting list and is sent its Welcome if it is added.
     Subscribe {
         topic: Topic,
         interest: Interest,
@@ -142,6 +143,14 @@ pub enum Request {
     Notice {
         board: BoardId,
         record: Bytes,
+    },
+    /// Answered by a [`ToDevice::News`] for each run of the groups that one node owns. If the gateway has turned from
+    /// its own relay's owner to another's, that one answers in its place.
+    AskNews {
+        relay: RelayId,
+        nonce: u64,
+        /// In order of their ids.
+        groups: Vec<Known>,
     },
 }
 
@@ -226,6 +235,8 @@ pub enum ToDevice {
         run: Run,
     },
     /// The topic has new records. A live subscriber that reads too slowly is demoted to this.
+    /// Of a group: a board that the session has not subscribed to has been edited. No other such hint comes until the
+    /// device has asked its own relay for news.
     Changed {
         topic: Topic,
     },
@@ -295,6 +306,7 @@ pub enum ToDevice {
         nonce: u64,
         relays: RelaySet,
     },
+    News(Box<RelaySigned<News>>),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -355,6 +367,7 @@ pub enum Operation {
     Epoch,
     MakeRoom,
     Notice,
+    AskNews,
 }
 
 impl Request {
@@ -371,6 +384,9 @@ impl Request {
             | Request::MakeRoom { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
+            Request::AskNews { groups, .. } => {
+                Topic::Group(groups.first().map_or(GroupId([0; 32]), |first| first.group))
+            }
         }
     }
 
@@ -385,6 +401,7 @@ impl Request {
             Request::Epoch { .. } => Operation::Epoch,
             Request::MakeRoom { .. } => Operation::MakeRoom,
             Request::Notice { .. } => Operation::Notice,
+            Request::AskNews { .. } => Operation::AskNews,
         }
     }
 }

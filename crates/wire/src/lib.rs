@@ -22,6 +22,7 @@ pub mod link;
 pub mod listing;
 pub mod log;
 pub mod merkle;
+pub mod news;
 mod notice;
 pub mod objection;
 mod packed;

@@ -19,6 +19,10 @@ pub const MAX_RECALLED_CHUNKS: usize = 64;
 pub const MAX_RELEASES: usize = 1024;
 /// Records that a snapshot carries without their blobs, for the same reason.
 pub const MAX_AWAITED: usize = 512;
+/// Boards of a group, besides its first and its index.
+pub const MAX_BOARDS: u64 = 10_000;
+/// Groups in one question for news.
+pub const MAX_NEWS_GROUPS: usize = 1024;
 /// Epochs that a device may carry to a relay at once.
 pub const MAX_CARRIED_EPOCHS: u64 = 256;
 /// One page of backfill, unless a single record is larger.

@@ -12,6 +12,7 @@ use crate::epoch::{EpochPeerMessage, Incarnation};
 use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::listing::{Breadth, Listing};
 use crate::log::{LogId, Run};
+use crate::news::{Known, News};
 use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
@@ -90,6 +91,16 @@ pub enum PeerMessage {
     /// From a node that trims by that snapshot.
     AskEndorsement(Endorsement),
     Endorsement(RelaySigned<Endorsement>),
+    /// For a member at the sender, which passes the answer on.
+    AskNews {
+        session: u64,
+        nonce: u64,
+        groups: Vec<Known>,
+    },
+    News {
+        session: u64,
+        news: Box<RelaySigned<News>>,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

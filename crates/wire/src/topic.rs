@@ -19,6 +19,8 @@ pub enum Topic {
     Keys(UserId),
     /// Invitations. Anyone writes, the user's devices read.
     Inbox(UserId),
+    /// It has no records. Its subscribers hear of the group's epochs, and that one of its boards has been edited.
+    Group(GroupId),
 }
 
 /// A topic's bytes in stores and digests: its group or user, a lane, and what tells topics of that lane apart.
@@ -36,9 +38,11 @@ const INBOX: u8 = 4;
 const FURTHER_BOARDS_BLOB: u8 = 5;
 /// A board's key and a long id.
 const BLOB: u8 = 6;
+const WHOLE_GROUP: u8 = 7;
 
 impl Topic {
-    /// Where members hear of what concerns the whole group, such as its epochs.
+    /// The group's first board, whose subscribers hear of its epochs too. So a group with no other board needs no
+    /// subscription to [`Topic::Group`].
     pub const fn of_group(group: GroupId) -> Topic {
         Topic::Board(group.first_board())
     }
@@ -46,7 +50,7 @@ impl Topic {
     pub fn group(&self) -> Option<GroupId> {
         match self {
             Topic::Board(board) | Topic::Blob(board, _) => Some(board.group),
-            Topic::Intents(group) => Some(*group),
+            Topic::Intents(group) | Topic::Group(group) => Some(*group),
             Topic::Keys(_) | Topic::Inbox(_) => None,
         }
     }
@@ -54,7 +58,7 @@ impl Topic {
     pub fn board(&self) -> Option<BoardId> {
         match self {
             Topic::Board(board) | Topic::Blob(board, _) => Some(*board),
-            Topic::Intents(_) | Topic::Keys(_) | Topic::Inbox(_) => None,
+            Topic::Intents(_) | Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) => None,
         }
     }
 
@@ -87,6 +91,7 @@ impl Topic {
             INBOX => Topic::Inbox(UserId(*id)),
             FURTHER_BOARDS_BLOB => Topic::Blob(board()?, BlobId::Short(name(1)?)),
             BLOB => Topic::Blob(board()?, BlobId::Long(*names.get(16..)?.first_chunk()?)),
+            WHOLE_GROUP => Topic::Group(GroupId(*id)),
             _ => return None,
         })
     }
@@ -106,6 +111,7 @@ impl Topic {
             }
             Topic::Keys(user) => (&user.0, KEYS, NONE, &[]),
             Topic::Inbox(user) => (&user.0, INBOX, NONE, &[]),
+            Topic::Group(group) => (&group.0, WHOLE_GROUP, NONE, &[]),
         }
     }
 }
@@ -141,7 +147,7 @@ mod tests {
             .iter()
             .flat_map(|board| BlobId::SPANS.concat().into_iter().map(|blob| Topic::Blob(*board, blob)));
         let others = [Topic::Intents(GROUP), Topic::Keys(UserId(GROUP.0)), Topic::Inbox(UserId(GROUP.0))];
-        blobs.chain(boards.map(Topic::Board)).chain(others).collect()
+        blobs.chain(boards.map(Topic::Board)).chain(others).chain([Topic::Group(GROUP)]).collect()
     }
 
     #[test]

@@ -208,8 +208,6 @@ impl<S: Store, D: Document> Device<S, D> {
                     .into_iter()
                     .for_each(|board| board.handle_presence(core, &records));
             }
-            // A liar could have the device open, and store, any number of made-up boards.
-            ToDevice::SnapshotWanted { board, .. } if !board.is_first() => {}
             ToDevice::SnapshotWanted { board, confirm } => self.handle_snapshot_wanted(board, confirm),
             ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),
             ToDevice::Invitations(groups) => {
@@ -241,6 +239,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Challenge { .. }
             | ToDevice::Release(_)
+            | ToDevice::News(_)
             | ToDevice::Unknown(_)
             | ToDevice::Charter(_)
             | ToDevice::Congested

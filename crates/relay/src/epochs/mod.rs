@@ -181,7 +181,12 @@ impl Epochs {
         device: DeviceId,
         epoch: u64,
     ) -> bool {
-        rows::LOSSES.get(host.store(), group, &device).is_some_and(|lost_in| lost_in > epoch)
+        self.lost_right_in(host, group, device).is_some_and(|lost_in| lost_in > epoch)
+    }
+
+    /// The last epoch in which the device lost the right to write.
+    pub fn lost_right_in(&self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<u64> {
+        rows::LOSSES.get(host.store(), group, &device)
     }
 
     /// Whether the device is or ever was in the group.

@@ -1,10 +1,10 @@
 //! Passing owners' messages on to devices, without letting a slow one build a queue.
 
 use bytes::Bytes;
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
-use tessellate_wire::{NodeId, Topic, encode};
+use tessellate_wire::{NodeId, Refusal, Topic, encode};
 
 use super::Gateway;
 use super::backlogs::HARMLESS_BYTES;
@@ -157,6 +157,12 @@ impl Gateway {
         session.subscribed.remove(&topic);
         let request = Request::Unsubscribe { topic };
         self.uplinks.send(cx, owner, Up::Request { session: session.name(id), device, user, request }, 0);
-        self.answer(cx, id, &ToDevice::Changed { topic });
+        // A group's hint does not say that the subscription has ended.
+        let refusal = Refusal::Later { retry_ms: 200 };
+        let word = match topic {
+            Topic::Group(_) => ToDevice::Refused { topic, operation: Operation::Subscribe, refusal },
+            _ => ToDevice::Changed { topic },
+        };
+        self.answer(cx, id, &word);
     }
 }

@@ -3,6 +3,7 @@
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::Up;
+use tessellate_wire::news::Known;
 use tessellate_wire::{DeviceId, Refusal, UserId};
 
 use super::Gateway;
@@ -14,9 +15,32 @@ use crate::timers::RATE_BURST;
 
 /// A device with this much still to read gets no further pages.
 const FETCH_BACKLOG_BYTES: usize = 4 << 20;
+/// Asking for the news of so many counts as one request.
+const GROUPS_PER_REQUEST: usize = 8;
 
 impl Gateway {
     pub(super) fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        caller: (DeviceId, UserId),
+        request: Request,
+        bytes: usize,
+    ) {
+        match request {
+            Request::AskNews { relay, nonce, groups } if Known::are_askable(&groups) => {
+                let mut owner = |known: &Known| self.uplinks.route(cx, known.group.shard());
+                let runs: Vec<&[Known]> = groups.chunk_by(|one, next| owner(one) == owner(next)).collect();
+                for run in runs {
+                    let request = Request::AskNews { relay, nonce, groups: run.to_vec() };
+                    self.pass_on(cx, id, caller, request, bytes * run.len() / groups.len());
+                }
+            }
+            request => self.pass_on(cx, id, caller, request, bytes),
+        }
+    }
+
+    fn pass_on(
         &mut self,
         cx: &mut Context,
         id: SessionId,
@@ -75,6 +99,10 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
         Request::Recall { stubs, .. } => {
             let recalled = stubs.iter().map(|stub| u64::from(stub.bytes)).sum();
             session.recalled_bytes.try_spend(cx.now(), recalled, limits.device_bytes_per_s.into(), RATE_BURST)
+        }
+        Request::AskNews { groups, .. } => {
+            let further = (groups.len() / GROUPS_PER_REQUEST) as u64;
+            session.requests.try_spend(cx.now(), further, limits.device_requests_per_s.into(), REQUEST_BURST)
         }
         Request::Fetch { .. } if session.unread() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })

@@ -2,7 +2,7 @@
 
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
-use tessellate_wire::log::{Head, Records, Run};
+use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{Hash, Topic};
 
@@ -35,6 +35,7 @@ impl<S: Store> Owner<S> {
         digests: &[Hash],
         session: Option<u64>,
     ) {
+        self.settle_fences(&topic);
         let log = self.origin.log_to_continue(&mut self.shared);
         let run = Run { log, after: self.shared.topic(&topic).head(log), records };
         let head = self.origin.add(&mut self.shared, &mut self.pledges, topic, &run, digests, session);
@@ -49,7 +50,18 @@ impl<S: Store> Owner<S> {
         self.shared.cx.counters.records_repeated += digests.len() as u64;
     }
 
-    /// The one place where a log grows. `head` is the head after `run`.
+    /// Lets a log begin further on, without the records that a snapshot or a cut stands for.
+    pub(super) fn skip_to(&mut self, topic: Topic, log: LogId, base: Head) {
+        self.settle_fences(&topic);
+        self.shared.trim(topic, log, base);
+        self.feed.note_change(&mut self.shared, &topic);
+        if let Topic::Board(board) = topic {
+            self.shared.note_author(board, None);
+            self.list_board(board, None);
+        }
+    }
+
+    /// The one place where a log takes records. `head` is the head after `run`.
     pub(super) fn append(
         &mut self,
         topic: &Topic,
@@ -58,6 +70,7 @@ impl<S: Store> Owner<S> {
         head: Head,
         author: Option<u64>,
     ) {
+        self.settle_fences(topic);
         let state = self.shared.topic(topic);
         assert!(state.head(run.log) == run.after, "a run must continue its log");
         match state.logs.iter_mut().find(|span| span.log == run.log) {
@@ -70,6 +83,15 @@ impl<S: Store> Owner<S> {
         let usage = self.shared.weigh(topic, &run.records, digests, author);
         self.shared.count_usage(topic, usage);
         store_in_pieces(&mut self.shared.store, topic, run, digests, head);
+        // Ahead of the rest, which can lead to a new epoch.
+        if let Topic::Board(board) = *topic {
+            for bytes in run.records.iter() {
+                if let Some(Header { kind: Kind::Edit, author, .. }) = Header::of(bytes) {
+                    self.shared.note_author(board, Some(author));
+                    self.list_board(board, Some(bytes));
+                }
+            }
+        }
         for bytes in run.records.iter() {
             match *topic {
                 Topic::Board(board) => {
@@ -99,7 +121,7 @@ impl<S: Store> Owner<S> {
                     });
                 }
                 Topic::Keys(user) => self.carrying.inspect(&mut self.shared, user, bytes),
-                Topic::Inbox(_) => break,
+                Topic::Inbox(_) | Topic::Group(_) => break,
             }
         }
         if let Some(audience) = self.shared.audiences.find(topic, likely_audience) {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use tessellate_storage::Store;
-use tessellate_wire::{DeviceId, GroupId, Topic};
+use tessellate_wire::{BoardKey, DeviceId, GroupId, Topic};
 
 use super::shared::Shared;
 use super::space::quota::Promise;
-use super::space::usage::UncountedBlobs;
+use super::space::usage::UncountedTopics;
 use crate::epochs::{Access, Standing};
 
 #[derive(Default)]
@@ -16,15 +16,19 @@ pub struct GroupState {
     pub standing: Option<Standing>,
     /// Members' rights, as far as they have been asked for since the last epoch. In order of their ids.
     pub access: Vec<(DeviceId, Access)>,
-    pub uncounted_blobs: UncountedBlobs,
+    pub uncounted: UncountedTopics,
     pub is_over_quota: Option<bool>,
     /// To each writer that is held up from a snapshot, until anything is freed.
-    pub room_promised: BTreeMap<DeviceId, Promise>,
+    pub room_promised: BTreeMap<(BoardKey, DeviceId), Promise>,
 }
 
 impl GroupState {
     pub fn epoch(&self) -> Option<u64> {
         self.standing.map(|standing| standing.epoch)
+    }
+
+    pub fn last_revocation(&self) -> u64 {
+        self.standing.map_or(0, |standing| standing.last_revocation)
     }
 }
 
@@ -37,6 +41,23 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn cached_group(&mut self, group: GroupId) -> Option<&mut GroupState> {
         self.topics.get_mut(&Topic::of_group(group)).map(|state| &mut state.group)
+    }
+
+    /// Caches nothing.
+    pub(super) fn standing(&mut self, group: GroupId) -> Option<Standing> {
+        match self.cached_group(group) {
+            Some(state) => state.standing,
+            None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
+        }
+    }
+
+    /// Also for the group's cached topics that have a use for it.
+    pub(super) fn set_standing(&mut self, group: GroupId, standing: Standing) {
+        let boards = self.further_boards.range(group.boards()).copied().map(Topic::Board);
+        for topic in boards.chain([Topic::Intents(group), Topic::Group(group)]) {
+            self.topics.entry(topic).and_modify(|state| state.group.standing = Some(standing));
+        }
+        self.group(group).standing = Some(standing);
     }
 
     pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {

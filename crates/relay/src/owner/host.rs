@@ -7,11 +7,9 @@ use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, ToDevice};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{
-    Clock, DeviceId, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic, encode,
+    Clock, DeviceId, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic,
 };
 
 use super::durable::WhenSynced;
@@ -53,11 +51,8 @@ impl<S: Store> Owner<S> {
         if lacks_welcome {
             self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
         }
-        if let Some(intents) = self.shared.topics.get_mut(&Topic::Intents(group)) {
-            intents.group.standing = Some(standing);
-        }
+        self.shared.set_standing(group, standing);
         self.cuts.note_epoch(&self.shared, group);
-        self.shared.group(group).standing = Some(standing);
         self.feed.note_change(&mut self.shared, &Topic::of_group(group));
         if standing.is_deleted || revoked_in.is_some() {
             self.shared.group(group).access.clear();
@@ -65,38 +60,28 @@ impl<S: Store> Owner<S> {
             self.evict(group, refusal, |shared, device| shared.access(group, device) < Access::Read);
             self.copies.note_revoked(group);
             match revoked_in.filter(|_| !standing.is_deleted) {
-                Some(epoch) => self.raise_fence(group, epoch),
+                Some(epoch) => self.fence_group(group, epoch),
                 None => self.erasing.begin(&mut self.shared, group),
             }
         } else {
             self.shared.group(group).access.retain(|(_, access)| *access == Access::Write);
         }
-        self.snapshot_questions.handle_epoch(&mut self.shared, group.first_board());
+        for board in self.shared.audiences.boards_of(group) {
+            self.snapshot_questions.handle_epoch(&mut self.shared, board);
+        }
     }
 
     fn evict(&mut self, group: GroupId, refusal: Refusal, is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool) {
-        let topic = Topic::of_group(group);
-        for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
-            if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
-                self.shared.audiences.seat(topic, caller, Seat::Waiting);
-                self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal.clone());
+        let boards = self.shared.audiences.boards_of(group).into_iter().map(Topic::Board);
+        for topic in boards.chain([Topic::Group(group)]) {
+            for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
+                if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
+                    self.shared.audiences.seat(topic, caller, Seat::Waiting);
+                    self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal.clone());
+                }
             }
         }
         self.shared.note_last_sent();
-    }
-
-    fn raise_fence(&mut self, group: GroupId, epoch: u64) {
-        let heads = self.shared.topic(&Topic::of_group(group)).heads();
-        let heads = self.shared.abridge(Topic::of_group(group), heads);
-        if !heads.is_empty() {
-            self.append_fence(Fence { board: group.first_board(), epoch, heads });
-            self.publish_pledges_of(group);
-        }
-    }
-
-    pub(super) fn append_fence(&mut self, fence: Fence) {
-        let board = Topic::Board(fence.board);
-        self.take(board, Records::one(&encode(&Record::Fence(self.shared.cx.signer.sign(fence)))), None);
     }
 }
 
@@ -195,20 +180,16 @@ impl<S: Store> Host for OwnerHost<'_, S> {
     }
 
     fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {
-        let listeners = self.audiences.listeners(&Topic::of_group(group)).iter();
-        listeners.filter_map(|(caller, seat)| Some((*caller, seat.interest()?))).collect()
+        let listeners = self.audiences.group_listeners(group).into_iter();
+        listeners.filter_map(|(caller, seat)| Some((caller, seat.interest()?))).collect()
     }
 
     fn waiting(&self, group: GroupId) -> Vec<Caller> {
-        let listeners = self.audiences.listeners(&Topic::of_group(group)).iter();
-        listeners.filter(|(_, seat)| *seat == Seat::Waiting).map(|(caller, _)| *caller).collect()
+        let listeners = self.audiences.group_listeners(group).into_iter();
+        listeners.filter(|(_, seat)| *seat == Seat::Waiting).map(|(caller, _)| caller).collect()
     }
 
     fn broadcast(&mut self, group: GroupId, interest: Interest, reply: EpochReply) {
-        let (topic, message) = (Topic::of_group(group), ToDevice::Epoch { group, reply });
-        match interest {
-            Interest::Live => self.audiences.fan_out(topic, Pace::Soon, &message),
-            Interest::Hint => self.audiences.tell_hint_listeners(topic, &message),
-        }
+        self.audiences.tell_group(group, interest, &ToDevice::Epoch { group, reply });
     }
 }

@@ -2,8 +2,10 @@
 
 mod appending;
 mod backpressure;
+mod board_list;
 mod directories;
 mod durable;
+mod fences;
 mod groups;
 mod handover;
 mod heavy_reads;
@@ -222,6 +224,8 @@ impl<S: Store> Owner<S> {
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::AskEndorsement(statement) => self.shared.endorse(from, statement),
             PeerMessage::Endorsement(endorsement) => self.shared.handle_endorsement(endorsement),
+            PeerMessage::AskNews { session, nonce, groups } => self.tell_news(from, session, nonce, &groups),
+            PeerMessage::News { session, news } => self.pass_on_news(session, news),
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
             PeerMessage::Listing { session, listing } => {
                 hand_over_listing(&mut self.shared, session, listing)
@@ -282,6 +286,7 @@ impl<S: Store> Owner<S> {
             self.run_epochs(|epochs, host| epochs.handle_timeout(host));
         }
         self.retry_revoked();
+        self.sweep_fences();
         for (peer, holding) in self.copies.take_overdue(&self.shared.cx) {
             self.want_now(peer, holding);
         }
@@ -384,7 +389,7 @@ impl<S: Store> Owner<S> {
         self.note_deferred_snapshots();
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(now) {
-            self.feed.end_era(&mut self.shared.store, now);
+            self.feed.end_era(&mut self.shared);
         }
     }
 
@@ -402,6 +407,7 @@ impl<S: Store> Owner<S> {
             self.backfill.deadline(now, self.shared.cx.scheduler.quantum()),
             self.peer_reads.deadline(now),
             self.pulls.deadline(now),
+            self.shared.sweep.deadline(),
         ]
         .into_iter()
         .flatten()

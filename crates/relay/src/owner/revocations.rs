@@ -66,11 +66,7 @@ impl<S: Store> Shared<S> {
         if let Some(epoch) = proposed(&self.epochs, group) {
             return RemovalMark::proposed(epoch);
         }
-        let standing = match self.cached_group(group) {
-            Some(state) => state.standing,
-            None => self.with_epochs(|epochs, host| epochs.standing(host, group)),
-        };
-        RemovalMark::committed(standing.map_or(0, |standing| standing.last_revocation))
+        RemovalMark::committed(self.standing(group).map_or(0, |standing| standing.last_revocation))
     }
 
     /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.
@@ -82,7 +78,7 @@ impl<S: Store> Shared<S> {
     ) -> (Vec<u16>, Vec<u16>) {
         let (mut except, mut stale) = (Vec::new(), Vec::new());
         let Topic::Board(BoardId { group, .. }) = *topic else { return (except, stale) };
-        let revoked = self.group(group).standing.map_or(0, |standing| standing.last_revocation);
+        let revoked = self.group(group).last_revocation();
         for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
             if let Some(Header { kind, author, epoch, .. }) =
                 Header::of(bytes).filter(|header| header.epoch < revoked)

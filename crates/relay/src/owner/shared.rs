@@ -3,15 +3,18 @@
 //! Nothing here appends to a log or acts on a new epoch. So a part that is lent this is never called again
 //! before it returns, and it hands back what should be appended.
 
+use std::collections::BTreeSet;
+
 use indexmap::IndexMap;
 use serde::de::DeserializeOwned;
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{GroupId, Refusal, Topic};
+use tessellate_wire::{BoardId, GroupId, Refusal, Topic};
 
 use super::durable::WhenSynced;
+use super::fences::Sweep;
 use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
 use super::serving::audiences::Audiences;
@@ -32,6 +35,9 @@ pub struct Shared<S> {
     pub(super) epochs: Epochs,
     pub(super) topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
     pub(super) last_topic: usize,
+    /// Those in the cache.
+    pub(super) further_boards: BTreeSet<BoardId>,
+    pub(super) sweep: Sweep,
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
     pub(super) erasures: Erasures,
@@ -51,6 +57,8 @@ impl<S: Store> Shared<S> {
         let (topics, last_topic, heavy_reads, rewrites, retired_lists) = Default::default();
         let erasures = Erasures::open(&store);
         Shared {
+            further_boards: BTreeSet::new(),
+            sweep: Sweep::open(&store, cx.now()),
             cx,
             store,
             audiences,

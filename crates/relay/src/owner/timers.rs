@@ -29,6 +29,10 @@ pub const OWN_STORY_WAITS: Duration = Duration::from_secs(120);
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// The feed's era ends, and peers may read it.
 pub const ERA: Duration = Duration::from_secs(10);
+/// A board that is being edited is listed again, with the date.
+pub const DATED_WITHIN: Duration = Duration::from_secs(60);
+/// After a removal: a few more of the group's idle boards are fenced.
+pub const FENCE_EVERY: Duration = Duration::from_millis(10);
 /// A peer is asked for its feed.
 pub const POLL_EVERY: Duration = Duration::from_secs(2);
 /// A pull or a question about the feed is asked again, at the earliest. It grows for a slow peer. A topic whose

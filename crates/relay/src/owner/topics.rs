@@ -5,8 +5,9 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Hash, Set, Topic};
+use tessellate_wire::{BoardId, Hash, Set, Time, Topic};
 
+use super::fences::Authors;
 use super::groups::GroupState;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
@@ -32,7 +33,7 @@ pub struct TopicState {
     pub parked: Parked,
     /// What the rows of usage do not count yet.
     pub uncounted: Usage,
-    /// A blob that was freed, or a topic of a board that cannot exist. Neither may come from a peer.
+    /// A blob that was freed, or a topic that has no records. Neither may come from a peer.
     pub is_released: bool,
     pub snapshots: SnapshotWatch,
     /// The digests that witnesses name, until the board's snapshots change.
@@ -42,6 +43,10 @@ pub struct TopicState {
     pub history: Option<Box<History>>,
     /// How far each log of intents has been searched for those that a cut would hide.
     pub searched: Vec<(LogId, u64)>,
+    /// Of a further board, once they have been read.
+    pub authors: Option<Box<Authors>>,
+    /// Until then an edit leaves the board where it is in its group's list.
+    pub listed_until: Time,
     /// The feed's era when the topic was last listed in it.
     pub noted_era: u64,
     /// Where the topic last was among the audiences, and in an open batch. Both are checked before use.
@@ -141,7 +146,7 @@ impl<S: Store> Shared<S> {
         let state = self.load_topic(topic);
         let seen = look(&state, &self.store);
         if is_needed(&seen) {
-            self.topics.insert(*topic, Box::new(state));
+            self.keep_topic(topic, state);
         }
         seen
     }
@@ -158,6 +163,7 @@ impl<S: Store> Shared<S> {
         });
         let uncounted: Vec<(Topic, Usage)> = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
         uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
+        self.further_boards.retain(|board| self.topics.contains_key(&Topic::Board(*board)));
         self.topics.shrink_to(self.topics.len() * 2);
     }
 
@@ -165,8 +171,13 @@ impl<S: Store> Shared<S> {
     fn cache_topic(&mut self, topic: &Topic) -> usize {
         self.topics.get_index_of(topic).unwrap_or_else(|| {
             let state = self.load_topic(topic);
-            self.topics.insert_full(*topic, Box::new(state)).0
+            self.keep_topic(topic, state)
         })
+    }
+
+    fn keep_topic(&mut self, topic: &Topic, state: TopicState) -> usize {
+        self.further_boards.extend(further_board(topic));
+        self.topics.insert_full(*topic, Box::new(state)).0
     }
 
     fn load_topic(&mut self, topic: &Topic) -> TopicState {
@@ -175,7 +186,7 @@ impl<S: Store> Shared<S> {
         TopicState {
             logs: self.store.logs(topic).into(),
             group: GroupState { standing, ..GroupState::default() },
-            is_released: self.is_released(topic) || is_of_further_board(topic),
+            is_released: self.is_released(topic) || matches!(topic, Topic::Group(_)),
             ..TopicState::default()
         }
     }
@@ -189,7 +200,9 @@ pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64)
     store.read(topic, span.log, position, 1).map(|run| run.after.hash)
 }
 
-/// Removals are enforced only on a group's first board, so relays take no other.
-pub fn is_of_further_board(topic: &Topic) -> bool {
-    topic.board().is_some_and(|board| !board.is_first())
+pub fn further_board(topic: &Topic) -> Option<BoardId> {
+    match topic {
+        Topic::Board(board) if !board.is_first() => Some(*board),
+        _ => None,
+    }
 }

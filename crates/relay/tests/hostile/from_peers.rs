@@ -200,19 +200,15 @@ fn flood(arena: &mut Arena, topic: Topic, mut record: impl FnMut(&mut Arena) -> 
 }
 
 #[test]
-fn neither_a_relay_nor_a_member_gets_a_further_board_stored() {
+fn neither_a_relay_nor_a_member_gets_a_record_stored_in_a_groups_own_topic() {
     let mut arena = arena(Limits::default());
-    let board = tessellate_wire::BoardId { group: arena.group, key: tessellate_wire::BoardKey([1; 16]) };
-    for (topic, kind) in
-        [(Topic::Board(board), Kind::Edit), (Topic::Blob(board, BlobId::Long([1; 32])), Kind::Chunk)]
-    {
-        flood(&mut arena, topic, |arena| arena.record(topic, kind, 0, b"content"), 3);
-        let record = arena.record(topic, kind, 0, b"content");
-        arena.submit(topic, [record]);
-        arena.rest();
-        assert!(matches!(arena.refusals(arena.client).last(), Some(Refusal::Malformed(_))));
-        assert_eq!((0..4).map(|relay| arena.stored_bytes(relay, topic)).sum::<usize>(), 0);
-    }
+    let topic = Topic::Group(arena.group);
+    flood(&mut arena, topic, |arena| arena.record(topic, Kind::Edit, 0, b"content"), 3);
+    let record = arena.record(topic, Kind::Edit, 0, b"content");
+    arena.submit(topic, [record]);
+    arena.rest();
+    assert!(matches!(arena.refusals(arena.client).last(), Some(Refusal::Malformed(_))));
+    assert_eq!((0..4).map(|relay| arena.stored_bytes(relay, topic)).sum::<usize>(), 0);
     arena.check_service();
 }
 

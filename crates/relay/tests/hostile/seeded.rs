@@ -161,7 +161,7 @@ impl Attacker {
                 let Arena { mal, rig, .. } = &mut self.arena;
                 vec![Intent::sign(&mal.identity, group, epoch, action, &mut rig.rng).record().to_vec()]
             }
-            Topic::Keys(_) | Topic::Inbox(_) => {
+            Topic::Keys(_) | Topic::Inbox(_) | Topic::Group(_) => {
                 let spared = self.count(1_900);
                 vec![self.arena.revocation(spared)]
             }

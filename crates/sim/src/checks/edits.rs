@@ -9,7 +9,7 @@ use tessellate_wire::limits::{MAX_RECORD_BYTES, SAVED_RELAYS};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Set, Topic};
+use tessellate_wire::{BoardId, GroupId, Hash, Map, RelayId, RelaySet, Set, Topic};
 use yrs::types::ToJson;
 use yrs::{Any, GetString, Map as _, ReadTxn, Transact};
 
@@ -31,19 +31,19 @@ pub struct Edits {
     /// The relays that have ever synced each record.
     holders: Map<Hash, RelaySet>,
     /// The same for each edit, however often it was sealed.
-    edit_holders: Map<(GroupId, EditId), RelaySet>,
+    edit_holders: Map<(BoardId, EditId), RelaySet>,
     /// The relays that each edit was sent to.
-    edit_takers: Map<(GroupId, EditId), RelaySet>,
+    edit_takers: Map<(BoardId, EditId), RelaySet>,
     /// The newest epoch in which each edit was sealed.
-    sealed_in: Map<(GroupId, EditId), u64>,
+    sealed_in: Map<(BoardId, EditId), u64>,
     /// A hash of the board that each set of marks has made.
-    boards: Map<(GroupId, Hash), (Dev, Hash)>,
+    boards: Map<(BoardId, Hash), (Dev, Hash)>,
 }
 
 #[derive(Debug, Clone)]
 pub struct Made {
     pub device: Dev,
-    pub group: GroupId,
+    pub board: BoardId,
     pub id: EditId,
     pub mark: String,
     pub state: Option<EditState>,
@@ -59,12 +59,12 @@ impl Edits {
         format!("{PLAINTEXT}{:06} ", self.made.len())
     }
 
-    pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, update: Bytes, enforced_epoch: u64) {
+    pub fn see_made(&mut self, device: Dev, board: BoardId, id: EditId, update: Bytes, enforced_epoch: u64) {
         let mark = self.next_mark();
         self.updates.push(update);
         self.made.push(Made {
             device,
-            group,
+            board,
             id,
             mark,
             state: None,
@@ -73,8 +73,8 @@ impl Edits {
         });
     }
 
-    pub fn see_merged(&mut self, group: GroupId, is_merged: impl Fn(&Made) -> bool, mergers_epoch: u64) {
-        for made in self.made.iter_mut().filter(|made| made.group == group && is_merged(made)) {
+    pub fn see_merged(&mut self, board: BoardId, is_merged: impl Fn(&Made) -> bool, mergers_epoch: u64) {
+        for made in self.made.iter_mut().filter(|made| made.board == board && is_merged(made)) {
             made.was_merged_unknowingly |= mergers_epoch < made.enforced_epoch;
         }
     }
@@ -82,17 +82,17 @@ impl Edits {
     /// Whether the board lacks only unsaved edits that nobody but a liar can supply.
     pub fn has_gap_behind_liar(
         &self,
-        group: GroupId,
-        board: &BoardState,
+        board: BoardId,
+        state: &BoardState,
         liars: RelaySet,
         can_resend: impl Fn(&Made) -> bool,
     ) -> bool {
         let mut filled = BoardState::default();
-        filled.add(board.encode().into()).expect("it is a board");
+        filled.add(state.encode().into()).expect("it is a board");
         let is_lost = |made: &Made| {
-            let holders = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
-            let takers = self.edit_takers.get(&(group, made.id)).copied().unwrap_or_default();
-            made.group == group
+            let holders = self.edit_holders.get(&(board, made.id)).copied().unwrap_or_default();
+            let takers = self.edit_takers.get(&(board, made.id)).copied().unwrap_or_default();
+            made.board == board
                 && made.state != Some(EditState::Saved)
                 && holders.iter().chain(takers.iter()).any(|relay| liars.contains(relay))
                 && holders.iter().all(|holder| liars.contains(holder))
@@ -104,9 +104,11 @@ impl Edits {
     }
 
     pub fn epochs_with_saved_edits(&self, group: GroupId) -> impl Iterator<Item = u64> {
-        let saved =
-            self.made.iter().filter(move |made| made.group == group && made.state == Some(EditState::Saved));
-        saved.filter_map(|made| self.sealed_in.get(&(made.group, made.id)).copied())
+        let saved = self
+            .made
+            .iter()
+            .filter(move |made| made.board.group == group && made.state == Some(EditState::Saved));
+        saved.filter_map(|made| self.sealed_in.get(&(made.board, made.id)).copied())
     }
 
     /// The edits that are too large for a record, with their sizes.
@@ -132,7 +134,7 @@ impl Edits {
     }
 
     /// Returns the edits in the records.
-    pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) -> Vec<(GroupId, EditId)> {
+    pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) -> Vec<(BoardId, EditId)> {
         let mut held = Vec::new();
         for record in records.iter() {
             let digest = Record::digest(topic, record);
@@ -161,14 +163,14 @@ impl Edits {
     pub fn see_state(
         &mut self,
         device: Dev,
-        group: GroupId,
+        board: BoardId,
         edits: &tessellate_device::Edits,
         state: EditState,
         liars: RelaySet,
     ) {
-        for made in self.made.iter_mut().filter(|made| made.group == group && edits.contains(made.id)) {
+        for made in self.made.iter_mut().filter(|made| made.board == board && edits.contains(made.id)) {
             if state == EditState::Saved {
-                let honest = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
+                let honest = self.edit_holders.get(&(board, made.id)).copied().unwrap_or_default();
                 let holders: RelaySet = honest.iter().chain(liars.iter()).collect();
                 assert!(
                     holders.len() >= SAVED_RELAYS,
@@ -189,28 +191,28 @@ impl Edits {
     pub fn see_refused_by_outsider(
         &self,
         core: &SimDevice,
-        group: GroupId,
+        board: BoardId,
         edits: &tessellate_device::Edits,
     ) {
-        for made in self.made.iter().filter(|made| made.group == group && edits.contains(made.id)) {
-            let is_denied = || core.may_be_saved(group.first_board(), made.id) == Ok(false);
+        for made in self.made.iter().filter(|made| made.board == board && edits.contains(made.id)) {
+            let is_denied = || core.may_be_saved(board, made.id) == Ok(false);
             assert!(made.state != Some(EditState::Saved) || !is_denied(), "a saved edit is denied: {made:?}");
         }
     }
 
-    pub fn see_board(&mut self, device: Dev, group: GroupId, document: &YrsDocument) {
+    pub fn see_board(&mut self, device: Dev, board: BoardId, document: &YrsDocument) {
         if document.is_missing_dependencies() {
             return;
         }
         let text = read_text(document);
         let mut marks: Vec<_> = text.split(' ').collect();
         marks.sort_unstable();
-        let board = Hash::of("board", &(&text, read_map(document)));
+        let content = Hash::of("board", &(&text, read_map(document)));
         let (other, theirs) =
-            *self.boards.entry((group, Hash::of("marks", &marks))).or_insert((device, board));
+            *self.boards.entry((board, Hash::of("marks", &marks))).or_insert((device, content));
         let is_scripted = marks.len() == 1;
         assert!(
-            board == theirs || is_scripted,
+            content == theirs || is_scripted,
             "{device:?} and {other:?} made different boards of the same edits: {text}"
         );
     }
@@ -232,10 +234,10 @@ pub fn read_forged(document: &YrsDocument) -> Option<Any> {
     transaction.get_map(FORGED).map(|map| map.to_json(&transaction))
 }
 
-pub(super) fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (GroupId, EditId)>> {
+pub(super) fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (BoardId, EditId)>> {
     let Ok(Record::Authored(Authored { header, body, .. })) = Record::parse(record) else { return None };
-    let (group, (count, _)) =
-        (topic.group().filter(|_| header.kind == Kind::Edit)?, decode_first::<u16>(body).ok()?);
+    let (board, (count, _)) =
+        (topic.board().filter(|_| header.kind == Kind::Edit)?, decode_first::<u16>(body).ok()?);
     let first = EditId { author: header.author, stream: header.stream, sequence: header.sequence };
-    Some(tessellate_device::Edits { first, count: count.into() }.ids().map(move |id| (group, id)))
+    Some(tessellate_device::Edits { first, count: count.into() }.ids().map(move |id| (board, id)))
 }

@@ -18,7 +18,7 @@ use tessellate_relay::Boot;
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{BoardId, Federation, NodeId, RelaySet, Topic};
+use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
@@ -91,7 +91,7 @@ impl Checks {
                     interest: Interest::Live,
                 })),
                 Place::Device(device),
-            ) => self.synced.see_subscribed(device, board.group, &self.edits.made, self.liars),
+            ) => self.synced.see_subscribed(device, *board, &self.edits.made, self.liars),
             (
                 Message::ToRelay(ToRelay::Request(Request::AskWitnesses {
                     topic: Topic::Board(board),
@@ -99,7 +99,7 @@ impl Checks {
                     ..
                 })),
                 Place::Device(device),
-            ) => self.synced.see_asked(device, board.group, *nonce),
+            ) => self.synced.see_asked(device, *board, *nonce),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
@@ -175,7 +175,7 @@ impl Checks {
                 Written::Records(topic, records) => {
                     self.synced.see_chunks(node.relay, &topic, &records);
                     for edit in self.edits.see_synced(node.relay, &topic, &records) {
-                        self.synced.see_held(node.relay, edit, self.epochs.newest(edit.0).unwrap_or(0));
+                        self.synced.see_held(node.relay, edit, self.epochs.newest(edit.0.group).unwrap_or(0));
                     }
                 }
             }
@@ -197,7 +197,7 @@ impl Checks {
         for (board, document) in core.unshown_documents() {
             let text = read_text(document);
             self.edits.see_merged(
-                board.group,
+                board,
                 |made| made.id.author != core.id() && text.contains(&made.mark),
                 self.epochs.entered(device, board.group),
             );
@@ -207,36 +207,28 @@ impl Checks {
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
         let are_boards_right = !self.epochs.are_forks_allowed && !self.is_snapshot_wrong;
         match event {
-            Event::Edits { board: BoardId { group, .. }, edits, state } => {
-                let is_out =
-                    core.check_writable(group.first_board()) == Err(tessellate_device::Error::NotMember);
+            Event::Edits { board, edits, state } => {
+                let is_out = core.check_writable(*board) == Err(tessellate_device::Error::NotMember);
                 if *state == tessellate_device::EditState::Refused && is_out {
-                    self.edits.see_refused_by_outsider(core, *group, edits);
+                    self.edits.see_refused_by_outsider(core, *board, edits);
                 }
-                self.edits.see_state(device, *group, edits, *state, self.liars)
+                self.edits.see_state(device, *board, edits, *state, self.liars)
             }
-            Event::Merged { board: BoardId { group, .. }, .. }
-            | Event::SnapshotMerged { board: BoardId { group, .. }, .. } => {
+            Event::Merged { board, .. } | Event::SnapshotMerged { board, .. } => {
                 if let Event::Merged { edits, .. } = event {
                     self.edits.see_merged(
-                        *group,
+                        *board,
                         |made| edits.contains(made.id),
-                        self.epochs.entered(device, *group),
+                        self.epochs.entered(device, board.group),
                     );
                 }
-                let is_whole = core
-                    .board_state(group.first_board())
-                    .is_some_and(|state| !state.is_missing_dependencies());
-                if let Some(document) =
-                    core.document(group.first_board()).filter(|_| is_whole && are_boards_right)
-                {
-                    self.edits.see_board(device, *group, document);
+                let is_whole = core.board_state(*board).is_some_and(|state| !state.is_missing_dependencies());
+                if let Some(document) = core.document(*board).filter(|_| is_whole && are_boards_right) {
+                    self.edits.see_board(device, *board, document);
                 }
             }
-            Event::Synced { board: BoardId { group, .. } }
-                if core.board_status(group.first_board()).is_synced && are_boards_right =>
-            {
-                self.synced.see_synced(device, core, *group, &self.edits.made, self.liars)
+            Event::Synced { board } if core.board_status(*board).is_synced && are_boards_right => {
+                self.synced.see_synced(device, core, *board, &self.edits.made, self.liars)
             }
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);

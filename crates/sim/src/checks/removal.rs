@@ -31,9 +31,9 @@ pub struct Removals {
     /// By the newest epoch that was chosen when a device was handed records: the latest epoch that was known before
     /// one of them was sent, to its origin, to the owner that served it or to the gateway.
     handed: BTreeMap<(Dev, GroupId, u64), (u64, Hash)>,
-    edits_from_liar: Set<(Dev, (GroupId, EditId))>,
+    edits_from_liar: Set<(Dev, (BoardId, EditId))>,
     /// How many edits had been made when a liar last handed the device a chunk of a snapshot.
-    snapshot_from_liar: Map<(Dev, GroupId), usize>,
+    snapshot_from_liar: Map<(Dev, BoardId), usize>,
     /// The devices in each epoch, by a member's word.
     seats: Map<(GroupId, u64), Set<DeviceId>>,
     /// A thief's device, with the epoch from which it is out of each group that existed when it was revoked.
@@ -97,20 +97,20 @@ impl Removals {
         for record in runs.iter().flat_map(|run| run.records.iter()) {
             self.edits_from_liar
                 .extend(edits_in(topic, record).into_iter().flatten().map(|edit| (device, edit)));
-            if let Topic::Blob(BoardId { group, .. }, _) = *topic
+            if let Topic::Blob(board, _) = *topic
                 && Header::of(record).is_some_and(|header| header.stream == SNAPSHOT_STREAM)
             {
-                self.snapshot_from_liar.insert((device, group), edits_made);
+                self.snapshot_from_liar.insert((device, board), edits_made);
             }
         }
     }
 
     /// Whether a liar has handed the device this edit, which was the `index`th to be made, or a snapshot that may hold it.
     pub fn has_from_liar(&self, device: Dev, index: usize, made: &Made) -> bool {
-        self.edits_from_liar.contains(&(device, (made.group, made.id)))
+        self.edits_from_liar.contains(&(device, (made.board, made.id)))
             || self
                 .snapshot_from_liar
-                .get(&(device, made.group))
+                .get(&(device, made.board))
                 .is_some_and(|made_by_then| index < *made_by_then)
     }
 

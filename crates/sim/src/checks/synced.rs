@@ -11,7 +11,7 @@ use tessellate_wire::limits::{EDIT_MARK, SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::record::Header;
-use tessellate_wire::{BlobId, BoardId, GroupId, Map, RelayId, RelaySet, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, Map, RelayId, RelaySet, Set, Topic};
 
 use super::edits::{Made, read_text};
 use crate::{Dev, SimDevice};
@@ -19,15 +19,15 @@ use crate::{Dev, SimDevice};
 #[derive(Default)]
 pub struct Synced {
     /// The group's newest epoch when each relay first synced the edit.
-    arrivals: Map<(GroupId, EditId), BTreeMap<RelayId, u64>>,
+    arrivals: Map<(BoardId, EditId), BTreeMap<RelayId, u64>>,
     /// The relays that are known to have had each edit on disk ever since.
-    keepers: Map<(GroupId, EditId), RelaySet>,
-    /// The relays that have synced each chunk of a group's large edits.
-    chunks: Map<GroupId, Map<(BlobId, u64), RelaySet>>,
-    blobs: Map<(GroupId, EditId), BlobId>,
-    syncs: BTreeMap<(Dev, GroupId), Sync>,
+    keepers: Map<(BoardId, EditId), RelaySet>,
+    /// The relays that have synced each chunk of a board's large edits.
+    chunks: Map<BoardId, Map<(BlobId, u64), RelaySet>>,
+    blobs: Map<(BoardId, EditId), BlobId>,
+    syncs: BTreeMap<(Dev, BoardId), Sync>,
     /// The epoch in each relay's last witness that a device was sent since it subscribed.
-    witnessed: BTreeMap<(Dev, GroupId), BTreeMap<RelayId, u64>>,
+    witnessed: BTreeMap<(Dev, BoardId), BTreeMap<RelayId, u64>>,
     /// Relays that may have lost data at some time.
     pub forgetful: RelaySet,
 }
@@ -52,7 +52,7 @@ struct Saved {
 }
 
 impl Synced {
-    pub fn see_held(&mut self, relay: RelayId, edit: (GroupId, EditId), newest_epoch: u64) {
+    pub fn see_held(&mut self, relay: RelayId, edit: (BoardId, EditId), newest_epoch: u64) {
         self.arrivals.entry(edit).or_default().entry(relay).or_insert(newest_epoch);
         self.keepers.entry(edit).or_default().insert(relay);
     }
@@ -62,29 +62,29 @@ impl Synced {
         self.keepers.values_mut().for_each(|keepers| keepers.remove(relay));
     }
 
-    pub fn see_large_edit(&mut self, edit: (GroupId, EditId), blob: BlobId) {
+    pub fn see_large_edit(&mut self, edit: (BoardId, EditId), blob: BlobId) {
         self.blobs.insert(edit, blob);
     }
 
     pub fn see_chunks(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
-        let Topic::Blob(BoardId { group, .. }, blob) = *topic else { return };
+        let Topic::Blob(board, blob) = *topic else { return };
         for header in records.iter().filter_map(Header::of).filter(|it| it.stream.0.starts_with(EDIT_MARK)) {
-            let chunks = self.chunks.entry(group).or_default();
+            let chunks = self.chunks.entry(board).or_default();
             chunks.entry((blob, header.sequence)).or_default().insert(relay);
         }
     }
 
-    pub fn see_subscribed(&mut self, device: Dev, group: GroupId, made: &[Made], liars: RelaySet) {
-        self.witnessed.remove(&(device, group));
-        if !self.syncs.contains_key(&(device, group)) {
+    pub fn see_subscribed(&mut self, device: Dev, board: BoardId, made: &[Made], liars: RelaySet) {
+        self.witnessed.remove(&(device, board));
+        if !self.syncs.contains_key(&(device, board)) {
             let honest = |relay: &RelayId| !liars.contains(*relay);
             let saved =
-                made.iter().filter(|made| made.group == group && made.state == Some(EditState::Saved));
+                made.iter().filter(|made| made.board == board && made.state == Some(EditState::Saved));
             let saved = saved.map(|made| Saved {
                 made: made.clone(),
                 holders: self.holders(made, u64::MAX).filter(honest).collect(),
             });
-            let scarce = self.chunks.get(&group).into_iter().flatten();
+            let scarce = self.chunks.get(&board).into_iter().flatten();
             let scarce = scarce.filter(|(_, relays)| relays.iter().filter(honest).count() < MAJORITY);
             let sync = Sync {
                 saved: saved.collect(),
@@ -96,13 +96,13 @@ impl Synced {
                 were_few: false,
                 were_few_for: Set::default(),
             };
-            self.syncs.insert((device, group), sync);
+            self.syncs.insert((device, board), sync);
         }
     }
 
-    pub fn see_asked(&mut self, device: Dev, group: GroupId, nonce: u64) {
+    pub fn see_asked(&mut self, device: Dev, board: BoardId, nonce: u64) {
         self.syncs
-            .get_mut(&(device, group))
+            .get_mut(&(device, board))
             .into_iter()
             .for_each(|sync| _ = sync.answers.entry(nonce).or_default());
     }
@@ -113,7 +113,7 @@ impl Synced {
         else {
             return;
         };
-        let Some(sync) = topic.group().and_then(|group| self.syncs.get_mut(&(device, group))) else { return };
+        let Some(sync) = topic.board().and_then(|board| self.syncs.get_mut(&(device, board))) else { return };
         match (message, topic) {
             (ToDevice::Witness(Witness { relay, statement, .. }), Topic::Blob(_, blob)) => {
                 sync.blob_answers.entry((*blob, statement.nonce)).or_default().insert(*relay);
@@ -130,10 +130,8 @@ impl Synced {
     }
 
     pub fn see_witness(&mut self, device: Dev, witness: &Witness) {
-        if let (Topic::Board(BoardId { group, .. }), Some(epoch)) =
-            (witness.statement.topic, witness.statement.epoch)
-        {
-            self.witnessed.entry((device, group)).or_default().insert(witness.relay, epoch);
+        if let (Topic::Board(board), Some(epoch)) = (witness.statement.topic, witness.statement.epoch) {
+            self.witnessed.entry((device, board)).or_default().insert(witness.relay, epoch);
         }
     }
 
@@ -144,14 +142,14 @@ impl Synced {
         &mut self,
         device: Dev,
         core: &mut SimDevice,
-        group: GroupId,
+        board: BoardId,
         all: &[Made],
         liars: RelaySet,
     ) {
-        let Some(text) = core.document(group.first_board()).map(read_text) else { return };
-        let Some(sync) = self.syncs.remove(&(device, group)) else { return };
-        let witnessed = self.witnessed.get(&(device, group));
-        let claimant = core.board_status(group.first_board()).claimed_by;
+        let Some(text) = core.document(board).map(read_text) else { return };
+        let Some(sync) = self.syncs.remove(&(device, board)) else { return };
+        let witnessed = self.witnessed.get(&(device, board));
+        let claimant = core.board_status(board).claimed_by;
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
@@ -163,7 +161,7 @@ impl Synced {
                 sound != holders && holders.len() < RELAYS && heard < sound.len().clamp(1, SAVED_RELAYS)
             })
         };
-        let is_missing = |made: &&Made| made.group == group && !text.contains(&made.mark);
+        let is_missing = |made: &&Made| made.board == board && !text.contains(&made.mark);
         for Saved { made, .. } in sync.saved.iter().filter(|saved| is_missing(&&saved.made)) {
             let is_no_later = |other: &&Made| {
                 EditId { sequence: made.id.sequence, ..other.id } == made.id
@@ -173,7 +171,7 @@ impl Synced {
             let is_excused = !self.is_owed(&sync, made, claimant)
                 || self.lacks_chunks(&sync, made)
                 || all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
-            assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
+            assert!(is_excused, "{device:?} calls {board:?} synced without the saved edit {made:?}");
         }
     }
 
@@ -182,7 +180,7 @@ impl Synced {
         let Some(Saved { holders, .. }) = sync.saved.iter().find(|saved| saved.made.id == made.id) else {
             return false;
         };
-        let keepers = self.keepers.get(&(made.group, made.id)).copied().unwrap_or_default();
+        let keepers = self.keepers.get(&(made.board, made.id)).copied().unwrap_or_default();
         let sound: RelaySet = holders.iter().filter(|relay| keepers.contains(*relay)).collect();
         let needed = if sync.were_few { MAJORITY } else { WITH_ONE_SIGNER };
         // One that has passed the edit on to nobody, and that the sync can do without, looks like a liar. The app must
@@ -197,7 +195,7 @@ impl Synced {
 
     /// Whether it is a large edit with a chunk that three relays which answered need not have, when no fourth could.
     fn lacks_chunks(&self, sync: &Sync, made: &Made) -> bool {
-        let blob = self.blobs.get(&(made.group, made.id)).filter(|blob| sync.were_few_for.contains(*blob));
+        let blob = self.blobs.get(&(made.board, made.id)).filter(|blob| sync.were_few_for.contains(*blob));
         sync.scarce_chunks.iter().filter(|(of, _)| Some(of) == blob).any(|(_, holders)| {
             let may_lack = |relay: &RelayId| !holders.contains(*relay) || self.forgetful.contains(*relay);
             let mut answers = sync.blob_answers.iter().filter(|((of, _), _)| Some(of) == blob);
@@ -206,17 +204,17 @@ impl Synced {
     }
 
     fn holders(&self, made: &Made, before_epoch: u64) -> impl Iterator<Item = RelayId> {
-        let arrivals = self.arrivals.get(&(made.group, made.id)).into_iter().flatten();
+        let arrivals = self.arrivals.get(&(made.board, made.id)).into_iter().flatten();
         arrivals.filter(move |(_, epoch)| **epoch < before_epoch).map(|(relay, _)| *relay)
     }
 }
 
 /// The epoch in which the edit's author lost the right to write, as far as the device knows.
 fn removal_of(core: &mut SimDevice, made: &Made) -> Option<u64> {
-    let newest = core.membership().group(made.group)?.epoch;
+    let newest = core.membership().group(made.board.group)?.epoch;
     core.with_membership(|groups, host| {
         (made.enforced_epoch..=newest).find_map(|epoch| {
-            match groups.authority(host, made.group, made.id.author, epoch) {
+            match groups.authority(host, made.board.group, made.id.author, epoch) {
                 Authority::LostIn(epoch) => Some(epoch),
                 _ => None,
             }

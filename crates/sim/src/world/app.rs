@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tessellate_device::membership::{self, Change, ChangeId, Committed, GroupInfo, Refused, Role, Status};
 use tessellate_device::{Document, EditId, EditState, Error, Event, YrsDocument};
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId};
 use yrs::{Map, Text, WriteTxn};
 
 use super::devices::SimDevice;
@@ -13,6 +13,28 @@ use super::{Dev, World};
 use crate::checks::{MAP, PLAINTEXT, TEXT, read_map};
 
 const GROUPS_AT_ONCE: usize = 100;
+
+/// A board's id, or a group's for its first board.
+pub trait NamesBoard: Copy {
+    fn id(self) -> BoardId;
+}
+
+impl NamesBoard for BoardId {
+    fn id(self) -> BoardId {
+        self
+    }
+}
+
+impl NamesBoard for GroupId {
+    fn id(self) -> BoardId {
+        self.first_board()
+    }
+}
+
+/// A group's boards by number, from zero for its first.
+pub fn nth_board(group: GroupId, number: usize) -> BoardId {
+    BoardId { group, key: BoardKey((number as u128).to_be_bytes()) }
+}
 
 impl World {
     /// A group whose `editors` have all joined, with its board open and synced everywhere.
@@ -96,18 +118,18 @@ impl World {
     }
 
     /// Opens the board, now and after every restart.
-    pub fn open(&mut self, device: Dev, group: GroupId) {
-        if self.handsets[device.0].boards.insert(group) {
+    pub fn open(&mut self, device: Dev, board: impl NamesBoard) {
+        let board = board.id();
+        if self.handsets[device.0].boards.insert(board) {
             let document = YrsDocument::new(self.rng.random());
-            self.feed_device(device, |core| {
-                core.open_board(group.first_board(), document).expect("a board opens")
-            });
+            self.feed_device(device, |core| core.open_board(board, document).expect("a board opens"));
         }
     }
 
-    pub fn close(&mut self, device: Dev, group: GroupId) {
-        self.handsets[device.0].boards.remove(&group);
-        self.feed_device(device, |core| core.close_board(group.first_board()));
+    pub fn close(&mut self, device: Dev, board: impl NamesBoard) {
+        let board = board.id();
+        self.handsets[device.0].boards.remove(&board);
+        self.feed_device(device, |core| core.close_board(board));
     }
 
     /// Asks for a change, without waiting.
@@ -161,43 +183,48 @@ impl World {
 
     /// Sets a key of an open board. The edit also adds a mark of its own to the board's text, next to
     /// another's, so that edits build on each other and the checks can tell which a board holds.
-    pub fn try_set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> Result<EditId, Error> {
-        self.device(device).check_writable(group.first_board())?;
+    pub fn try_set(
+        &mut self,
+        device: Dev,
+        board: impl NamesBoard,
+        key: &str,
+        value: &str,
+    ) -> Result<EditId, Error> {
+        let board = board.id();
+        self.device(device).check_writable(board)?;
         let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
         let (edit, blob, update) = self.act(device, |core| {
-            let ((), update) =
-                core.document(group.first_board()).expect("the board is open").edit(|transaction| {
-                    transaction.get_or_insert_map(MAP).insert(transaction, key, value);
-                    let text = transaction.get_or_insert_text(TEXT);
-                    let marks = text.len(transaction) / mark.len() as u32;
-                    text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
-                });
+            let ((), update) = core.document(board).expect("the board is open").edit(|transaction| {
+                transaction.get_or_insert_map(MAP).insert(transaction, key, value);
+                let text = transaction.get_or_insert_text(TEXT);
+                let marks = text.len(transaction) / mark.len() as u32;
+                text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
+            });
             let update = update.expect("the board changed");
-            core.submit_edit(group.first_board(), update.clone())
-                .map(|edit| (edit, core.blob_of_edit(group.first_board(), edit), update))
+            core.submit_edit(board, update.clone()).map(|edit| (edit, core.blob_of_edit(board, edit), update))
         })?;
-        self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
+        self.note(format_args!("{:?} EDITS {board:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
         self.checks.edits.see_made(
             device,
-            group,
+            board,
             edit,
             update.into(),
-            self.checks.epochs.enforced(group, honest),
+            self.checks.epochs.enforced(board.group, honest),
         );
-        blob.into_iter().for_each(|blob| self.checks.synced.see_large_edit((group, edit), blob));
+        blob.into_iter().for_each(|blob| self.checks.synced.see_large_edit((board, edit), blob));
         Ok(edit)
     }
 
     #[track_caller]
-    pub fn set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> EditId {
-        self.try_set(device, group, key, value).expect("the device takes the edit")
+    pub fn set(&mut self, device: Dev, board: impl NamesBoard, key: &str, value: &str) -> EditId {
+        self.try_set(device, board, key, value).expect("the device takes the edit")
     }
 
     /// An update for faulty writers to put in their snapshots, which erases all that this one's board holds now.
     /// Boards are from here on compared only at rest.
-    pub fn expect_wrong_snapshots(&mut self, writer: Dev, group: GroupId) -> Vec<u8> {
-        let board = group.first_board();
+    pub fn expect_wrong_snapshots(&mut self, writer: Dev, board: impl NamesBoard) -> Vec<u8> {
+        let board = board.id();
         let mut copy = YrsDocument::new(0);
         copy.apply(&self.device(writer).board_state(board).expect("the board is open").encode())
             .expect("it is valid");
@@ -213,8 +240,8 @@ impl World {
 
     /// Has the member object to its open board's snapshots, and waits until it has what relays have retained.
     #[track_caller]
-    pub fn recover(&mut self, member: Dev, group: GroupId) {
-        let board = group.first_board();
+    pub fn recover(&mut self, member: Dev, board: impl NamesBoard) {
+        let board = board.id();
         self.act(member, |core| core.recover_board(board)).expect("it is a member");
         self.run_until("the board is recovered", |world| {
             world.device(member).is_recovering(board) == Ok(false)
@@ -222,7 +249,7 @@ impl World {
     }
 
     /// The last state that the author reported for an edit made with [`World::set`].
-    /// Ids are unique only within a group; this finds the latest edit with the id.
+    /// Ids are unique only within a board; this finds the latest edit with the id.
     pub fn edit_state(&self, edit: EditId) -> Option<EditState> {
         self.checks.edits.made.iter().rfind(|made| made.id == edit)?.state
     }
@@ -233,7 +260,8 @@ impl World {
 
     /// The map of an open board.
     #[track_caller]
-    pub fn board(&self, device: Dev, group: GroupId) -> BTreeMap<String, String> {
-        read_map(self.device(device).document(group.first_board()).expect("the board is open"))
+    pub fn board(&self, device: Dev, board: impl NamesBoard) -> BTreeMap<String, String> {
+        let board = board.id();
+        read_map(self.device(device).document(board).expect("the board is open"))
     }
 }

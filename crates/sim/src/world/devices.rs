@@ -7,7 +7,7 @@ use rand::RngExt;
 use tessellate_device::membership::{self, Enrolment, RecoveryKey};
 use tessellate_device::{Config, Device, Event, Output, YrsDocument};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, GroupId, RelayId, Time, UserId};
+use tessellate_wire::{BoardId, DeviceId, RelayId, Time, UserId};
 
 use super::brief::Brief;
 use super::device_disk::DeviceDisk;
@@ -26,7 +26,7 @@ pub struct Handset {
     withheld: Vec<Event>,
     pub line: Line,
     /// Opened again at every start.
-    pub boards: BTreeSet<GroupId>,
+    pub boards: BTreeSet<BoardId>,
     pub is_destroyed: bool,
     id: (UserId, DeviceId),
     preferred_relay: Option<RelayId>,
@@ -158,7 +158,7 @@ impl World {
         disk.writes_until_failure = None;
         let core = Device::open(config, disk, clock).expect("a device reopens its store");
         self.checks.see_device_start(device, handset.core.insert(Box::new(core)));
-        std::mem::take(&mut handset.boards).into_iter().for_each(|group| self.open(device, group));
+        std::mem::take(&mut handset.boards).into_iter().for_each(|board| self.open(device, board));
         self.wake(device.into(), Duration::ZERO);
     }
 
@@ -211,7 +211,7 @@ impl World {
         });
     }
 
-    fn add_handset(&mut self, disk: DeviceDisk, id: (UserId, DeviceId), boards: BTreeSet<GroupId>) -> Dev {
+    fn add_handset(&mut self, disk: DeviceDisk, id: (UserId, DeviceId), boards: BTreeSet<BoardId>) -> Dev {
         let (host, region) = (Host::default(), self.handsets.len() % RELAYS);
         self.handsets.push(Handset {
             host,

@@ -32,6 +32,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
 
+pub use self::app::{NamesBoard, nth_board};
 use self::devices::Handset;
 pub use self::devices::SimDevice;
 pub use self::line::{Traffic, time_for};

@@ -1,11 +1,12 @@
 //! What must come true once faults stop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessellate_device::EditState;
 use tessellate_device::membership::{Authority, Status};
 use tessellate_wire::log::LogId;
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::{BoardId, GroupId, RelayId, Topic};
 
 use super::sockets::Direction;
 use super::{Dev, PATIENCE, Place, World, ms};
@@ -71,6 +72,12 @@ impl World {
         self.devices().into_iter().filter(is_listed).collect()
     }
 
+    /// The group's first board, and each that has been edited with [`World::set`].
+    pub fn boards(&self, group: GroupId) -> BTreeSet<BoardId> {
+        let edited = self.checks.edits.made.iter().map(|made| made.board);
+        edited.filter(|board| board.group == group).chain([group.first_board()]).collect()
+    }
+
     /// Every honest relay must get what any has taken.
     pub(crate) fn await_copies(&mut self, topic: Topic) {
         self.run_within(PATIENCE, |world| world.unmet_copies(topic).is_ok());
@@ -85,11 +92,11 @@ impl World {
     fn owed_bulk(&self) -> Vec<Owed> {
         let mut owed = Vec::new();
         for (made, bytes) in self.checks.edits.oversized() {
-            let (group, state) = (made.group, made.state);
+            let (group, state) = (made.board.group, made.state);
             for device in self.devices() {
                 let has_it = || {
                     self.device(device)
-                        .document(group.first_board())
+                        .document(made.board)
                         .is_some_and(|open| read_text(open).contains(&made.mark))
                 };
                 let direction = match state {
@@ -138,13 +145,18 @@ impl World {
         self.unmet_nodes()?;
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
-            members.iter().for_each(|member| self.open(*member, group));
+            let boards = self.boards(group);
+            for board in &boards {
+                members.iter().for_each(|member| self.open(*member, *board));
+            }
             self.unmet_epochs(group, &members)?;
-            self.unmet_boards(group, &members)?;
+            boards.iter().try_for_each(|board| self.unmet_board(*board, &members))?;
             self.unmet_keys(group, &members)?;
-            self.unmet_copies(Topic::Board(group.first_board()))?;
+            boards.iter().try_for_each(|board| self.unmet_copies(Topic::Board(*board)))?;
             self.unmet_copies(Topic::Intents(group))?;
-            members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
+            if let Some(member) = members.first() {
+                boards.iter().for_each(|board| self.check_removed_writers(*board, *member));
+            }
         }
         Ok(())
     }
@@ -168,39 +180,34 @@ impl World {
         Ok(())
     }
 
-    fn unmet_boards(&self, group: GroupId, members: &[Dev]) -> Unmet {
+    fn unmet_board(&self, board: BoardId, members: &[Dev]) -> Unmet {
         let mut first = None;
         for member in members {
             let (core, place) = (self.device(*member), Place::from(*member));
-            let (status, document) = (
-                core.board_status(group.first_board()),
-                core.document(group.first_board()).expect("it was opened"),
-            );
+            let (status, document) = (core.board_status(board), core.document(board).expect("it was opened"));
             require(status.is_synced && status.unsettled == 0, || {
-                format!("{place:?} has {status:?} of {group:?}")
+                format!("{place:?} has {status:?} of {board:?}")
             })?;
             let text = read_text(document);
-            for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
+            for made in self.checks.edits.made.iter().filter(|made| made.board == board) {
                 let is_held = text.contains(&made.mark);
                 let is_owed = made.state == Some(EditState::Saved);
                 require(is_held || !is_owed, || format!("{place:?} lacks the saved edit {made:?}"))?;
             }
             let is_whole = !document.is_missing_dependencies()
-                && core
-                    .board_state(group.first_board())
-                    .is_some_and(|state| !state.is_missing_dependencies());
-            require(is_whole || self.has_gap_behind_liar(*member, group, members), || {
-                format!("{place:?} has a gap in {group:?}")
+                && core.board_state(board).is_some_and(|state| !state.is_missing_dependencies());
+            require(is_whole || self.has_gap_behind_liar(*member, board, members), || {
+                format!("{place:?} has a gap in {board:?}")
             })?;
-            let board = (text, read_map(document), read_forged(document));
-            let (other, theirs) = first.get_or_insert((place, board.clone()));
-            require(board == *theirs, || {
-                format!("{place:?} has {board:?} of {group:?}, and {other:?} {theirs:?}")
+            let content = (text, read_map(document), read_forged(document));
+            let (other, theirs) = first.get_or_insert((place, content.clone()));
+            require(content == *theirs, || {
+                format!("{place:?} has {content:?} of {board:?}, and {other:?} {theirs:?}")
             })?;
         }
-        for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
+        for made in self.checks.edits.made.iter().filter(|made| made.board == board) {
             if made.state == Some(EditState::Local) && self.is_running(made.device) {
-                let state = self.device(made.device).edit_state(group.first_board(), made.id);
+                let state = self.device(made.device).edit_state(board, made.id);
                 require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
                     format!("{made:?} is {state:?}")
                 })?;
@@ -229,26 +236,27 @@ impl World {
     }
 
     /// An unsaved edit may build on one that only a liar holds, whose author may no longer write.
-    fn has_gap_behind_liar(&self, member: Dev, group: GroupId, members: &[Dev]) -> bool {
+    fn has_gap_behind_liar(&self, member: Dev, board: BoardId, members: &[Dev]) -> bool {
         let can_resend = |made: &Made| made.state == Some(EditState::Local) && members.contains(&made.device);
-        let board = self.device(member).board_state(group.first_board()).expect("it was opened");
+        let state = self.device(member).board_state(board).expect("it was opened");
         self.checks.do_lies_last
-            && self.checks.edits.has_gap_behind_liar(group, board, self.checks.liars, can_resend)
+            && self.checks.edits.has_gap_behind_liar(board, state, self.checks.liars, can_resend)
     }
 
     /// An edit made after every honest relay knew that its author may not write gets into no board,
     /// unless a writer who did not know merged it.
-    fn check_removed_writers(&mut self, group: GroupId, member: Dev) {
-        let text = read_text(self.device(member).document(group.first_board()).expect("it was opened"));
-        let newest = self.checks.epochs.newest(group).unwrap_or(0);
+    fn check_removed_writers(&mut self, board: BoardId, member: Dev) {
+        let text = read_text(self.device(member).document(board).expect("it was opened"));
+        let newest = self.checks.epochs.newest(board.group).unwrap_or(0);
         let held =
-            self.checks.edits.made.iter().filter(|made| made.group == group && text.contains(&made.mark));
+            self.checks.edits.made.iter().filter(|made| made.board == board && text.contains(&made.mark));
         for made in held.filter(|made| !made.was_merged_unknowingly).cloned().collect::<Vec<_>>() {
             let could_write = self.act(member, |core| {
                 core.with_membership(|groups, host| {
                     let mut epochs = made.enforced_epoch..=newest;
-                    epochs
-                        .any(|epoch| groups.authority(host, group, made.id.author, epoch) != Authority::Never)
+                    epochs.any(|epoch| {
+                        groups.authority(host, board.group, made.id.author, epoch) != Authority::Never
+                    })
                 })
             });
             assert!(could_write, "{member:?} holds a removed writer's {made:?}");
@@ -276,16 +284,16 @@ impl World {
 
     /// Honest relays hand a removed device nothing that was made after they all knew, whatever key sealed it.
     /// One that is added again may read the whole board.
-    fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
-        let Some(document) = self.device(removed).document(group.first_board()) else { return };
+    fn check_cut_off(&self, removed: Dev, board: BoardId, removal: u64) {
+        let Some(document) = self.device(removed).document(board) else { return };
         let text = read_text(document);
         let all = self.checks.edits.made.iter().enumerate();
-        for (index, made) in all.filter(|(_, made)| made.group == group && made.enforced_epoch >= removal) {
+        for (index, made) in all.filter(|(_, made)| made.board == board && made.enforced_epoch >= removal) {
             let id = self.device_id(removed);
             let is_leaked = made.id.author != id
                 && text.contains(&made.mark)
                 && !self.checks.removals.has_from_liar(removed, index, made)
-                && !self.checks.removals.has_had_seat_since(id, group, made.enforced_epoch);
+                && !self.checks.removals.has_had_seat_since(id, board.group, made.enforced_epoch);
             assert!(!is_leaked, "{removed:?} was removed in epoch {removal}, and was handed {made:?}");
         }
     }
@@ -305,7 +313,9 @@ impl World {
                     let removal =
                         self.checks.secrecy.removal(self.device_id(device), group).unwrap_or(info.epoch + 1);
                     self.checks.secrecy.probe_removed(device, group, removal, self.disk_history(device));
-                    self.check_cut_off(device, group, removal);
+                    self.boards(group)
+                        .into_iter()
+                        .for_each(|board| self.check_cut_off(device, board, removal));
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, NamesBoard, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
@@ -48,7 +48,7 @@ pub fn show(world: &mut World, device: Dev, group: GroupId, run: Run) {
 }
 
 /// The author's relay keeps this edit to itself, and the author is never seen again.
-pub fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &str) -> Records {
+pub fn swallow_last_edit(world: &mut World, author: Dev, board: impl NamesBoard, key: &str) -> Records {
     let swallowed = Rc::new(RefCell::new(Records::default()));
     let stomach = swallowed.clone();
     world.tamper(move |packet| match request_from(packet, author) {
@@ -58,7 +58,7 @@ pub fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &s
         }
         _ => Fate::Deliver,
     });
-    world.set(author, group, key, "1");
+    world.set(author, board, key, "1");
     world.run_for(ms(100));
     world.destroy(author);
     world.stop_tampering();

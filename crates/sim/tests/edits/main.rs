@@ -21,6 +21,7 @@ mod leaving;
 mod level;
 mod liars;
 mod lone_copies;
+mod many_boards;
 mod moves;
 mod names;
 mod narrow_links;
@@ -66,7 +67,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
-use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, relay};
+use tessellate_sim::{Dev, Fate, Message, NamesBoard, Packet, Place, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId};
 
@@ -90,8 +91,8 @@ fn relay_of(world: &World, device: Dev) -> Option<RelayId> {
     }
 }
 
-fn await_key(world: &mut World, device: Dev, group: GroupId, key: &str) {
-    world.run_until(&format!("{device:?} sees {key}"), |world| world.board(device, group).contains_key(key));
+fn await_key(world: &mut World, device: Dev, board: impl NamesBoard, key: &str) {
+    world.run_until(&format!("{device:?} sees {key}"), |world| world.board(device, board).contains_key(key));
 }
 
 fn count_events(world: &World, device: Dev, is_wanted: impl Fn(&Event) -> bool) -> usize {

@@ -187,8 +187,8 @@ fn an_heir_ends_up_with_each_of_its_keepers_rows() {
     world.run_for(Duration::from_secs(60));
     let inherited = rows_of(&mut world, node(0, 1), group);
     let lost: String = kept.iter().filter(|key| !inherited.contains(key)).map(|key| key[0] as char).collect();
-    // The seatings of past members, and an estimate of the board's size, need not be the same.
-    assert_eq!(lost.replace(['G', 'u'], ""), "", "the heir lacks rows of these tables");
+    // The seatings of past members, an estimate of the board's size and its position in the feed need not be the same.
+    assert_eq!(lost.replace(['G', 'u', '1'], ""), "", "the heir lacks rows of these tables");
 }
 
 #[test]

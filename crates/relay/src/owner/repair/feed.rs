@@ -9,11 +9,13 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
+use tessellate_wire::news::NewsMark;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Fill, Mark, RepairMessage};
 use tessellate_wire::{NodeId, Set, Shard, Time, Topic, TopicKey};
 
 use crate::owner::Shared;
+use crate::owner::fences::Sweep;
 use crate::owner::rows::Table;
 use crate::owner::timers::{ERA, PAGE_TIME};
 use crate::scheduler::LOOKUP_BYTES;
@@ -33,6 +35,8 @@ pub struct Feed {
     /// Starts at one, so that a freshly loaded topic is never taken as listed.
     era: u64,
     era_began: Time,
+    /// All that was due by then is in the finished eras. `None` lies before the node's start.
+    complete_at: Option<Time>,
     /// Rows before this belong to finished eras.
     finished: u64,
     rows: FeedRows,
@@ -59,8 +63,8 @@ pub struct Listing {
 struct Told {
     /// These topics were looked at after every change in the rows before this one.
     before: u64,
-    /// When the last era of those rows ended.
-    ended_at: Time,
+    /// See [`Feed::complete_at`].
+    complete_at: Option<Time>,
     topics: Set<Topic>,
 }
 
@@ -80,6 +84,7 @@ impl Feed {
         Feed {
             era: 1,
             era_began: now,
+            complete_at: Sweep::open(store, now).done_until(now),
             finished: rows.next,
             rows,
             unwritten: Vec::new(),
@@ -101,8 +106,11 @@ impl Feed {
         now - self.era_began >= ERA
     }
 
-    pub fn end_era(&mut self, store: &mut impl Store, now: Time) {
-        self.write(store);
+    /// A fence that is owed counts as a change, or peers could lose their disks in turn before it is raised.
+    pub fn end_era(&mut self, shared: &mut Shared<impl Store>) {
+        let now = shared.cx.now();
+        self.write(&mut shared.store);
+        self.complete_at = shared.sweep.done_until(now);
         (self.era, self.era_began, self.finished) = (self.era + 1, now, self.rows.next);
     }
 
@@ -120,15 +128,15 @@ impl Feed {
 
     pub(super) fn begin_listing(
         &mut self,
-        store: &mut impl Store,
-        now: Time,
+        shared: &mut Shared<impl Store>,
         from: NodeId,
         ask: AskChanges,
         fill: Fill,
     ) -> Listing {
         if ask.up_to_now {
-            self.end_era(store, now);
+            self.end_era(shared);
         }
+        let (store, now) = (&shared.store, shared.cx.now());
         let stored = ask.stored.and_then(|mark| self.sequence_of(store, &mark));
         self.followers.insert(from, stored.unwrap_or(0));
         let told = self.told.remove(&from).filter(|(mark, shards, told)| {
@@ -137,13 +145,13 @@ impl Feed {
         let known = ask.since.and_then(|mark| Some((self.sequence_of(store, &mark)?, mark.listing_from)));
         let first_key = Shard(ask.shards.start.min(SHARDS - 1)).first_key();
         let (sequence, listing_from) = known.unwrap_or((self.finished, Some(first_key)));
-        let fresh = Told { before: self.finished, ended_at: self.era_began, topics: Set::default() };
+        let fresh = Told { before: self.finished, complete_at: self.complete_at, topics: Set::default() };
         let told = told.map_or(fresh, |(.., told)| told);
         let changes = Changes {
             id: ask.id,
             holdings: Vec::new(),
             next: Mark { boot: self.rows.boot, sequence, listing_from },
-            complete_age_us: Some((now - told.ended_at).as_micros() as u64),
+            complete_age_us: Some(told.complete_at.map_or(u64::MAX, |at| (now - at).as_micros() as u64)),
             fill,
         };
         Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
@@ -164,6 +172,27 @@ impl Feed {
         if std::mem::replace(&mut shared.topic(topic).noted_era, era) != era {
             self.unwritten.push(*topic);
         }
+    }
+
+    /// Returns the topic's new position, which is behind every mark so far.
+    pub fn list_again(&mut self, topic: Topic) -> u64 {
+        self.unwritten.push(topic);
+        self.news_mark(None).position - 1
+    }
+
+    /// Of a position, or of the end.
+    pub fn news_mark(&self, position: Option<u64>) -> NewsMark {
+        let end = self.rows.next * ROW_TOPICS as u64 + self.unwritten.len() as u64;
+        NewsMark { boot: self.rows.boot, position: position.unwrap_or(end) }
+    }
+
+    /// Like [`Feed::sequence_of`].
+    pub fn position_of(&self, store: &impl Store, mark: NewsMark) -> Option<u64> {
+        if mark.boot == self.rows.boot {
+            return Some(mark.position);
+        }
+        let end: u64 = Table::Boots.get(store, &mark.boot.to_be_bytes())?;
+        Some(mark.position.min(end * ROW_TOPICS as u64))
     }
 
     /// Takes one small step, or sends the page.

@@ -20,6 +20,7 @@ use crate::owner::replication::pledges::copying::{self, Pledged};
 use crate::owner::serving::last_sent::LastSent;
 use crate::owner::space::snapshot_list::Snapshots;
 use crate::owner::timers::REPAIR_TIMEOUT;
+use crate::owner::topics::further_board;
 use crate::owner::{Owner, Shared};
 use crate::rows::{Table, parse};
 use crate::scheduler::LOOKUP_BYTES;
@@ -231,8 +232,13 @@ fn read_boards(
         if page.is_full() {
             return NotePlace::Boards(topic.key().to_vec());
         }
-        let holding =
+        let mut holding =
             matches!(topic, Topic::Board(_)).then(|| shared.peek(&topic, |state, _| state.holding(topic)));
+        if let (Some(holding), Some(board)) = (&mut holding, further_board(&topic))
+            && let Some(owed) = shared.owed_fences(board).first()
+        {
+            holding.epoch = Some(owed - 1);
+        }
         page.add(0, holding.filter(|holding| !holding.heads.is_empty()).map(Note::Board));
     }
     NotePlace::Rows(TABLES[0].key(&first_key(shards)))

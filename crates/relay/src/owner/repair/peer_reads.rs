@@ -79,13 +79,9 @@ impl PeerReads {
                 let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
                 let rest = match read {
                     Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
-                    Read::Changes { ask, fill } => Some(Read::Listing(Box::new(feed.begin_listing(
-                        &mut shared.store,
-                        now,
-                        peer,
-                        ask,
-                        fill,
-                    )))),
+                    Read::Changes { ask, fill } => {
+                        Some(Read::Listing(Box::new(feed.begin_listing(shared, peer, ask, fill))))
+                    }
                     Read::Listing(listing) => {
                         feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
                     }

@@ -8,7 +8,7 @@ use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage};
-use tessellate_wire::{BoardId, Map, NodeId, Time, Topic};
+use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
@@ -461,7 +461,8 @@ impl Backlog {
 /// Has the acceptor fetch the peer's epochs, if they are newer than ours. It may then have learned one, on which
 /// the owner must act before it takes or serves a record.
 pub fn asks_for_epochs(shared: &mut Shared<impl Store>, peer: NodeId, holding: &Holding) -> bool {
-    let (Some(BoardId { group, .. }), Some(epoch)) = (holding.topic.board(), holding.epoch) else {
+    let group = holding.topic.group().filter(|_| !matches!(holding.topic, Topic::Intents(_)));
+    let (Some(group), Some(epoch)) = (group, holding.epoch) else {
         return false;
     };
     let is_behind = shared.peek(&Topic::of_group(group), |state, _| state.epoch()) < Some(epoch);

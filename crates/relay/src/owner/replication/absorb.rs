@@ -178,8 +178,7 @@ impl<S: Store> Owner<S> {
             tracing::warn!(?topic, log = ?run.log, ?teller, "a relay has told two stories; keeping both");
         }
         if is_graft {
-            self.shared.trim(topic, log, run.after);
-            self.feed.note_change(&mut self.shared, &topic);
+            self.skip_to(topic, log, run.after);
         }
         if digests.is_empty() {
             Absorbed::Held

@@ -11,6 +11,7 @@ mod keys_mail;
 pub mod last_sent;
 pub mod listings;
 pub mod lookup;
+mod news;
 mod pacing;
 mod presence;
 mod proofs;

@@ -15,7 +15,6 @@ use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::revocations::SUSPENDED;
 use crate::owner::space::allowances::{charge_group, charge_handed_in};
-use crate::owner::topics::is_of_further_board;
 use crate::timers::RATE_BURST;
 
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
@@ -86,6 +85,7 @@ impl<S: Store> Owner<S> {
         match topic {
             Topic::Board(BoardId { group, .. })
             | Topic::Intents(group)
+            | Topic::Group(group)
             | Topic::Blob(BoardId { group, .. }, _) => {
                 self.check_access(caller, group, Access::Read)?;
                 if self.shared.epochs.is_suspended(group, caller.device) {
@@ -99,12 +99,13 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    pub(super) fn check_owned(&self, topic: Topic) -> Result<(), Refusal> {
+        if self.shared.cx.owns(topic.shard()) { Ok(()) } else { Err(Refusal::Later { retry_ms: 500 }) }
+    }
+
     fn handle_request(&mut self, caller: Caller, request: Request, digests: &[Hash]) -> Result<(), Refusal> {
-        if !self.shared.cx.owns(request.topic().shard()) {
-            return Err(Refusal::Later { retry_ms: 500 });
-        }
-        if is_of_further_board(&request.topic()) {
-            return Err(Refusal::Malformed("a group has only its first board".into()));
+        if !matches!(request, Request::AskNews { .. }) {
+            self.check_owned(request.topic())?;
         }
         match request {
             Request::Submit { topic, records, resend } => {
@@ -119,7 +120,12 @@ impl<S: Store> Owner<S> {
             }
             Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
-            Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
+            Request::Unsubscribe { topic } => {
+                self.shared.audiences.unsubscribe(topic, caller.session);
+                // The session was spared the hint at this board's last edit, and needs one at the next.
+                topic.board().into_iter().for_each(|board| self.shared.list_at_next_edit(board));
+            }
+            Request::AskNews { relay, nonce, groups } => self.ask_for_news(caller, relay, nonce, &groups)?,
             Request::Fetch { topic, cursor, max_bytes } => match (self.check_reader(caller, topic), topic) {
                 (Err(refusal @ Refusal::NotMember { .. }), Topic::Board(board)) => {
                     self.shared.send_again(caller, board, cursor, max_bytes, refusal)?
@@ -204,10 +210,12 @@ impl<S: Store> Owner<S> {
     fn subscribe(&mut self, caller: Caller, topic: Topic, interest: Interest) -> Result<(), Refusal> {
         topic.group().map_or(Ok(()), |group| self.shared.heavy_reads.check(group.0))?;
         let verdict = self.check_reader(caller, topic);
-        // Only a board's listeners are evicted on a removal, so the other private topics give no more than hints.
-        let is_live = interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Keys(_));
+        // A removal evicts only a group's and its boards' listeners, so the other private topics give no more than hints.
+        let is_live =
+            interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Group(_) | Topic::Keys(_));
         let is_member = verdict.is_ok();
         if is_member {
+            self.settle_fences(&topic);
             self.shared.audiences.seat(
                 topic,
                 caller,
@@ -225,18 +233,18 @@ impl<S: Store> Owner<S> {
             let heads = ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
-        if let Topic::Board(board) = topic {
-            if let Err(refusal) = verdict {
-                self.shared.audiences.seat(topic, caller, Seat::Waiting);
-                self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal);
-            }
-            self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, board.group));
-            if is_member {
-                self.snapshot_questions.consider(&mut self.shared, board);
-            }
-            return Ok(());
+        let (Topic::Board(BoardId { group, .. }) | Topic::Group(group)) = topic else { return verdict };
+        if let Err(refusal) = verdict {
+            self.shared.audiences.seat(topic, caller, Seat::Waiting);
+            self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal);
         }
-        verdict
+        self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
+        match topic.board() {
+            _ if !is_member => {}
+            Some(board) => self.snapshot_questions.consider(&mut self.shared, board),
+            None => self.snapshot_questions.consider_proposed(&mut self.shared, group),
+        }
+        Ok(())
     }
 
     fn check_access(&mut self, caller: Caller, group: GroupId, needed: Access) -> Result<(), Refusal> {
@@ -274,12 +282,11 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Later { retry_ms: 50 });
         }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
-        let state = self.shared.topic(&topic);
-        if state.is_released {
+        if self.shared.topic(&topic).is_released {
             return Err(Refusal::Gone);
         }
         // Only what is taken counts against a group, or a stranger could use up its budget.
-        state.records.try_spend(now, 0, per_s, RATE_BURST)?;
+        self.shared.topic(&rated_as(topic)).records.try_spend(now, 0, per_s, RATE_BURST)?;
         let mut count = 0;
         for bytes in records.iter() {
             if let Topic::Blob(board, _) = topic {
@@ -298,10 +305,11 @@ impl<S: Store> Owner<S> {
         records: &Records,
         count: u64,
     ) -> Result<(), Refusal> {
+        topic.board().map_or(Ok(()), |board| self.shared.check_board_limit(board))?;
         self.check_quota(caller.device, topic, records)?;
         self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
-        self.shared.topic(&topic).records.spend(now, count, per_s);
+        self.shared.topic(&rated_as(topic)).records.spend(now, count, per_s);
         Ok(())
     }
 
@@ -387,6 +395,11 @@ impl<S: Store> Owner<S> {
             }
         }
     }
+}
+
+/// A group's boards share one rate of records.
+fn rated_as(topic: Topic) -> Topic {
+    if let Topic::Board(board) = topic { Topic::of_group(board.group) } else { topic }
 }
 
 fn submission(message: &Up) -> Option<(&Topic, &Records)> {

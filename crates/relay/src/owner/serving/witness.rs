@@ -16,7 +16,6 @@ use tessellate_wire::{NodeId, RelaySet, RelaySigner, Topic};
 use crate::beats::Haste;
 use crate::owner::Owner;
 use crate::owner::durable::WhenSynced;
-use crate::owner::topics::is_of_further_board;
 use crate::owner::topics::{TopicState, hash_at};
 
 /// Statements that wait for a sync, so that they can share a signature.
@@ -116,10 +115,10 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         let is_whole = !self.follower.may_lack(&self.shared.cx.peers, topic.shard())
             && !self.reserve.has_gap_in(&topic)
-            && !self.shared.is_released(&topic)
-            && !is_of_further_board(&topic);
+            && !self.shared.is_released(&topic);
         // Devices ask about intents only to hear of the epoch.
         if (is_whole || matches!(topic, Topic::Intents(_))) && self.shared.cx.owns(topic.shard()) {
+            self.settle_fences(&topic);
             let (epoch, heads, emptied) = self.shared.peek(&topic, |state, store| {
                 let emptied = state.logs.iter().filter(|span| span.base == span.head && state.has_branches());
                 (state.epoch(), tips(state, store, &topic), emptied.map(|span| span.log).collect())

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tessellate_storage::Store;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{BoardId, GroupId, Topic};
 
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
@@ -21,10 +21,9 @@ impl Erasing {
     }
 
     pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        Table::Snapshots.delete(&mut shared.store, &group.0);
         Table::Cuts.delete(&mut shared.store, &group.0);
-        shared.forget_oversized_edits(group.first_board());
-        shared.set_more_to_free(group.first_board(), false);
+        Table::Boards.delete(&mut shared.store, &group.0);
+        erase_rows(shared, group.first_board());
         if let Some(next) = erase_from(shared, Topic::of_group(group), TOPICS_AT_ONCE) {
             Table::Erasing.put(&mut shared.store, &group.0, &group);
             self.0.push_back(next);
@@ -46,6 +45,22 @@ impl Erasing {
 fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Option<Topic> {
     let topics = shared.store.topics(&first.key(), count + 1).into_iter();
     let mut topics = topics.filter(|topic| topic.group() == first.group());
-    topics.by_ref().take(count).for_each(|topic| shared.erase(topic));
+    let mut last_board = None;
+    for topic in topics.by_ref().take(count) {
+        shared.erase(topic);
+        // A board may have nothing but blobs.
+        if let Some(board) = topic.board().filter(|board| last_board.replace(*board) != Some(*board)) {
+            erase_rows(shared, board);
+        }
+    }
     topics.next()
+}
+
+fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {
+    for table in [Table::Snapshots, Table::Proposed, Table::Authors] {
+        table.delete(&mut shared.store, &board.to_bytes());
+    }
+    shared.unlist_board(board);
+    shared.forget_oversized_edits(board);
+    shared.set_more_to_free(board, false);
 }

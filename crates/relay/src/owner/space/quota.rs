@@ -43,7 +43,8 @@ impl<S: Store> Owner<S> {
             return Ok(());
         }
         let quota = self.shared.cx.limits.group_stored_bytes;
-        let promised = self.shared.group(group).room_promised.get(&device).copied().unwrap_or_default();
+        let promised =
+            self.shared.group(group).room_promised.get(&(board.key, device)).copied().unwrap_or_default();
         let (extra, to_come) = match topic {
             Topic::Board(_) if records.iter().all(is_of_snapshot) => (u64::MAX, 0),
             _ if records.iter().all(is_of_snapshot) => {
@@ -108,7 +109,7 @@ impl<S: Store> Owner<S> {
         let needed =
             shared.group_usage(group).saturating_add(edit_bytes).saturating_add(edit_bytes / OVERHEAD_SHARE);
         let needed = needed.saturating_sub(quota.saturating_add(quota / EDITS_SHARE));
-        let promised = shared.group(group).room_promised.entry(device).or_default();
+        let promised = shared.group(group).room_promised.entry((board.key, device)).or_default();
         promised.for_snapshot = promised.for_snapshot.max(bytes);
         promised.for_edits = if edit_bytes == 0 { 0 } else { bytes.min(needed) };
         Ok(())

@@ -6,19 +6,21 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tessellate_storage::Store;
+use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, MAX_RELEASES, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::records_under;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{BlobId, BoardId, Map, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Map, Time, Topic};
 
 use super::snapshot_list::{Snapshot, Snapshots};
-use crate::epochs::Access;
+use crate::epochs::{Access, Caller};
 use crate::owner::Shared;
 use crate::owner::serving::audiences::Seat;
 use crate::owner::timers::{CONFIRMED_WITHIN, SNAPSHOT_WITHIN};
+use crate::rows::{Table, parse};
 
 /// A new snapshot must replace at least about its own size in records.
 const TYPICAL_RECORD_BYTES: u64 = 256;
@@ -29,6 +31,8 @@ const MOST_DOUBLINGS: u32 = 4;
 const BURST: u64 = 4;
 /// A proposal and its confirmation.
 const NOTICES: u64 = 2;
+/// Of a group's closed boards, each of which a confirmer must read.
+const PROPOSALS_AT_ONCE: usize = 4;
 
 /// The boards for which a snapshot is being taken or confirmed. Each has one timer, which outlasts its cache entry.
 #[derive(Default)]
@@ -127,6 +131,25 @@ impl SnapshotQuestions {
         }
     }
 
+    /// A member has come, or has confirmed a snapshot, and may be the second writer that closed boards wait for.
+    pub fn consider_proposed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        let mut rows = Table::Proposed.scan_group(&shared.store, group, &group.0, PROPOSALS_AT_ONCE + 1);
+        if rows.len() > PROPOSALS_AT_ONCE {
+            // The first few may be ones that nobody here can confirm.
+            let from = BoardId { group, key: BoardKey(random_bytes(&mut shared.cx.rng)) }.to_bytes();
+            rows.splice(..0, Table::Proposed.scan_group(&shared.store, group, &from, PROPOSALS_AT_ONCE));
+        }
+        for (key, row) in rows.iter().take(PROPOSALS_AT_ONCE) {
+            if shared.heavy_reads.are_spent_on(group.0) {
+                return;
+            }
+            match weigh_snapshots(shared, parse(row)).unconfirmed {
+                Some(_) => self.consider(shared, parse(row)),
+                None => shared.store.delete(key),
+            }
+        }
+    }
+
     pub fn inspect_chunk(
         &mut self,
         shared: &mut Shared<impl Store>,
@@ -163,6 +186,9 @@ impl SnapshotQuestions {
     pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
         self.open(board, Stage::Answered, None, shared.cx.now(), SNAPSHOT_WITHIN);
         self.consider(shared, board);
+        if !shared.audiences.listeners(&Topic::Group(board.group)).is_empty() {
+            self.consider_proposed(shared, board.group);
+        }
     }
 
     /// Whatever was asked for before would only build on the doubted snapshot.
@@ -320,11 +346,19 @@ fn record_weight(shared: &mut Shared<impl Store>, board: BoardId) -> u64 {
 
 /// Relays wait for different lengths, so that usually only one of them asks.
 fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
-    (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31])) % RELAYS as u64
+    (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31] ^ board.key.0[15])) % RELAYS as u64
 }
 
 fn is_listening(shared: &Shared<impl Store>, board: BoardId, session: u64) -> bool {
-    shared.audiences.listeners(&Topic::Board(board)).iter().any(|(caller, _)| caller.session == session)
+    listeners(shared, board).iter().any(|(caller, _)| caller.session == session)
+}
+
+/// The board's own, and its group's as if they had it closed.
+fn listeners(shared: &Shared<impl Store>, board: BoardId) -> Vec<(Caller, Seat)> {
+    let members = shared.audiences.listeners(&Topic::Group(board.group)).iter();
+    let closed =
+        members.filter_map(|(caller, seat)| seat.interest().map(|_| (*caller, Seat::Hint { is_told: true })));
+    shared.audiences.listeners(&Topic::Board(board)).iter().copied().chain(closed).collect()
 }
 
 /// Returns the session that it has asked, if there was one to ask.
@@ -336,8 +370,8 @@ fn ask_a_writer(
 ) -> Option<u64> {
     let topic = Topic::Board(board);
     let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
-    let fit = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| is_fit(*seat));
-    let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
+    let fit = listeners(shared, board).into_iter().filter(|(_, seat)| is_fit(*seat));
+    let mut callers: Vec<_> = fit.map(|(caller, _)| caller).collect();
     callers.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
     if let Some(((author, _), snapshot)) = author.zip(unconfirmed).filter(|_| !callers.is_empty()) {
         let may_second = shared.seconders(board, *author, &snapshot.notice);

@@ -121,6 +121,10 @@ impl<S: Store> Shared<S> {
             state.snapshots.has_proposal = None;
             (state.confirmed_snapshots, state.covered, state.history) = (None, None, None)
         });
+        match snapshots.0.iter().any(|one| !one.is_confirmed && !one.signers.is_empty()) {
+            true => Table::Proposed.put(&mut self.store, &board.to_bytes(), &board),
+            false => Table::Proposed.delete(&mut self.store, &board.to_bytes()),
+        }
         Table::Snapshots.put(&mut self.store, &board.to_bytes(), &snapshots);
     }
 }
@@ -259,8 +263,7 @@ impl<S: Store> Owner<S> {
             let may_skip =
                 is_behind && log != self.origin.log() && self.shared.is_under_snapshot(topic, log, base);
             if may_skip && (matches!(topic, Topic::Board(_)) || self.may_begin_at_cut(topic, log, teller)) {
-                self.shared.trim(topic, log, base);
-                self.feed.note_change(&mut self.shared, &topic);
+                self.skip_to(topic, log, base);
             } else if !is_behind {
                 self.start_log(topic, teller, &Run { log, after: base, records: Records::default() }, &[]);
             }

@@ -8,6 +8,7 @@ use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 use crate::owner::groups::GroupState;
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
+use crate::owner::topics::further_board;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
@@ -30,10 +31,10 @@ pub struct Usage {
     pub charged: u64,
 }
 
-/// A group's blobs that have grown since they were last counted together, and by how much.
+/// A group's blobs and further boards that have grown since they were last counted together, and by how much.
 #[derive(Default)]
-pub struct UncountedBlobs {
-    blobs: Vec<Topic>,
+pub struct UncountedTopics {
+    topics: Vec<Topic>,
     bytes: u64,
 }
 
@@ -51,21 +52,21 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, more: Usage) {
         let state = self.topic(topic);
         state.uncounted = state.uncounted.plus(more);
-        let Topic::Blob(board, _) = *topic else {
+        let Some(group) = topic.group().filter(|_| is_one_of_many(topic)) else {
             if state.uncounted.larger() >= counting_step(&state.group) {
                 self.count_now(*topic);
             }
             return;
         };
         // One step for them all, or a burst of small ones could take the group past all room for a snapshot.
-        let group = self.group(board.group);
-        let (step, uncounted) = (counting_step(group), &mut group.uncounted_blobs);
+        let group = self.group(group);
+        let (step, uncounted) = (counting_step(group), &mut group.uncounted);
         uncounted.bytes += more.larger();
-        if uncounted.blobs.last() != Some(topic) {
-            uncounted.blobs.push(*topic);
+        if uncounted.topics.last() != Some(topic) {
+            uncounted.topics.push(*topic);
         }
         if uncounted.bytes >= step {
-            std::mem::take(uncounted).blobs.into_iter().for_each(|blob| self.count_now(blob));
+            std::mem::take(uncounted).topics.into_iter().for_each(|topic| self.count_now(topic));
         }
     }
 
@@ -75,8 +76,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, more: Usage) {
-        // Each attachment is a topic of its own, so what is left over may be all of it.
-        if more.larger() >= NEGLIGIBLE_BYTES || more.stored > 0 && matches!(topic, Topic::Blob(..)) {
+        if more.larger() >= NEGLIGIBLE_BYTES || more.stored > 0 && is_one_of_many(&topic) {
             self.change_usage(topic, |usage| usage.plus(more));
         }
     }
@@ -228,6 +228,11 @@ impl<S: Store> Shared<S> {
             self.write_off(topic, |all| all);
         }
     }
+}
+
+/// A group can have thousands of these, so what each leaves uncounted may be all that it stores.
+fn is_one_of_many(topic: &Topic) -> bool {
+    matches!(topic, Topic::Blob(..)) || further_board(topic).is_some()
 }
 
 /// Past the quota, each promise of room would otherwise be overdrawn by a whole step.

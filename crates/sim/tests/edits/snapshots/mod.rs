@@ -13,7 +13,7 @@ mod withheld_blobs;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Message, Packet, Setup, World, ms, relay};
+use tessellate_sim::{Dev, Message, NamesBoard, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::{Kind, Record, SnapshotNotice};
 use tessellate_wire::{GroupId, RelayId, Topic, decode};
@@ -28,26 +28,26 @@ pub fn world(seed: u64, snapshot_after_records: u64) -> World {
     World::with(setup)
 }
 
-pub fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
+pub fn write(world: &mut World, device: Dev, board: impl NamesBoard, count: usize) {
     for key in 0..count {
-        world.set(device, group, &format!("{device:?} {key}"), &world.now().0.to_string());
+        world.set(device, board, &format!("{device:?} {key}"), &world.now().0.to_string());
         world.run_for(ms(30));
     }
 }
 
-pub fn trimmed_at(world: &mut World, relay: RelayId, group: GroupId) -> u64 {
-    let owner = world.federation().owner(relay, group.shard());
-    world.store(owner).logs(&Topic::Board(group.first_board())).iter().map(|span| span.base.position).sum()
+pub fn trimmed_at(world: &mut World, relay: RelayId, board: impl NamesBoard) -> u64 {
+    let owner = world.federation().owner(relay, board.id().shard());
+    world.store(owner).logs(&Topic::Board(board.id())).iter().map(|span| span.base.position).sum()
 }
 
 /// The fewest records that any relay has trimmed, and the most.
-fn trimmed(world: &mut World, group: GroupId) -> (u64, u64) {
-    let counts = RelayId::ALL.map(|relay| trimmed_at(world, relay, group));
+fn trimmed(world: &mut World, board: impl NamesBoard) -> (u64, u64) {
+    let counts = RelayId::ALL.map(|relay| trimmed_at(world, relay, board));
     (counts.into_iter().min().unwrap(), counts.into_iter().max().unwrap())
 }
 
-pub fn await_trim(world: &mut World, group: GroupId) {
-    world.run_until("every relay has trimmed", |world| trimmed(world, group).0 > 0);
+pub fn await_trim(world: &mut World, board: impl NamesBoard) {
+    world.run_until("every relay has trimmed", |world| trimmed(world, board).0 > 0);
 }
 
 /// Adds a viewer that stays switched off until it is started.

@@ -1,5 +1,7 @@
 //! Who listens to each topic, and telling them.
 
+mod groups;
+
 use std::collections::BTreeSet;
 
 use bytes::{Bytes, BytesMut};
@@ -13,13 +15,14 @@ use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
-use tessellate_wire::{BoardId, DeviceId, Map, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
 use super::pacing::{Pacing, RUN_FIELD_BYTES};
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
+use crate::owner::topics::further_board;
 
 const ENCODED_BYTES: usize = 32 << 10;
 
@@ -33,6 +36,10 @@ pub struct Audiences {
     encoded: BytesMut,
     by_topic: IndexMap<Topic, Audience, MapHasher>,
     by_session: Map<u64, SessionTopics>,
+    /// Those that have an audience.
+    further_boards: BTreeSet<BoardId>,
+    /// The sessions that are owed a hint at the group's next news.
+    awaiting_news: BTreeSet<(GroupId, u64)>,
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
     ticks: Ticks,
@@ -114,6 +121,10 @@ impl Audiences {
     pub fn seat(&mut self, topic: Topic, caller: Caller, seat: Seat) {
         if !self.by_session.entry(caller.session).or_default().subscribed.insert(topic) {
             self.vacate(topic, caller.session);
+        }
+        self.further_boards.extend(further_board(&topic));
+        if let (Topic::Group(group), true) = (topic, seat != Seat::Waiting) {
+            self.await_news(group, caller.session);
         }
         let audience = self.by_topic.entry(topic).or_default();
         audience.listeners.reserve_exact(usize::from(audience.listeners.is_empty()));
@@ -275,14 +286,6 @@ impl Audiences {
         }
     }
 
-    pub fn tell_hint_listeners(&mut self, topic: Topic, message: &ToDevice) {
-        let Some(audience) = self.by_topic.get(&topic) else { return };
-        let message = Bytes::from(encode(message));
-        for (caller, _) in audience.listeners.iter().filter(|(_, seat)| matches!(seat, Seat::Hint { .. })) {
-            self.links.reply_encoded(caller.session, Pace::Soon, message.clone());
-        }
-    }
-
     pub fn shrink(&mut self) {
         self.by_topic.shrink_to(self.by_topic.len() * 2);
     }
@@ -302,7 +305,11 @@ impl Audiences {
             });
             self.links.send(link, Down::Leave { session: name_of(session), topic });
         }
+        if let Topic::Group(group) = topic {
+            self.awaiting_news.remove(&(group, session));
+        }
         if audience.listeners.is_empty() {
+            further_board(&topic).inspect(|board| _ = self.further_boards.remove(board));
             self.by_topic.swap_remove(&topic);
         }
     }

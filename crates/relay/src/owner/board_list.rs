@@ -1,0 +1,139 @@
+//! Each group's boards, in the order of their last edits.
+//!
+//! A board's place in that order is one in the [feed](super::repair::feed), whose marks outlast restarts and notice
+//! an old disk. An edit moves its board to the end only if a device has been told of it since it last moved, since no
+//! mark can lie behind it otherwise. So a busy board costs a write for each question, and not for each edit.
+
+use serde::{Deserialize, Serialize};
+use tessellate_storage::Store;
+use tessellate_wire::limits::MAX_BOARDS;
+use tessellate_wire::news::BoardNews;
+use tessellate_wire::record::Record;
+use tessellate_wire::{BoardId, BoardKey, GroupId, Refusal, Topic};
+
+use super::timers::DATED_WITHIN;
+use super::{Owner, Shared};
+use crate::epochs::Access;
+use crate::rows::{Table, parse};
+
+/// A board's row.
+#[derive(Default, Serialize, Deserialize)]
+struct Listed {
+    position: u64,
+    edited_unix_s: u64,
+    /// Against the group's limit.
+    is_counted: bool,
+}
+
+impl<S: Store> Owner<S> {
+    /// The board has taken this edit, or with `None` has skipped some that a snapshot holds.
+    #[inline]
+    pub(super) fn list_board(&mut self, board: BoardId, edit: Option<&[u8]>) {
+        let now = self.shared.cx.now();
+        let listed_until = &mut self.shared.topic(&Topic::Board(board)).listed_until;
+        if *listed_until <= now {
+            *listed_until = now + DATED_WITHIN;
+            self.move_to_end(board, edit);
+        }
+    }
+
+    fn move_to_end(&mut self, board: BoardId, edit: Option<&[u8]>) {
+        let (shared, group) = (&mut self.shared, board.group);
+        let earlier = shared.listed(board);
+        earlier.iter().for_each(|row| Table::Edited.delete(&mut shared.store, &place(group, row.position)));
+        let mut row = earlier.unwrap_or_default();
+        row.position = self.feed.list_again(Topic::Board(board));
+        if !self.follower.is_repairing() {
+            row.edited_unix_s = shared.cx.clock.unix_s;
+        }
+        if !row.is_counted && is_limited(board) && edit.is_none_or(|edit| shared.is_by_writer(board, edit)) {
+            let count = shared.board_count(group) + 1;
+            Table::Boards.put(&mut shared.store, &group.0, &count);
+            row.is_counted = true;
+        }
+        let news = BoardNews { key: board.key, edited_unix_s: row.edited_unix_s };
+        Table::Edited.put(&mut shared.store, &place(group, row.position), &news);
+        Table::Boards.put(&mut shared.store, &Topic::Board(board).key(), &row);
+        shared.audiences.hint_at_news(board);
+    }
+}
+
+impl<S: Store> Shared<S> {
+    /// Only an origin asks, since its peers must copy whatever it has taken.
+    pub(super) fn check_board_limit(&mut self, board: BoardId) -> Result<(), Refusal> {
+        let now = self.cx.now();
+        let is_refused = is_limited(board)
+            && self.topic(&Topic::Board(board)).listed_until <= now
+            && self.board_count(board.group) >= MAX_BOARDS
+            && self.listed(board).is_none();
+        match is_refused {
+            true => Err(Refusal::TooLarge { what: "a group's number of boards".into(), limit: MAX_BOARDS }),
+            false => Ok(()),
+        }
+    }
+
+    /// For a device: the boards from a position on, and where the list goes on if there are more than `limit`.
+    pub(super) fn show_boards(
+        &mut self,
+        group: GroupId,
+        from: u64,
+        limit: usize,
+    ) -> (Vec<BoardNews>, Option<u64>) {
+        let mut rows = Table::Edited.scan_group(&self.store, group, &place(group, from), limit + 1);
+        let next = rows.split_off(limit.min(rows.len())).pop();
+        let next =
+            next.map(|(key, _)| u64::from_be_bytes(*key.last_chunk().expect("a key ends in a position")));
+        let mut boards: Vec<BoardNews> = rows.iter().map(|(_, row)| parse(row)).collect();
+        boards.iter().for_each(|news| self.list_at_next_edit(BoardId { group, key: news.key }));
+        // Earlier releases kept no list.
+        if from == 0 && limit > 0 && self.listed(group.first_board()).is_none() && self.has_first_board(group)
+        {
+            boards.insert(0, BoardNews { key: BoardKey::FIRST, edited_unix_s: 0 });
+        }
+        (boards, next)
+    }
+
+    pub(super) fn list_at_next_edit(&mut self, board: BoardId) {
+        self.topics.entry(Topic::Board(board)).and_modify(|state| state.listed_until = Default::default());
+    }
+
+    pub(super) fn unlist_board(&mut self, board: BoardId) {
+        if let Some(row) = self.listed(board) {
+            Table::Edited.delete(&mut self.store, &place(board.group, row.position));
+            Table::Boards.delete(&mut self.store, &Topic::Board(board).key());
+        }
+    }
+
+    pub(super) fn has_boards(&mut self, group: GroupId) -> bool {
+        self.has_first_board(group) || !Table::Edited.scan_group(&self.store, group, &group.0, 1).is_empty()
+    }
+
+    fn has_first_board(&mut self, group: GroupId) -> bool {
+        self.peek(&Topic::Board(group.first_board()), |state, _| state.length() > 0)
+    }
+
+    fn listed(&self, board: BoardId) -> Option<Listed> {
+        Table::Boards.get(&self.store, &Topic::Board(board).key())
+    }
+
+    fn board_count(&self, group: GroupId) -> u64 {
+        Table::Boards.get(&self.store, &group.0).unwrap_or(0)
+    }
+
+    /// A lying relay could otherwise use up the group's boards.
+    fn is_by_writer(&mut self, board: BoardId, edit: &[u8]) -> bool {
+        let Ok(Record::Authored(edit)) = Record::parse(edit) else { return false };
+        let (group, author) = (board.group, edit.header.author);
+        let has_written = self.access(group, author) == Access::Write
+            || self.with_epochs(|epochs, host| epochs.lost_right_in(host, group, author)).is_some();
+        has_written && edit.is_signed_for(&Topic::Board(board))
+    }
+}
+
+fn is_limited(board: BoardId) -> bool {
+    ![BoardKey::FIRST, BoardKey::INDEX].contains(&board.key)
+}
+
+fn place(group: GroupId, position: u64) -> Vec<u8> {
+    [&group.0[..], &position.to_be_bytes()].concat()
+}
