@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { after, beforeEach, test } from 'node:test';
 
 import { WEB } from '../scripts/cluster.js';
-import { agree, arrive, dropFile, newBoard, pasteNoise, press, program } from './support/canvas.js';
+import { agree, arrive, dropFile, newBoard, pasteNoise, press, program, write } from './support/canvas.js';
 import { Person, type Point } from './support/person.js';
 import { blockWrites, button, confirm, row } from './support/screens.js';
 import { World, eventually } from './support/world.js';
@@ -309,8 +309,7 @@ test('an erased image’s attachment is freed, and a duplicate that was made off
   await page.close();
 });
 
-const todo = 'a known issue: a deleted shape is only hidden until its deleter opens the board again';
-test('a shape that was deleted before a link was made reaches no guest', { todo }, async () => {
+test('a shape that was deleted before a link was made reaches no guest', async () => {
   await ada.draw('rectangle', [400, 200], [500, 300]);
   await press(ada, 'Delete');
   await ada.seesShapes([]);
@@ -319,4 +318,65 @@ test('a shape that was deleted before a link was made reaches no guest', { todo 
   const shapes = await page.evaluate(() => provider.doc.getMap('shapes').size);
   await page.close();
   assert.equal(shapes, 0);
+});
+
+test('nor does a label or someone else’s picture, and Undo then brings all back for the guest too', async () => {
+  await bo.pasteImage([750, 550], PICTURE, 'image/png');
+  await hasPictures(ada);
+  await bo.draw('rectangle', [400, 200], [500, 300]);
+  await write(bo, [450, 250], 'Secret');
+  await bo.draw('arrow', [505, 250], [800, 250]);
+  const board = await agree(both);
+  const member = await program(world, link);
+  const [attachment = ''] = await member.page.evaluate(() => [...provider.doc.getMap('images').keys()]);
+  await ada.page.mouse.click(980, 130);
+  await press(ada, 'Control+a', 'Delete');
+  await member.page.waitForFunction(() => provider.doc.getMap('images').size === 0);
+  await agree(both);
+
+  const { page } = await program(world, await ada.inviteLink('Can edit'));
+  const got = await page.evaluate(() => new TextDecoder().decode(lib.Y.encodeStateAsUpdate(provider.doc)));
+  assert.doesNotMatch(got, /Secret|rectangle|fileId/);
+  await assert.rejects(
+    page.evaluate((id) => provider.board.attachment(id), attachment),
+    /removed/,
+  );
+  const cy = await arrive(world, 'Cy', link);
+  await ada.click('Undo');
+  assert.deepEqual(await agree([ada, bo, cy]), board);
+  await eventually(async () => assert.equal(Object.keys((await cy.scene()).files).length, 1));
+  await bo.click('Undo');
+  await cy.seesShapes(['image', 'rectangle', 'text']);
+  for (const guest of [page, member.page, cy.page]) await guest.context().close();
+});
+
+test('a picture that is deleted before it has loaded is freed once it has, and Undo brings it back', async () => {
+  const { page } = await program(world, link);
+  bo.line.kbitPerS = 100;
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  await bo.seesShapes(['image']);
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 1);
+  await bo.page.mouse.click(...AT);
+  await press(bo, 'Delete');
+  await bo.seesShapes([]);
+  bo.line.kbitPerS = Infinity;
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 0);
+  await press(bo, 'Control+z');
+  await ada.page.reload();
+  await hasPictures(ada);
+  await page.close();
+});
+
+test('duplicates of a picture share one attachment', async () => {
+  await ada.pasteImage(AT, PICTURE, 'image/png');
+  for (let count = 1; count < 4; count++) {
+    await bo.seesShapes(Array<string>(count).fill('image'));
+    await press(ada, 'Control+d');
+  }
+  await agree(both);
+  const { page } = await program(world, link);
+  await page.waitForFunction(() => provider.doc.getMap('images').size === 1);
+  await bo.page.reload();
+  await hasPictures(bo);
+  await page.close();
 });

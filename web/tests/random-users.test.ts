@@ -18,6 +18,7 @@ import {
   newBoard,
   pasteNoise,
   press,
+  program,
   wordsOn,
 } from './support/canvas.js';
 import type { Person, Point, Shape } from './support/person.js';
@@ -434,7 +435,7 @@ const histories = [
 for (const { seed, gestures, who } of histories) {
   test(`people who ${who} end with one board and lose no work, seed ${seed}`, async (t) => {
     const people = everyone.slice(0, 3 - (seed % 2)) as [Person, ...Person[]];
-    await newBoard(...people);
+    const link = await newBoard(...people);
     const ledger = new Ledger(people);
     const users = people.map((person, at) => new User(person, ledger, prng.create(seed * 3 + at + 1)));
     // All finish before a failure is reported, so that none cuts a line during the next seed.
@@ -447,6 +448,18 @@ for (const { seed, gestures, who } of histories) {
       `${board.shapes.length} shapes; ${ledger.makers.size} things made, ${ledger.excused.size} deleted`,
     );
     ledger.check(board);
+
+    // A guest gets nothing of a deleted shape.
+    const guest = await program(world, link);
+    await guest.page.waitForFunction(() => {
+      const { doc } = provider;
+      const changed = doc.getArray<[string]>('changes').map(([id]) => id);
+      const deleted = doc.getArray<[string, string[]]>('deletions').map(([, ids]) => ids);
+      return [...deleted.flat(), ...doc.getArray<string>('erased')].every(
+        (id) => !doc.getMap('shapes').has(id) && !changed.includes(id) && !doc.getText(`text/${id}`).length,
+      );
+    });
+    await guest.page.context().close();
 
     // What they see is what is stored.
     const [first] = people;

@@ -39,12 +39,17 @@ export function noteDeletedWords(history: Y.UndoManager): void {
   }
 }
 
+/** Those of this page's user. */
+export function ownDeletions(doc: Y.Doc): Deletions {
+  const { steps, clients } = ownIn(doc);
+  return { clients: [...clients], runs: [...steps.values()].flat() };
+}
+
 /** For a member who may write. Returns a way to stop. */
 export function bindDeletedWords(client: Tessellate, provider: TessellateProvider): () => void {
   const { doc, board } = provider;
   const [visit, prefix] = [newVisit(client), `${PREFIX}${board.id}/`];
-  const { steps, clients } = ownIn(doc);
-  const own = (): Deletions => ({ clients: [...clients], runs: [...steps.values()].flat() });
+  const own = () => ownDeletions(doc);
   let earlier: Deletions[] = [];
   let saved: Run[] = [];
   let remembered = '';

@@ -4,6 +4,8 @@ import * as Y from 'yjs';
 
 export type Run = readonly [client: number, clock: number, length: number];
 
+export type Content = Y.Item['content'] | Y.ContentString;
+
 export function overlap([client, clock, length]: Run, other: Run): Run | undefined {
   const [from, to] = [Math.max(clock, other[1]), Math.min(clock + length, other[1] + other[2])];
   return client === other[0] && from < to ? [client, from, to - from] : undefined;
@@ -24,6 +26,8 @@ export function without(runs: Run[], cut: Run): Run[] {
     return sides.filter((side) => side[2] > 0);
   });
 }
+
+export const runOf = ({ id, length }: Y.Item): Run => [id.client, id.clock, length];
 
 export const runsIn = ({ clients }: Y.Transaction['deleteSet']): Run[] =>
   [...clients].flatMap(([client, ranges]) => ranges.map(({ clock, len }): Run => [client, clock, len]));
@@ -49,6 +53,33 @@ export function itemsIn(transaction: Y.Transaction, run: Run): Y.Item[] {
   });
   return items;
 }
+
+/** Puts the content between `after` and `item` in a list, or under the key of `item` in a map. */
+export function addItem(
+  transaction: Y.Transaction,
+  client: number,
+  item: Y.Item,
+  content: Content,
+  after = item.left,
+): void {
+  const [parent, key] = [item.parent as Y.AbstractType<unknown>, item.parentSub];
+  const [left, right] = key === null ? [after, item] : [parent._map.get(key) ?? null, null];
+  const id = Y.createID(client, Y.getState(transaction.doc.store, client));
+  // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs's contents do not extend that class.
+  const added = new Y.Item(id, left, left?.lastId ?? null, right, right?.id ?? null, parent, key, content);
+  added.integrate(transaction, 0);
+  forgetPositions(item);
+}
+
+export function deleteItems(transaction: Y.Transaction, items: Y.Item[]): void {
+  for (const item of items) {
+    item.delete(transaction);
+    forgetPositions(item);
+  }
+}
+
+/** Yjs caches positions in a list, and keeps them right only in calls that go by position. */
+const forgetPositions = ({ parent }: Y.Item) => (parent as Y.AbstractType<unknown>)._searchMarker?.splice(0);
 
 /** Where a letter is in its text, or where it was. With `side` -1, the place after it. */
 export function indexOfLetter(doc: Y.Doc, letter: Y.ID, side = 0): number {

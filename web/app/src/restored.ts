@@ -7,10 +7,11 @@ import * as Y from 'yjs';
 
 import {
   type Run,
-  indexOfLetter,
+  deleteItems,
   itemsIn,
   moved,
   overlap,
+  runOf,
   runsIn,
   setOf,
   without,
@@ -23,6 +24,12 @@ interface Copy {
   of: Run;
   made: Run;
 }
+
+/** A copy of what was first typed, with the copies that led to it, oldest first. */
+type Traced = Copy & { through: Copy[] };
+
+/** `redone` is where its copy begins, if it has one. */
+export type Copied = Pick<Y.Item, 'id' | 'length' | 'redone' | 'content'>;
 
 /** What the user of one page has deleted, whether or not that was undone. */
 export interface Deletions {
@@ -43,17 +50,28 @@ export function noteRestored(history: Y.UndoManager): void {
   history.on('stack-item-popped', ({ stackItem }) =>
     doc.transact((transaction) => {
       const items = runsIn(stackItem.deletions).flatMap((run) => itemsIn(transaction, run));
-      for (const kind of KINDS) {
-        const entries: Entry[] = [];
-        for (const { id, length, redone, content } of items) {
-          if (redone && content instanceof Y.ContentString === (kind === 'words'))
-            entries.push([id.client, id.clock, length, redone.client, redone.clock]);
-        }
-        if (entries.length > 0) entriesIn(doc, kind).push(entries);
-      }
+      noteCopies(doc, items);
     }),
   );
 }
+
+export function noteCopies(doc: Y.Doc, items: Copied[]): void {
+  for (const kind of KINDS) {
+    const entries: Entry[] = [];
+    for (const { id, length, redone, content } of items) {
+      if (!redone || content instanceof Y.ContentString !== (kind === 'words')) continue;
+      const last = entries.at(-1);
+      const follows = (at: 0 | 3, { client, clock }: Y.ID) =>
+        last?.[at] === client && Number(last[at + 1]) + last[2] === clock;
+      if (last && follows(0, id) && follows(3, redone)) last[2] += length;
+      else entries.push([id.client, id.clock, length, redone.client, redone.clock]);
+    }
+    if (entries.length > 0) entriesIn(doc, kind).push(entries);
+  }
+}
+
+export const countCopies = (doc: Y.Doc): number =>
+  KINDS.reduce((sum, kind) => sum + entriesIn(doc, kind).length, 0);
 
 /** The runs, with all that is the same letter or change by anyone's Undo. */
 export function copiesOf(doc: Y.Doc, runs: Run[]): Run[] {
@@ -88,22 +106,26 @@ export function dropSurplusWords(doc: Y.Doc, deletions: Deletions[]): void {
     copies.filter(({ made }) => clients.includes(made[0])).reduce((runs, { of }) => without(runs, of), runs),
   );
   const settled = standing.flatMap((run) => traceBack(run, copies)).map(({ of }) => of);
-  // All rank the copies alike. The longest wins, since a copy sits where its first letter was.
-  const ranked = [...copies].sort((a, b) => b.made[2] - a.made[2]);
+  // All rank the copies alike. The longest wins, since a copy sits where its first letter was. A copy of a copy ranks
+  // as that did, or two editors who had heard of different ones could each delete the one that the other kept.
+  const ranks = new Map(copies.toSorted((a, b) => b.made[2] - a.made[2]).map((copy, at) => [copy, at]));
+  const byRank = (a: Traced, b: Traced) => {
+    const fork = a.through.findIndex((copy, at) => copy !== b.through[at]);
+    const rankOf = ({ through }: Traced) => ranks.get(through[fork] as Copy) ?? -1;
+    return rankOf(a) - rankOf(b);
+  };
   doc.transact((transaction) => {
     const shown = (run: Run) => wordsIn(transaction, run).filter(({ deleted }) => !deleted);
+    const runs = copies.flatMap(({ made }) => runsIn(setOf(shown(made).map(runOf))));
     const surplus: Run[] = [];
-    for (const { id, length } of ranked.flatMap(({ made }) => shown(made))) {
-      for (const { of, made } of traceBack([id.client, id.clock, length], copies)) {
-        for (const part of settled.map((run) => overlap(of, run)))
-          if (part) surplus.push(moved(part, of, made));
-        settled.push(of);
+    for (const { of, made } of runs.flatMap((run) => traceBack(run, copies)).sort(byRank)) {
+      for (const run of settled) {
+        const part = overlap(of, run);
+        if (part) surplus.push(moved(part, of, made));
       }
+      settled.push(of);
     }
-    for (const run of surplus) {
-      for (const { id, length, parent } of shown(run))
-        if (parent instanceof Y.Text) parent.delete(indexOfLetter(doc, id), length);
-    }
+    deleteItems(transaction, surplus.flatMap(shown));
   });
 }
 
@@ -127,15 +149,17 @@ function notedIn(doc: Y.Doc, kind: Kind): Copy[] {
 }
 
 /** Splits the run by the letters that were first typed, through any number of Undos. */
-function traceBack(run: Run, copies: Copy[]): Copy[] {
-  let parts: Copy[] = [{ of: run, made: run }];
+function traceBack(run: Run, copies: Copy[]): Traced[] {
+  let parts: Traced[] = [{ of: run, made: run, through: [] }];
   for (let at = copies.length - 1; at >= 0; at--) {
     const copy = copies[at] as Copy;
-    parts = parts.flatMap(({ of, made }) => {
+    if (!parts.some(({ of }) => overlap(of, copy.made))) continue;
+    parts = parts.flatMap(({ of, made, through }) => {
       const shared = overlap(of, copy.made);
-      if (!shared) return [{ of, made }];
-      const rest = without([of], shared).map((side) => ({ of: side, made: moved(side, of, made) }));
-      return [...rest, { of: moved(shared, copy.made, copy.of), made: moved(shared, of, made) }];
+      if (!shared) return [{ of, made, through }];
+      const rest = without([of], shared).map((side) => ({ of: side, made: moved(side, of, made), through }));
+      const earlier = { of: moved(shared, copy.made, copy.of), made: moved(shared, of, made) };
+      return [...rest, { ...earlier, through: [copy, ...through] }];
     });
   }
   return parts;

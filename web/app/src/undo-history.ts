@@ -3,10 +3,16 @@
 import * as Y from 'yjs';
 
 import { noteDeletedWords } from './deleted-words';
-import { type Run, itemsIn, runsIn, setOf } from './letter-runs';
-import { copiesOf, noteRestored } from './restored';
+import { type Run, deleteItems, itemsIn, runOf, runsIn, setOf } from './letter-runs';
+import { copiesOf, countCopies, noteRestored } from './restored';
+
+type Step = Y.UndoManager['undoStack'][number];
 
 export class UndoHistory extends Y.UndoManager {
+  /** What each Undo or Redo that still stands took back, by the step that would reverse it. */
+  private readonly takenBack = new Map<Step, Run[]>();
+  private copiesSeen = 0;
+
   constructor(...parameters: ConstructorParameters<typeof Y.UndoManager>) {
     super(...parameters);
     noteRestored(this);
@@ -26,8 +32,25 @@ export class UndoHistory extends Y.UndoManager {
     return this.takeOneStep(this.redoStack, () => super.redo());
   }
 
+  /** Takes back again what this user has undone and someone else's Undo has copied since. */
+  dropCopies(): void {
+    if (this.copiesSeen === (this.copiesSeen = countCopies(this.doc))) return;
+    this.doc.transact((transaction) => {
+      for (const [reverse, runs] of this.takenBack) {
+        const items = copiesOf(this.doc, runs).flatMap((run) => itemsIn(transaction, run));
+        const shown = items.filter(
+          (item) =>
+            !item.deleted && this.scope.some((type) => type === item.parent) && this.deleteFilter(item),
+        );
+        for (const item of shown) item.keep = true;
+        deleteItems(transaction, shown);
+        reverse.deletions = setOf([...runsIn(reverse.deletions), ...shown.map(runOf)]);
+      }
+    });
+  }
+
   /** Yjs would go on past a step that others have overridden, and take back one that the user did not mean. */
-  private takeOneStep<Step>(steps: Y.UndoManager['undoStack'], take: () => Step): Step {
+  private takeOneStep(steps: Step[], take: () => Step | null): Step | null {
     // One that took back all that it made, as an escaped arrow does, is no step to the user.
     const last = steps.findLastIndex((step) => !Y.equalDeleteSets(step.insertions, step.deletions));
     const older = steps.splice(0, Math.max(last, 0));
@@ -36,6 +59,9 @@ export class UndoHistory extends Y.UndoManager {
     // Yjs knows only of the copies that this page's own Undo has made.
     if (step) step.insertions = setOf(copiesOf(this.doc, runsIn(step.insertions)));
     const taken = take();
+    if (step) this.takenBack.delete(step);
+    const reverse = (steps === this.undoStack ? this.redoStack : this.undoStack).at(-1);
+    if (taken && reverse) this.takenBack.set(reverse, runsIn(taken.insertions));
     steps.unshift(...older);
     this.stopCapturing();
     // Yjs reported nothing, or stacks without the older steps.

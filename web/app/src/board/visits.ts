@@ -6,6 +6,12 @@ import type { Tessellate, TessellateProvider } from 'tessellate-sync';
 /** Also names the lock that the page holds for as long as the visit lasts. */
 export const newVisit = ({ device }: Tessellate): string => `${device}/${crypto.randomUUID()}`;
 
+/** Nothing is cleared up before this, since refused work may hold an Undo of it. */
+export const isSettled = ({ synced, writable, saveState }: TessellateProvider): boolean =>
+  synced && writable && saveState === 'saved';
+
+export const SETTLING_EVENTS = ['synced', 'writable', 'save-state'] as const;
+
 /**
  * Makes `visit` last until the result is called. Once the board is synced, writable and saved, `clearUp` gets those of the
  * listed visits that this device has ended.
@@ -22,8 +28,7 @@ export function afterOtherVisits(
   void navigator.locks.request(visit, () => released);
 
   const begin = async () => {
-    // Refused work may hold an Undo of what would be cleared up.
-    if (!provider.synced || !provider.writable || provider.saveState !== 'saved') return;
+    if (!isSettled(provider)) return;
     stopWaiting();
     // Listed before the locks are, so that none belongs to a page that opened in between.
     const own = list().filter((name) => name.startsWith(client.device) && name !== visit);
@@ -31,9 +36,8 @@ export function afterOtherVisits(
     if (!isOver) clearUp(own.filter((name) => !held.some((lock) => lock.name === name)));
   };
   const handleChange = () => void begin();
-  const events = ['synced', 'writable', 'save-state'] as const;
-  const stopWaiting = () => events.forEach((event) => provider.off(event, handleChange));
-  for (const event of events) provider.on(event, handleChange);
+  const stopWaiting = () => SETTLING_EVENTS.forEach((event) => provider.off(event, handleChange));
+  for (const event of SETTLING_EVENTS) provider.on(event, handleChange);
   handleChange();
   return () => {
     isOver = true;

@@ -54,7 +54,7 @@ export const Whiteboard = memo(function Whiteboard({
     const shapes = (binding.current = new ShapeBinding(api, provider, newVisit(client), setHasUnwritten));
     const unbinds = [
       bindUndo(api, provider.doc, shapes),
-      bindImages(api, provider, shapes.store.name, { onStoring: setStoringImage, onLoading }),
+      bindImages(api, provider, shapes.store, { onStoring: setStoringImage, onLoading }),
       bindPointer(api),
       bindCursors(api, provider),
       bindView(api, provider),

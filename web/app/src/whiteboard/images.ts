@@ -1,6 +1,6 @@
 // Images are attachments. The map `images` says which attachments hold each of Excalidraw's files. There may be
 // several: a visit that makes a shape of a file stores it itself, since another's attachment may never be uploaded, or
-// may be freed before the new shape arrives.
+// may be freed before the new shape arrives. The same goes for a shape that its Undo brings back.
 
 import { CaptureUpdateAction, getDataURL } from '@excalidraw/excalidraw';
 import type { ClipboardData } from '@excalidraw/excalidraw/clipboard';
@@ -9,6 +9,8 @@ import type { BinaryFileData, ExcalidrawImperativeAPI } from '@excalidraw/excali
 import { toHexString } from 'lib0/buffer';
 import type { Board, TessellateProvider } from 'tessellate-sync';
 import type * as Y from 'yjs';
+
+import { type Properties, type ShapeStore, deleteWhere } from './store';
 
 const RETRY_AFTER_MS = 2000;
 const LONGEST_RETRY_MS = 60_000;
@@ -21,7 +23,7 @@ export interface StoredImage {
   file?: string;
   attachment: string;
   mimeType: BinaryFileData['mimeType'];
-  /** The visit that stored it, while that may make more shapes of it. */
+  /** The visit that stored it, until that has written the shapes that waited for it. */
   heldBy?: string;
 }
 
@@ -42,6 +44,33 @@ export function imagesIn(doc: Y.Doc): Map<string, StoredImage[]> {
   const files = new Map<string, StoredImage[]>();
   for (const [key, image] of storedImages(doc))
     files.set(image.file ?? key, [...(files.get(image.file ?? key) ?? []), image]);
+  return files;
+}
+
+/** A visit has deleted a shape of this file before it had loaded, and needs the file to undo that. */
+type Awaited = [visit: string, file: string];
+
+const awaitedIn = (doc: Y.Doc) => doc.getArray<unknown>('awaited-files');
+
+const isAwaited = (value: unknown): value is Awaited =>
+  Array.isArray(value) && typeof value[0] === 'string' && typeof value[1] === 'string';
+
+export const awaitedFiles = (doc: Y.Doc): Awaited[] => awaitedIn(doc).toArray().filter(isAwaited);
+
+export function stopAwaiting(doc: Y.Doc, isOver: (awaited: Awaited) => boolean): void {
+  deleteWhere(
+    awaitedIn(doc),
+    awaitedIn(doc).map((value) => isAwaited(value) && isOver(value)),
+  );
+}
+
+/** The files of the shapes that have come into the map `shapes`, and of those that have left it. */
+export function filesIn({ keys, target }: Y.YMapEvent<unknown>): Record<'come' | 'gone', Set<string>> {
+  const files = { come: new Set<string>(), gone: new Set<string>() };
+  for (const [id, { action, oldValue }] of keys) {
+    const file = ((action === 'delete' ? oldValue : target.get(id)) as Properties | null | undefined)?.fileId;
+    if (typeof file === 'string') files[action === 'delete' ? 'gone' : 'come'].add(file);
+  }
   return files;
 }
 
@@ -83,11 +112,14 @@ export function leaveOutPlaceholders(api: ExcalidrawImperativeAPI, doc: Y.Doc, p
 export function bindImages(
   api: ExcalidrawImperativeAPI,
   provider: TessellateProvider,
-  visit: string,
+  shapeStore: ShapeStore,
   { onStoring, onLoading }: Transfers,
 ): () => void {
   const { board, doc } = provider;
   const images = doc.getMap<StoredImage>('images');
+  const [shapes, visit] = [doc.getMap('shapes'), shapeStore.name];
+  /** Files whose shapes an Undo or Redo has brought back, until they are stored again. */
+  const returned = new Set<string>();
   /** Files that this page has read from the board or given to it. */
   const onBoard = new Set<string>();
   /** By file id for storing, and by attachment for loading. */
@@ -120,6 +152,8 @@ export function bindImages(
     if (!isBound) return board.removeAttachment(attachment);
     images.set(attachment, { file: id, attachment, mimeType, heldBy: visit });
     onBoard.add(id);
+    returned.delete(id);
+    started.delete(id);
     isUploading = true;
     // The image's shape has waited for this, and is written at the scene's next change.
     api.refresh();
@@ -133,6 +167,7 @@ export function bindImages(
     const file = await loadImage(board, id, image).finally(() => clearTimeout(timer));
     onBoard.add(id);
     api.addFiles([file]);
+    transfer();
   };
 
   /** A duplicate of a placeholder can get no picture once the original's has been freed. */
@@ -150,27 +185,56 @@ export function bindImages(
     api.updateScene({ elements, appState, captureUpdate: CaptureUpdateAction.NEVER });
   };
 
+  const noteOwnStep = (event: Y.YMapEvent<unknown>, { local, origin }: Y.Transaction) => {
+    if (!local || origin === null) return;
+    const [{ come, gone }, files] = [filesIn(event), api.getFiles()];
+    for (const file of come) if (origin !== shapeStore && file in files) returned.add(file);
+    // Inside the observer, so that nobody hears of the deletion without it.
+    for (const file of gone) if (!(file in files)) awaitedIn(doc).push([[visit, file] satisfies Awaited]);
+  };
+
+  /** Ends this visit's claims on attachments as soon as it can, since it may never come back to do so. */
+  const letGo = () => {
+    if (!isBound || !provider.writable) return;
+    const [files, elements] = [api.getFiles(), api.getSceneElements()];
+    stopAwaiting(doc, ([name, file]) => name === visit && file in files);
+    for (const [key, { heldBy, ...image }] of storedImages(doc)) {
+      if (heldBy !== visit) continue;
+      if (!elements.some((one) => one.type === 'image' && one.fileId === image.file && !written.has(one.id)))
+        images.set(key, image);
+    }
+  };
+
   const transfer = () => {
     if (!isBound) return;
     takeBackOrphans();
     const [files, stored] = [api.getFiles(), imagesIn(doc)];
     let [isUnstored, isMissing] = [false, false];
+    const [toLoad, toStore] = [new Set<string>(), new Set(returned)];
     for (const element of api.getSceneElements()) {
       if (element.type !== 'image') continue;
       const id = element.fileId ?? '';
-      const file = files[id];
-      if (!file) {
-        isUnstored ||= provider.writable && isBeingStored(api, doc, visit, element);
-        for (const image of stored.get(id) ?? []) {
-          start(image.attachment, () => load(id, image));
-          isMissing ||= !removed.has(image.attachment);
-          if (!failures.has(image.attachment) && !slow.has(image.attachment)) break;
-        }
-      } else if (provider.writable && (!onBoard.has(id) || isBeingStored(api, doc, visit, element))) {
-        isUnstored = true;
-        start(id, () => store(file));
+      const isWaiting = !written.has(element.id) && isBeingStored(api, doc, visit, element);
+      if (!(id in files)) {
+        isUnstored ||= provider.writable && isWaiting;
+        isMissing ||= (stored.get(id) ?? []).some(({ attachment }) => !removed.has(attachment));
+        toLoad.add(id);
+      } else if (!onBoard.has(id) || isWaiting) {
+        toStore.add(id);
       }
     }
+    for (const [name, id] of awaitedFiles(doc)) if (name === visit && !(id in files)) toLoad.add(id);
+    for (const id of toLoad) {
+      for (const image of stored.get(id) ?? []) {
+        start(image.attachment, () => load(id, image));
+        if (!failures.has(image.attachment) && !slow.has(image.attachment)) break;
+      }
+    }
+    for (const id of provider.writable ? toStore : []) {
+      isUnstored = true;
+      start(id, () => store(files[id] as BinaryFileData));
+    }
+    queueMicrotask(letGo);
     isUploading &&= provider.saveState === 'saving' || provider.saveState === 'local';
     onStoring(isUnstored || (isUploading && provider.status === 'connected' && !provider.cutOff));
     onLoading(isMissing);
@@ -179,12 +243,14 @@ export function bindImages(
   const events = ['save-state', 'status', 'cut-off'] as const;
   for (const event of events) provider.on(event, transfer);
   images.observe(transfer);
+  shapes.observe(noteOwnStep);
   const unsubscribe = api.onChange(transfer);
   transfer();
   return () => {
     isBound = false;
     for (const event of events) provider.off(event, transfer);
     images.unobserve(transfer);
+    shapes.unobserve(noteOwnStep);
     unsubscribe();
     onStoring(false);
     onLoading(false);

@@ -2,17 +2,16 @@
 // `[id, properties, ...rank]` for what has changed since. Of two changes to one property the higher rank wins, and then
 // the later in the array. Placing something by hand raises its rank's first number and carrying it along keeps that, so
 // nothing that is only carried beats a placing that it did not know of. Carrying a line's point raises the second.
-// The array `deletions` hides shapes. Undo takes the user's own entry out of it, and so copies nothing back.
 
 import * as Y from 'yjs';
 
 import { type Run, runsIn, setOf, without } from '../letter-runs';
 import { UndoHistory } from '../undo-history';
-import { copyOldText, eraseText, readText, textOf, writeText } from './texts';
+import { Deletions } from './deletions';
+import { copyOldText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
 type Change = [id: string, properties: Properties, ...rank: unknown[]];
-type Deletion = [deleter: string, ids: unknown[]];
 type Rank = [placed: number, carried: number];
 /** By property. */
 export type Ranks = Map<string, Rank>;
@@ -47,13 +46,14 @@ const UNRANKED: Rank = [0, 0];
 
 export class ShapeStore {
   /** Tracks only this store's writes. */
-  readonly history: Y.UndoManager;
+  readonly history: UndoHistory;
   private readonly shapes: Y.Map<unknown>;
   private readonly changes: Y.Array<unknown>;
-  private readonly deletions: Y.Array<unknown>;
+  private readonly deletions: Deletions;
   private readonly texts = new Set<Y.Text>();
-  /** How far the document had got with each client when a step was undone. */
-  private readonly undoneAt = new WeakMap<object, Map<number, number>>();
+  /** The changes that there were when a step was undone. */
+  private readonly undoneAt = new WeakMap<object, unknown[]>();
+  private isSettlingDue = false;
   private cache = new Map<string, { parts: unknown[]; shape: Properties; changes: Change[] }>();
 
   constructor(
@@ -64,18 +64,22 @@ export class ShapeStore {
   ) {
     this.shapes = doc.getMap('shapes');
     this.changes = doc.getArray('changes');
-    this.deletions = doc.getArray('deletions');
-    this.history = new UndoHistory([this.shapes, this.changes, this.deletions], {
+    this.deletions = new Deletions(doc, name);
+    this.history = new UndoHistory([this.shapes, this.changes, this.deletions.entries], {
       trackedOrigins: new Set([this]),
       captureTimeout: Infinity,
+      // All that others put under a shape's id is a copy of it.
+      ignoreRemoteMapChanges: true,
       // Others may have typed in a text that this user made. Without words it does not show anyway.
       deleteFilter: ({ parent, content }) =>
         parent !== this.shapes || (content.getContent()[0] as Properties).originalText !== '',
     });
     this.history.on('stack-item-added', ({ stackItem, type }) => {
-      if (type === 'redo') this.undoneAt.set(stackItem, Y.decodeStateVector(Y.encodeStateVector(doc)));
+      if (type === 'redo') this.undoneAt.set(stackItem, this.changes.toArray());
     });
-    for (const type of [this.shapes, this.changes, this.deletions]) type.observe(onChange);
+    for (const type of [this.shapes, this.changes, this.deletions.entries]) type.observe(onChange);
+    this.deletions.entries.observe(this.noteDeletion);
+    doc.on('afterAllTransactions', this.settleOwn);
   }
 
   /** Every shape, unchecked. One that has not changed since the last call is the same object. */
@@ -84,11 +88,11 @@ export class ShapeStore {
     for (const change of this.changes.toArray().filter(isChange)) {
       if (!changesOf.get(change[0])?.push(change)) changesOf.set(change[0], [change]);
     }
-    const deleted = new Set(this.deletionList().flatMap(([, ids]) => ids));
+    const isDeleted = this.deletions.test();
     const before = this.cache;
     this.cache = new Map();
     for (const [id, made] of this.shapes) {
-      if (!isObject(made) || deleted.has(id)) continue;
+      if (!isObject(made) || isDeleted(id)) continue;
       const changes = changesOf.get(id) ?? [];
       const words = made.type === 'text' ? readText(this.doc, this.watchText(id), this.oldText(id)) : null;
       const [parts, cached] = [[made, words, ...changes], before.get(id)];
@@ -113,6 +117,7 @@ export class ShapeStore {
   /** Stores what differs between `before` and `after`. Words are taken only from a new shape. */
   write(edits: Edit[]): void {
     const pushed: Change[] = [];
+    const isDeleted = this.deletions.test();
     const outdated = new Map<string, (change: Change) => boolean>();
     this.doc.transact(() => {
       for (const { id, before, after, placed = [], ranks = new Map<string, Rank>() } of edits) {
@@ -122,7 +127,7 @@ export class ShapeStore {
           if (!after) this.shapes.delete(id);
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
-        } else if (this.shapes.has(id)) {
+        } else if (this.shapes.has(id) || isDeleted(id)) {
           // By the clock, so that the later of two placings wins however long either drag was.
           const raised = Math.max(Date.now(), ...[...ranks.values()].flat().map((time) => time + 1));
           const written: Ranks = new Map();
@@ -150,12 +155,11 @@ export class ShapeStore {
   }
 
   delete(ids: string[]): void {
-    if (ids.length > 0)
-      this.doc.transact(() => this.deletions.push([[this.name, ids] satisfies Deletion]), this);
+    if (ids.length > 0) this.doc.transact(() => this.deletions.add(ids), this);
   }
 
   deleters(): string[] {
-    return [...new Set(this.deletionList().map(([deleter]) => deleter))];
+    return this.deletions.deleters();
   }
 
   /** The ids of the files that shapes have, hidden ones included. */
@@ -167,21 +171,13 @@ export class ShapeStore {
 
   /** For deletions that nobody can undo any more. */
   eraseDeletedBy(deleters: string[]): void {
-    const isFinal = (value: unknown): value is Deletion => isDeletion(value) && deleters.includes(value[0]);
-    const ids = new Set(
-      this.deletionList()
-        .filter(isFinal)
-        .flatMap(([, ids]) => ids.map(String)),
-    );
-    this.doc.transact(() => {
-      for (const id of ids) {
-        const made = this.shapes.get(id);
-        if (isObject(made) && made.type === 'text') eraseText(this.doc, id);
-        this.shapes.delete(id);
-      }
-      this.deleteChanges(([id]) => ids.has(id));
-      deleteWhere(this.deletions, this.deletions.toArray().map(isFinal));
-    });
+    this.deletions.makeFinal(deleters);
+  }
+
+  /** For a writer, after others' edits: takes out what they have added to deleted shapes or undone steps. */
+  settle(): void {
+    this.history.dropCopies();
+    this.deletions.settle();
   }
 
   /** A placing that comes back would outrank the moves that others have made since it was undone, so it stays away. */
@@ -189,12 +185,13 @@ export class ShapeStore {
     const step = this.history.redoStack.at(-1);
     if (!step) return;
     const undone = new Map<string, Run[]>();
+    const known = new Set(this.undoneAt.get(step)?.map((change) => JSON.stringify(change)));
     let runs = runsIn(step.deletions);
     for (let item = this.changes._start; item; item = item.right) {
       for (const [at, change] of (item.content.getContent() as unknown[]).entries()) {
         if (!isChange(change)) continue;
         const id = Y.createID(item.id.client, item.id.clock + at);
-        const isNew = id.clock >= (this.undoneAt.get(step)?.get(id.client) ?? 0);
+        const isNew = !known.has(JSON.stringify(change));
         for (const key of Object.keys(change[1]).map((name) => `${change[0]}/${name}`)) {
           if (!item.deleted && isNew) runs = (undone.get(key) ?? []).reduce(without, runs);
           else if (item.deleted && isRanked(change) && Y.isDeleted(step.deletions, id))
@@ -213,14 +210,23 @@ export class ShapeStore {
   }
 
   destroy(): void {
-    for (const type of [this.shapes, this.changes, this.deletions, ...this.texts])
+    for (const type of [this.shapes, this.changes, this.deletions.entries, ...this.texts])
       type.unobserve(this.onChange);
+    this.deletions.entries.unobserve(this.noteDeletion);
+    this.doc.off('afterAllTransactions', this.settleOwn);
     this.history.destroy();
   }
 
-  private deletionList(): Deletion[] {
-    return this.deletions.toArray().filter(isDeletion);
-  }
+  private readonly noteDeletion = (_: unknown, { origin }: Y.Transaction) => {
+    this.isSettlingDue ||= origin === this || origin === this.history;
+  };
+
+  /** After the user's transaction, so that it is no part of an Undo step. */
+  private readonly settleOwn = () => {
+    if (!this.isSettlingDue) return;
+    this.isSettlingDue = false;
+    this.deletions.settle();
+  };
 
   /** Yjs keeps a run of deleted entries as one number, so the array does not grow with use as a map does. */
   private deleteChanges(isOutdated: (change: Change) => boolean): void {
@@ -284,9 +290,6 @@ export const isSame = (a: unknown, b: unknown): boolean =>
   a === b || (typeof a === 'object' && JSON.stringify(a) === JSON.stringify(b));
 
 const isObject = (value: unknown): value is Properties => typeof value === 'object' && value !== null;
-
-const isDeletion = (value: unknown): value is Deletion =>
-  Array.isArray(value) && typeof value[0] === 'string' && Array.isArray(value[1]);
 
 const isChange = (value: unknown): value is Change =>
   Array.isArray(value) && typeof value[0] === 'string' && isObject(value[1]);

@@ -6,6 +6,7 @@ import * as Y from 'yjs';
 
 import { indexOfLetter } from '../letter-runs';
 import { type ShapeStore, deleteWhere } from './store';
+import { typeInto } from './texts';
 
 export const EDITOR = 'textarea.excalidraw-wysiwyg';
 
@@ -48,7 +49,7 @@ export class OpenText {
         lettersOf(text).map((letter) => removed.has(keyOf(letter))),
       );
       const clock = Y.getState(doc.store, doc.clientID);
-      text.insert(this.placeAfter(index - 1), insert);
+      typeInto(text, this.placeAfter(index - 1), insert);
       const typed = Array.from({ length: insert.length }, (_, at) => Y.createID(doc.clientID, clock + at));
       this.letters = [...letters.slice(0, index), ...typed, ...letters.slice(index + remove)];
       this.words = value;

@@ -1,0 +1,149 @@
+// Deleting a shape has two parts. An entry in the array `deletions` hides it, and is all that the Undo history knows of.
+// While a visit's entry stands, that visit moves whatever the document has of the shape into its own memory, and it
+// copies that back once the entry has gone. So nobody who joins in between gets any of it.
+
+import * as Y from 'yjs';
+
+import { type Content, type Run, addItem, deleteItems, itemsIn, runOf } from '../letter-runs';
+import { type Copied, noteCopies } from '../restored';
+import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
+
+type Deletion = [deleter: string, ids: unknown[]];
+
+interface Kept {
+  shape: string;
+  id: Y.ID;
+  content: Y.Item['content'];
+}
+
+export class Deletions {
+  readonly entries: Y.Array<unknown>;
+  /** The ids of shapes with a deletion that nobody can undo any more. */
+  private readonly erased: Y.Array<unknown>;
+  private erasedIds = { count: 0, ids: new Set<unknown>() };
+  private kept: Kept[] = [];
+  private readonly client = newCopyingClient();
+
+  constructor(
+    private readonly doc: Y.Doc,
+    private readonly visit: string,
+  ) {
+    this.entries = doc.getArray('deletions');
+    this.erased = doc.getArray('erased');
+  }
+
+  add(ids: string[]): void {
+    this.entries.push([[this.visit, ids] satisfies Deletion]);
+  }
+
+  deleters(): string[] {
+    return [...new Set(this.list().map(([deleter]) => deleter))];
+  }
+
+  /** Tells which shapes are deleted now. */
+  test(): (id: string) => boolean {
+    const [hidden, erased] = [this.idsOf(() => true), this.final()];
+    return (id) => hidden.has(id) || erased.has(id);
+  }
+
+  /** For visits that have ended. */
+  makeFinal(deleters: string[]): void {
+    const ids = this.idsOf((deleter) => deleters.includes(deleter));
+    this.doc.transact(() => {
+      if (ids.size > 0) this.erased.push([...ids]);
+      for (const [at, entry] of [...this.entries.toArray().entries()].reverse())
+        if (isDeletion(entry) && deleters.includes(entry[0])) this.entries.delete(at);
+    });
+    this.settle();
+  }
+
+  /** Takes out and puts back what the entries call for. */
+  settle(): void {
+    const [own, erased] = [this.idsOf((deleter) => deleter === this.visit), this.final()];
+    if (own.size + erased.size + this.kept.length === 0) return;
+    const found = runsOf(this.doc, (shape) => own.has(shape) || erased.has(shape));
+    const lost = found.filter(([shape]) => erased.has(shape));
+    if (lost.length > 0)
+      this.doc.transact((transaction) =>
+        deleteItems(
+          transaction,
+          lost.flatMap(([, run]) => itemsIn(transaction, run)),
+        ),
+      );
+
+    const taken = found.filter(([shape]) => !erased.has(shape));
+    const back = this.kept.filter(({ shape }) => !own.has(shape) && !erased.has(shape));
+    if (taken.length + back.length === 0) return;
+    this.kept = this.kept.filter(({ shape }) => own.has(shape));
+    this.doc.transact((transaction) => {
+      for (const [shape, run] of taken) {
+        const items = itemsIn(transaction, run);
+        for (const { id, content } of items) this.kept.push({ shape, id, content: content.copy() });
+        deleteItems(transaction, items);
+      }
+      noteCopies(
+        this.doc,
+        back.map((kept) => this.putBack(transaction, kept)),
+      );
+    }, this);
+  }
+
+  /** Each letter or change goes just before its original, since others may have put theirs between any two. */
+  private putBack(transaction: Y.Transaction, { id, content }: Kept): Copied {
+    const redone = Y.createID(this.client, Y.getState(this.doc.store, this.client));
+    let length = 0;
+    for (const piece of piecesOf(content)) {
+      const original = Y.getItemCleanStart(transaction, Y.createID(id.client, id.clock + length));
+      const { origin } = original;
+      // As if made along with the original, so that it comes after all that has been put before that since.
+      const after = origin && Y.getItemCleanEnd(transaction, this.doc.store, origin);
+      addItem(transaction, this.client, original, piece, after);
+      length += piece.getLength();
+    }
+    return { id, length, redone, content };
+  }
+
+  private final(): Set<unknown> {
+    const count = this.erased.length;
+    if (count !== this.erasedIds.count) this.erasedIds = { count, ids: new Set(this.erased.toArray()) };
+    return this.erasedIds.ids;
+  }
+
+  private idsOf(isMeant: (deleter: string) => boolean): Set<unknown> {
+    return new Set(this.list().flatMap(([deleter, ids]) => (isMeant(deleter) ? ids : [])));
+  }
+
+  private list(): Deletion[] {
+    return this.entries.toArray().filter(isDeletion);
+  }
+}
+
+/** All that the document has of these shapes. */
+function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape: string, run: Run][] {
+  const found: [string, Run][] = [];
+  for (const map of [doc.getMap('shapes'), copiedTextsIn(doc)])
+    for (const [shape, item] of map._map)
+      if (!item.deleted && isMeant(shape)) found.push([shape, runOf(item)]);
+  for (const { id, content } of shownIn(doc.getArray('changes'))) {
+    for (const [at, change] of (content.getContent() as unknown[]).entries()) {
+      const shape: unknown = Array.isArray(change) && change[0];
+      if (typeof shape === 'string' && isMeant(shape)) found.push([shape, [id.client, id.clock + at, 1]]);
+    }
+  }
+  for (const [shape, text] of textsIn(doc))
+    if (isMeant(shape)) for (const item of shownIn(text)) found.push([shape, runOf(item)]);
+  return found;
+}
+
+function* shownIn(list: { _start: Y.Item | null }): Generator<Y.Item> {
+  for (let item = list._start; item; item = item.right) if (!item.deleted) yield item;
+}
+
+/** Yjs spoils a letter of two UTF-16 units if it is split between them. */
+const piecesOf = (content: Content): Content[] =>
+  content instanceof Y.ContentString
+    ? Array.from(content.str, (letter) => new Y.ContentString(letter))
+    : [content];
+
+const isDeletion = (value: unknown): value is Deletion =>
+  Array.isArray(value) && typeof value[0] === 'string' && Array.isArray(value[1]);

@@ -1,0 +1,225 @@
+// Three people change, delete and bring back texts in the app's store, without a browser, and hear of each other at random.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import * as prng from 'lib0/prng';
+import * as Y from 'yjs';
+
+import { ownDeletions } from '../app/src/deleted-words.js';
+import { dropSurplusWords } from '../app/src/restored.js';
+import { ShapeStore } from '../app/src/whiteboard/store.js';
+import { typeInto } from '../app/src/whiteboard/texts.js';
+
+const SEEDS = Number(process.env.SEEDS ?? 300);
+const IDS = ['one', 'two'];
+const FIRST = 'ab😀cd';
+
+class Member {
+  readonly doc = new Y.Doc();
+  readonly store: ShapeStore;
+  /** The board's updates without this page's memory, as a snapshot has them. */
+  readonly shared = new Y.Doc();
+
+  constructor(client: number) {
+    this.doc.clientID = client;
+    this.store = new ShapeStore(this.doc, undefined, String(client));
+    this.doc.on('update', (update: Uint8Array) => Y.applyUpdate(this.shared, update));
+  }
+
+  words(id = 'one'): string | undefined {
+    return this.store.read().get(id)?.originalText as string | undefined;
+  }
+
+  step(edit: () => void): void {
+    this.store.history.stopCapturing();
+    this.doc.transact(edit, this.store);
+  }
+
+  delete(id = 'one'): void {
+    this.step(() => this.store.delete([id]));
+  }
+
+  type(at: number, remove: number, insert: string, id = 'one'): void {
+    const text = this.store.openText(id);
+    this.step(() => {
+      text.delete(at, remove);
+      typeInto(text, at, insert);
+    });
+  }
+
+  link(link: string, id = 'one'): void {
+    this.step(() => this.store.write([{ id, before: {}, after: { link } }]));
+  }
+
+  undo(): void {
+    this.store.history.undo();
+    this.tidy();
+  }
+
+  redo(): void {
+    this.store.redo();
+    this.tidy();
+  }
+
+  hear(other: Member): void {
+    Y.applyUpdate(this.doc, Y.encodeStateAsUpdate(other.shared, Y.encodeStateVector(this.doc)));
+    this.tidy();
+    this.store.settle();
+  }
+
+  private tidy(): void {
+    this.store.read();
+    dropSurplusWords(this.doc, [ownDeletions(this.doc)]);
+  }
+}
+
+function meet(members: Member[]): void {
+  for (let round = 0; round < 3; round++) for (const from of members) for (const to of members) to.hear(from);
+}
+
+/** The texts' maker is none of them, so no Undo takes those back. */
+function newBoard(clients = [1, 2, 3]): [Member, Member, Member] {
+  const [maker, members] = [new Member(0), clients.map((client) => new Member(client))];
+  maker.store.write(IDS.map((id) => ({ id, after: { type: 'text', originalText: FIRST, link: 'first' } })));
+  for (const member of members) member.hear(maker);
+  return members as [Member, Member, Member];
+}
+
+function assertGone({ shared }: Member, id: string, message?: string): void {
+  const changes = shared.getArray<unknown[]>('changes').toArray();
+  const left = [
+    shared.getMap('shapes').get(id),
+    shared.getText(`text/${id}`).toJSON(),
+    changes.filter(([shape]) => shape === id),
+  ];
+  assert.deepEqual(left, [undefined, '', []], message);
+}
+
+test('a deleted text leaves nothing in the document, and is whole once all have undone their deletions', () => {
+  for (let seed = 0; seed < SEEDS; seed++) {
+    const [random, message] = [prng.create(seed + 1), `seed ${seed}`];
+    const members = newBoard([0, 1, 2].map(() => prng.uint32(random, 1, 2 ** 32 - 1)));
+    const letters = new Map(IDS.map((id) => [id, new Set(FIRST)]));
+    const orders: [id: string, letters: string[]][] = [];
+    /** How many of each member's last steps are deletions. Until it has undone them, it only deletes. */
+    const standing = new Map(members.map((member) => [member, 0]));
+    const links = new Map<string, string>();
+    for (let step = 0; step < 60; step++) {
+      const [member, id] = [prng.oneOf(random, members), prng.oneOf(random, IDS)];
+      const action = prng.oneOf(random, [
+        'type',
+        'cut',
+        'link',
+        'delete',
+        'undo',
+        'undo',
+        'again',
+        'hear',
+        'hear',
+      ]);
+      const [shown, count] = [Array.from(member.words(id) ?? ''), standing.get(member) ?? 0];
+      const at = prng.int32(random, 0, shown.length);
+      const index = shown.slice(0, at).join('').length;
+      if (action === 'hear') member.hear(prng.oneOf(random, members));
+      else if (action === 'undo' || action === 'again') {
+        if (count === 0) continue;
+        member.undo();
+        if (action === 'again') member.redo();
+        else standing.set(member, count - 1);
+      } else if (shown.length === 0) continue;
+      else if (action === 'delete') {
+        member.delete(id);
+        standing.set(member, count + 1);
+        assertGone(member, id, message);
+      } else if (count > 0) continue;
+      else if (action === 'type') {
+        const letter = String.fromCharCode(0x100 + step);
+        member.type(index, 0, letter, id);
+        letters.get(id)?.add(letter);
+        orders.push([id, Array.from(member.words(id) ?? '')]);
+      } else if (action === 'cut' && shown[at]) {
+        member.type(index, shown[at].length, '', id);
+        letters.get(id)?.delete(shown[at]);
+      } else if (action === 'link' && member === members[0]) {
+        links.set(id, String(step));
+        member.link(String(step), id);
+      }
+    }
+    meet(members);
+    for (const id of IDS) if (members[0].words(id) === undefined) assertGone(members[0], id, message);
+    for (const [member, count] of standing) for (let undone = 0; undone < count; undone++) member.undo();
+    meet(members);
+    for (const member of members) assert.deepEqual(member.store.read(), members[0].store.read(), message);
+    for (const id of IDS) {
+      assert.deepEqual(
+        Array.from(members[0].words(id) ?? '?').sort(),
+        [...(letters.get(id) ?? [])].sort(),
+        message,
+      );
+      assert.equal(members[0].store.read().get(id)?.link, links.get(id) ?? 'first', message);
+    }
+    for (const [id, seen] of orders) {
+      const last = Array.from(members[0].words(id) ?? '');
+      assert.deepEqual(
+        last.filter((letter) => seen.includes(letter)),
+        seen.filter((letter) => last.includes(letter)),
+        message,
+      );
+    }
+  }
+});
+
+for (const when of ['before it hears of the deletion', 'while the text is deleted'])
+  test(`an Undo that one makes ${when} stands once the other brings the text back, and can be redone`, () => {
+    const members = newBoard();
+    const [ada, bo] = members;
+    const shown = () => [ada.words(), ada.store.read().get('one')?.link];
+    bo.step(() => {
+      bo.type(0, 2, 'XY');
+      bo.link('second');
+    });
+    meet(members);
+    ada.delete();
+    if (when.startsWith('while')) meet(members);
+    bo.undo();
+    ada.undo();
+    meet(members);
+    assert.deepEqual(shown(), [FIRST, 'first']);
+    bo.redo();
+    meet(members);
+    assert.deepEqual(shown(), ['XY😀cd', 'second']);
+  });
+
+test('a text that two have deleted stays away once one of them cannot undo that, and so do late edits to it', () => {
+  const members = newBoard();
+  const [ada, bo, cy] = members;
+  for (const member of [ada, bo]) member.delete();
+  bo.store.eraseDeletedBy([bo.store.name]);
+  ada.undo();
+  cy.type(0, 0, 'Late');
+  meet(members);
+  assertGone(cy, 'one');
+});
+
+test('a shape that version 0.5 has only hidden stays hidden, and is whole if that version undoes it', () => {
+  const members = newBoard();
+  const [old, bo] = members;
+  old.doc.getArray('deletions').push([['old visit', ['one']]]);
+  meet(members);
+  assert.equal(bo.words(), undefined);
+  old.doc.getArray('deletions').delete(0);
+  meet(members);
+  assert.equal(bo.words(), FIRST);
+});
+
+const todo = 'a known issue: only the deleter’s browser can tell that a deletion is final';
+test('words that reach a deleted text after its deleter has left are taken out', { todo }, () => {
+  const [ada, bo, cy] = newBoard();
+  ada.delete();
+  bo.type(0, 0, 'Late');
+  bo.hear(ada);
+  ada.store.destroy();
+  meet([bo, cy]);
+  assertGone(cy, 'one');
+});
