@@ -64,10 +64,12 @@ test('a synced provider tells of a claim, until it has what was claimed', async 
   start(loser, ...others);
   await awaitVote(loser);
   const config = fileOf(claimant, 'node.toml');
-  const usual = readFileSync(config);
+  const usual = readFileSync(config, 'utf8');
   appendFileSync(config, '\n[limits]\nrepair_bytes_per_s = 1\n');
   start(claimant);
   await awaitVote(claimant);
+  // At the claimant itself, Bo would simply read the edits.
+  for (const [, port] of usual.matchAll(/"127\.0\.0\.1:(\d+)"/g)) bo.line.blocked.add(Number(port));
   bo.line.mend();
   await becomes(bo.page, () => [provider.synced, provider.claimed], [true, true]);
   assert.ok((await bo.page.evaluate(() => map.size)) < edits);

@@ -12,6 +12,8 @@ export class Line {
   kbitPerS = Infinity;
   dials = 0;
   readonly bytes = { sent: 0, received: 0 };
+  /** Servers' ports that the line does not reach. */
+  readonly blocked = new Set<number>();
   private readonly servers: Server[] = [];
   private readonly sockets = new Set<Socket>();
   private readonly freeAtMs = { sent: 0, received: 0 };
@@ -50,7 +52,7 @@ export class Line {
 
   private async forward(port: number): Promise<number> {
     const server = createServer({ noDelay: true }, (near) => {
-      if (this.isCut) return void near.destroy();
+      if (this.isCut || this.blocked.has(port)) return void near.destroy();
       this.dials++;
       const far = connect({ host: '127.0.0.1', port, noDelay: true });
       this.pipe(near, far, 'sent');
