@@ -1,6 +1,6 @@
 # A value that is set during a rebuild does not replace the device's own earlier one
 
-**Found by** seeds 95018087 and 95001792 at commit 62f503c5, and traced by a model tester. It is open, and has no script yet.
+**Found by** seeds 95018087 and 95001792 at commit 62f503c5, and traced by a model tester. Seed 95090720 is of the same kind.
 
 **How it showed.** The newcomer "was given text that was deleted before it joined", with no liar.
 
@@ -15,5 +15,6 @@ The second value is then set in a document that lacks the first. So the two are 
 
 **The system has a fault too,** which the known issues lacked. During a rebuild the document lacks the device's own saved edits, and takes new ones. By Yjs's rules the later value can then lose to the earlier. Nobody has checked which won in these seeds.
 
-**Where the fix belongs.** `write_and_erase`, in `crates/sim/src/seeded/erasing.rs`, should wait until the founder's document shows the first value, and set the second in that same step. It needs no new excuse.
-The device's part belongs in `rebuild_if_tainted` and `Content::rebuild`, which reset the document before the board has been read again. A script for it should come before the check changes, since these seeds will then no longer show it.
+**Fix.** The app [keeps the board as it was](../reading-afresh.md#what-the-app-has-meanwhile) until the new reading is synced. The check is unchanged, since the second value now does delete the first. `a_value_that_is_set_during_a_rebuild_replaces_the_earlier_one` shows it.
+
+**Still open** for a board that is rebuilt to shed edits: `a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one`.

@@ -83,7 +83,7 @@ pub(crate) enum Table {
     Fetched = b'e',
     /// The first own edit that waits for what it builds on, by board.
     Gate = b'g',
-    /// By board: the board as it was before a rebuild.
+    /// By board: the board as it was before a rebuild. By board and number: what the app edits during one.
     Former = b'h',
     /// By board: which rows make up the stored board, so that a missing one is noticed.
     Extent = b'i',
@@ -124,9 +124,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 24] = [
+    const REPLACEABLE: [Table; 23] = [
         Table::Retired,
-        Table::Footing,
         Table::News,
         Table::Residue,
         Table::Renewals,

@@ -49,7 +49,14 @@ pub struct NodeInfo {
     pub gained_at: u64,
 }
 
+/// How many keys each relay has had.
+pub type KeyCounts = [u32; RELAYS];
+
 impl Federation {
+    pub fn key_counts(&self) -> KeyCounts {
+        self.relays.each_ref().map(|operator| operator.keys.len() as u32)
+    }
+
     pub fn operator(&self, relay: RelayId) -> &Operator {
         &self.relays[relay.index()]
     }

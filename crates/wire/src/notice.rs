@@ -6,6 +6,7 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::federation::KeyCounts;
 use crate::log::{Head, Heads, LogId};
 use crate::objection::Round;
 use crate::{BlobId, Hash};
@@ -38,6 +39,8 @@ pub struct Inputs {
     /// Its authors' rights are those of this epoch.
     pub epoch: u64,
     pub round: Round,
+    /// How many of each relay's keys it knows. Evidence under a later one is carried along unread.
+    pub keys: KeyCounts,
 }
 
 impl SnapshotNotice {
@@ -120,8 +123,12 @@ mod tests {
             inputs: None,
             is_urgent: false,
         };
-        let inputs =
-            Some(Inputs { bases: vec![Hash([8; 32])], epoch: 10, round: Round { number: 11, from: 12 } });
+        let inputs = Some(Inputs {
+            bases: vec![Hash([8; 32])],
+            epoch: 10,
+            round: Round { number: 11, from: 12 },
+            keys: [2; 5],
+        });
         let second = SnapshotNotice { inputs, is_urgent: true, ..first.clone() };
         let log: &[u8] = &[1, 2, 0, 0, 0, 0, 0, 0, 0];
         let id = |byte: u8| [&[16][..], &[byte; 16]].concat();
@@ -129,8 +136,18 @@ mod tests {
         let (covered, releases) = ([log, &[9], &hash(5)].concat(), [&[1][..], &id(6)].concat());
         let old = [&id(3)[..], &[4, 2], &covered, log, &[7], &hash(0), &releases].concat();
         let mark: &[u8] = b"\x10snapshot notice2";
-        let new =
-            [mark, &id(3), &[4, 1], &covered, &releases, &[1], log, &[7, 1], &hash(8), &[10, 11, 12, 1]];
+        let new = [
+            mark,
+            &id(3),
+            &[4, 1],
+            &covered,
+            &releases,
+            &[1],
+            log,
+            &[7, 1],
+            &hash(8),
+            &[10, 11, 12, 2, 2, 2, 2, 2, 1],
+        ];
         for (notice, bytes) in [(first, old), (second, new.concat())] {
             assert_eq!(encode(&notice), bytes);
             assert_eq!(decode::<SnapshotNotice>(&bytes).unwrap(), notice);

@@ -8,6 +8,7 @@ use tessellate_wire::{BlobId, BoardId, Set, Time, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
+use super::interim;
 use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
@@ -15,7 +16,7 @@ use super::replica::{Accepted, Replica, Unchecked, stream_of};
 use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
-use crate::document::add_all;
+use crate::document::{Added, add_all};
 use crate::membership::Authority;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
@@ -30,6 +31,10 @@ const GATHER_BYTES: usize = 16 << 20;
 pub(super) struct Content<D> {
     pub board: BoardId,
     pub state: BoardState,
+    /// What the document shows in place of `state`, while that is read afresh.
+    pub interim: Option<BoardState>,
+    /// The updates of the kept records, if the board is about to be read afresh.
+    pub rebuilds_with: Option<Vec<Bytes>>,
     pub document: D,
     pub replica: Replica,
     pub kept: Kept,
@@ -82,6 +87,21 @@ impl<D: Document> Content<D> {
         board: BoardId,
         document: D,
     ) -> (Content<D>, Cursor) {
+        let (mut interim, mut document) = (interim::load(&core.context.rows, board), document);
+        let is_broken = interim.as_mut().is_some_and(|interim| !fill(&mut document, interim));
+        let (mut content, cursor) = Content::load_behind(core, outbox, board, document, interim);
+        content.has_broken_document |= is_broken;
+        (content, cursor)
+    }
+
+    /// The document shows `interim`, or is empty.
+    fn load_behind<S: Store>(
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        board: BoardId,
+        document: D,
+        interim: Option<BoardState>,
+    ) -> (Content<D>, Cursor) {
         let left_out = core.context.rows.left_out();
         let is_tainted = core.context.rows.get_bytes(&Table::Tainted.of_board(board)).is_some();
         let stored = Journal::load(&core.context.rows, board)
@@ -91,12 +111,14 @@ impl<D: Document> Content<D> {
         else {
             tracing::warn!(?board, "the stored board is damaged, and will be fetched again");
             Journal::erase(&mut core.context.rows, board);
-            return Content::load(core, outbox, board, document);
+            return Content::load_behind(core, outbox, board, document, interim);
         };
         let echoes = Echoes::load(&core.context.rows, core.id, board);
         let mut content = Content {
             board,
             state: BoardState::default(),
+            interim,
+            rebuilds_with: None,
             document,
             replica,
             hand_in_at: None,
@@ -104,7 +126,7 @@ impl<D: Document> Content<D> {
             kept,
             residue: Residue::load(&mut core.context, outbox, &echoes, board, &cursor),
             echoes,
-            dispute: core.context.rows.get(&Table::Dispute.of_board(board)),
+            dispute: core.context.rows.get(&Dispute::key(board)),
             footing: Footing::load(core, board),
             is_tainted,
             skipped: Cursor::default(),
@@ -123,11 +145,10 @@ impl<D: Document> Content<D> {
             unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
-        let added = add_all(&mut content.state, updates);
-        if content.needs_showing_afresh(core) {
-            content.fill_document();
-        } else {
-            content.has_broken_document = !content.document.show(added);
+        match content.add_to_states(core, updates) {
+            Some(added) => content.has_broken_document = !content.document.show(added),
+            None if content.interim.is_some() => content.show_afresh(core),
+            None => content.fill_document(),
         }
         if core.context.rows.get_bytes(&Table::Gaps.of_board(board)).is_some() {
             content.forgo_gaps(core);
@@ -152,9 +173,12 @@ impl<D: Document> Content<D> {
         Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
         self.footing.change(core, self.board, Footing::note_rebuild);
-        self.document.reset(core.context.rng.random());
-        core.context.emit(Event::Rebuilt { board: self.board });
-        Content::load(core, outbox, self.board, self.document)
+        let interim = self.begin_interim(&mut core.context.rows);
+        if interim.is_none() {
+            self.document.reset(core.context.rng.random());
+            core.context.emit(Event::Rebuilt { board: self.board });
+        }
+        Content::load_behind(core, outbox, self.board, self.document, interim)
     }
 
     /// Whether everything that was read and counts is in the document.
@@ -208,10 +232,8 @@ impl<D: Document> Content<D> {
     }
 
     fn fill_document(&mut self) {
-        self.has_broken_document = self.document.apply(&self.state.show_afresh()).is_err();
-        if self.has_broken_document {
-            self.state.showable_in_parts().iter().for_each(|update| _ = self.document.apply(update));
-        }
+        self.has_broken_document =
+            !fill(&mut self.document, self.interim.as_mut().unwrap_or(&mut self.state));
     }
 
     /// Call it when nothing more is known to be on its way. Release 0.3 skipped some updates, and left its boards
@@ -240,9 +262,6 @@ impl<D: Document> Content<D> {
         for accepted in self.replica.offer(core, arrivals, is_merged) {
             let (sequence, arrival) = self.take(core, accepted);
             self.kept.push(cursor, arrival, sequence);
-        }
-        for snapshot in std::mem::take(&mut self.replica.confirmed_snapshots) {
-            self.note_snapshot(core, snapshot, false);
         }
     }
 
@@ -381,22 +400,25 @@ impl<D: Document> Content<D> {
         updates: impl IntoIterator<Item = Bytes>,
         shown: Option<&Bytes>,
     ) {
-        let mut added = add_all(&mut self.state, updates);
+        let Some(mut added) = self.add_to_states(core, updates) else { return self.show_afresh(core) };
         added.0.retain(|update| Some(update) != shown);
-        if self.needs_showing_afresh(core) {
-            self.show_afresh(core);
-        } else {
-            self.has_broken_document |= !self.document.show(added);
-        }
+        self.has_broken_document |= !self.document.show(added);
     }
 
-    /// Whether the document cannot simply take what has just been added.
-    fn needs_showing_afresh<S: Store>(&mut self, core: &mut Core<S>) -> bool {
-        let has_new_rivals = self.state.take_rivals();
+    /// Returns what the document lacks now, unless it cannot simply take that.
+    fn add_to_states<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        updates: impl IntoIterator<Item = Bytes>,
+    ) -> Option<Added> {
+        let (mut copies, has_interim) = (Vec::new(), self.interim.is_some());
+        let updates =
+            updates.into_iter().inspect(|update| copies.extend(has_interim.then(|| update.clone())));
+        let (added, has_new_rivals) = add_to::<D>(&mut self.state, updates);
         if has_new_rivals {
             self.begin_dispute(core);
         }
-        (self.state.take_split() && !D::SPLITS_PAIRS) || has_new_rivals
+        self.interim.as_mut().map_or(added, |interim| add_to::<D>(interim, copies).0)
     }
 
     /// Returns whether any of them turns out to be another edit under the same number.
@@ -579,4 +601,23 @@ impl<D: Document> Content<D> {
         self.premises.note_republished(edits.first);
         core.context.emit(Event::Republished { board: self.board, edits });
     }
+}
+
+/// Returns what a document can take, if it need not be filled afresh, and whether there are new rivals.
+fn add_to<D: Document>(
+    state: &mut BoardState,
+    updates: impl IntoIterator<Item = Bytes>,
+) -> (Option<Added>, bool) {
+    let (added, has_new_rivals) = (add_all(state, updates), state.take_rivals());
+    let needs_filling = (state.take_split() && !D::SPLITS_PAIRS) || has_new_rivals;
+    ((!needs_filling).then_some(added), has_new_rivals)
+}
+
+/// Returns whether the empty document took the board whole.
+fn fill(document: &mut impl Document, state: &mut BoardState) -> bool {
+    let is_taken = document.apply(&state.show_afresh()).is_ok();
+    if !is_taken {
+        state.showable_in_parts().iter().for_each(|update| _ = document.apply(update));
+    }
+    is_taken
 }

@@ -5,21 +5,62 @@
 //! snapshot, and drop nothing. They do so again for each later snapshot, until one has settled the matter.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::BlobId;
+use tessellate_wire::log::Heads;
+use tessellate_wire::retired::is_mark;
+use tessellate_wire::{BoardId, Time, Topic};
 
 use super::content::Content;
-use crate::context::Core;
+use super::timers::SOON;
+use crate::context::{Core, Standing};
 use crate::outbox::Outbox;
+use crate::reading::cursor::Cursor;
 use crate::rows::Table;
 use crate::{Document, Store};
+
+/// The waits between inquiries grow to about an hour.
+const MOST_DOUBLINGS: u32 = 12;
 
 /// It is stored, and outlasts a rebuild.
 #[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Dispute {
-    /// The confirmed snapshots that the device has heard of since it began.
-    snapshots: Vec<BlobId>,
-    /// The present reading of the board began after all of those.
-    is_read_afresh: bool,
+    /// How far snapshots took the present reading before it read any record. `None` if it is no such reading.
+    start: Option<Heads>,
+}
+
+/// When a board with rivals next asks which snapshots its relay offers, and how often it has. A relay may offer one
+/// long after it has passed on the confirmation.
+#[derive(Default)]
+pub(super) struct Inquiry(Option<(Time, u32)>);
+
+impl Inquiry {
+    pub fn is_due<S: Store, D>(&mut self, core: &mut Core<S>, content: &mut Content<D>) -> bool {
+        let (now, confirmed) = (core.context.now(), std::mem::take(&mut content.replica.confirmed_snapshots));
+        if !content.state.has_rivals() || core.standing(content.board.group) == Standing::Out {
+            return false;
+        } else if confirmed.iter().any(|snapshot| !content.loaded.contains(snapshot)) {
+            self.0 = Some((now, 0));
+        }
+        let (topic, (at, count)) = (Topic::Board(content.board), self.0.get_or_insert((now + SOON * 8, 3)));
+        let is_due = core.context.is_due(topic, *at);
+        if is_due {
+            (*at, *count) = (now + SOON * (2 << *count), (*count + 1).min(MOST_DOUBLINGS));
+            core.context.agenda.wake(topic, *at);
+        }
+        is_due
+    }
+}
+
+impl Dispute {
+    /// Release 0.5's row has no number, and is not read. Its board shows the rivals, and is read afresh.
+    pub fn key(board: BoardId) -> Vec<u8> {
+        Table::Dispute.numbered(Topic::Board(board), 0)
+    }
+
+    /// Whether a snapshot that reaches so far holds records that the reading did not start from.
+    pub fn began_before(&self, mut reach: Heads) -> bool {
+        reach.retain(|head| !is_mark(head));
+        self.start.clone().is_some_and(|start| Cursor::at(start, false).distance_to(&reach) > 0)
+    }
 }
 
 impl<D: Document> Content<D> {
@@ -28,37 +69,40 @@ impl<D: Document> Content<D> {
         self.set_dispute(core, Some(self.dispute.clone().unwrap_or_default()));
     }
 
-    /// `is_base` says that the board has just been started from it.
-    pub fn note_snapshot<S: Store>(&mut self, core: &mut Core<S>, snapshot: BlobId, is_base: bool) {
-        if let Some(mut dispute) =
-            self.dispute.clone().filter(|dispute| !dispute.snapshots.contains(&snapshot))
-        {
-            dispute.snapshots.push(snapshot);
-            dispute.is_read_afresh &= is_base;
-            self.set_dispute(core, Some(dispute));
+    /// A snapshot with this `reach` has taken the board to `cursor`. `is_base` says that it had read no record yet.
+    pub fn note_snapshot<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        reach: Heads,
+        cursor: &Cursor,
+        is_base: bool,
+    ) {
+        if self.dispute.as_ref().is_some_and(|dispute| dispute.began_before(reach)) {
+            let start = is_base.then(|| cursor.heads().into_iter().chain(cursor.retired()).collect());
+            self.set_dispute(core, Some(Dispute { start }));
         }
     }
 
     /// Whether other members may hold another board of the same records.
     pub fn must_read_afresh(&self) -> bool {
         self.footing.is_void
-            || self.state.has_rivals() && self.dispute.as_ref().is_some_and(|dispute| !dispute.is_read_afresh)
+            || self.state.has_rivals() && self.dispute.as_ref().is_some_and(|dispute| dispute.start.is_none())
     }
 
     /// Call it while witnesses agree. A rebuild forgets the kept records, so it waits while anything hangs on those.
-    pub fn read_afresh_if_due(&mut self, outbox: &mut Outbox) {
-        if self.must_read_afresh() && outbox.held_back(self.board).is_none() && !self.kept.has_doubts() {
+    pub fn read_afresh_if_due<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        if self.must_read_afresh()
+            && outbox.held_back(self.board).is_none()
+            && !self.kept.has_doubts()
+            && self.prepare_interim(core)
+        {
             tracing::warn!(board = ?self.board, "a snapshot is undone, or two edits use the same Yjs ids, so the board is read again");
             outbox.end_stream(self.board);
-            self.is_tainted = true;
         }
     }
 
     pub fn note_rebuild<S: Store>(&mut self, core: &mut Core<S>) {
-        self.set_dispute(
-            core,
-            self.dispute.clone().map(|dispute| Dispute { is_read_afresh: true, ..dispute }),
-        );
+        self.set_dispute(core, self.dispute.as_ref().map(|_| Dispute { start: Some(Heads::new()) }));
     }
 
     /// Call it when the board has become synced.
@@ -68,11 +112,8 @@ impl<D: Document> Content<D> {
 
     fn set_dispute<S: Store>(&mut self, core: &mut Core<S>, dispute: Option<Dispute>) {
         if dispute != self.dispute {
-            let (rows, key) = (&mut core.context.rows, Table::Dispute.of_board(self.board));
-            match &dispute {
-                Some(dispute) => rows.put(key, dispute),
-                None => rows.delete(key),
-            }
+            core.context.rows.delete_all(&Table::Dispute.of_board(self.board));
+            dispute.iter().for_each(|dispute| core.context.rows.put(Dispute::key(self.board), dispute));
             self.dispute = dispute;
         }
     }

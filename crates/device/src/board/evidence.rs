@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tessellate_wire::federation::KeyCounts;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Fence, Record};
@@ -46,9 +47,9 @@ struct Cover {
     is_checked: bool,
 }
 
-/// Whether a relay signed the record with a key that the device has yet to hear of.
-pub(super) fn names_unknown_key(record: &Record, federation: &Federation) -> bool {
-    let is_unknown = |relay, key: u16| usize::from(key) >= federation.operator(relay).keys.len();
+/// Whether a relay signed the record with a key that is later than the known ones.
+pub(super) fn names_unknown_key(record: &Record, known: KeyCounts) -> bool {
+    let is_unknown = |relay: RelayId, key: u16| u32::from(key) >= known[relay.index()];
     match record {
         Record::Authored(_) | Record::Cut(_) | Record::Endorsement(_) => false,
         Record::Fence(fence) => is_unknown(fence.relay, fence.key),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
-use tessellate_wire::record::{Header, Kind, SnapshotNotice};
+use tessellate_wire::record::{Header, Inputs, Kind, SnapshotNotice};
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
 
@@ -42,14 +42,14 @@ pub(super) struct Fold {
 }
 
 impl Fold {
-    /// The device must have entered `epoch`.
-    pub fn new(board: BoardId, epoch: u64, mut covers: Heads) -> Fold {
+    /// The device must have the epoch and the keys that `inputs` name.
+    pub fn new(board: BoardId, inputs: &Inputs, mut covers: Heads) -> Fold {
         covers.sort_unstable_by_key(|(log, _)| *log);
         Fold {
             board,
             covers,
             cursor: Cursor::at(Heads::new(), true),
-            replica: Replica::as_of(board, epoch),
+            replica: Replica::as_of(board, inputs.epoch, inputs.keys),
             updates: Vec::new(),
             authors: Set::default(),
             inherited: Vec::new(),

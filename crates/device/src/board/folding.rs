@@ -213,9 +213,14 @@ impl Folding {
                 Relation::Ahead | Relation::Conflicts => return None,
             }
         }
-        let inputs = Inputs { bases: bases.iter().map(SnapshotNotice::digest).collect(), epoch, round };
+        // It waits for no key, which may be made up. If one that it lacks matters, it proposes a snapshot of its own.
+        let mut keys = core.context.config.federation.key_counts();
+        if let Some(named) = self.notice.as_ref().and_then(|notice| notice.inputs.as_ref()) {
+            keys.iter_mut().zip(named.keys).for_each(|(own, named)| *own = named.min(*own));
+        }
+        let inputs = Inputs { bases: bases.iter().map(SnapshotNotice::digest).collect(), epoch, round, keys };
         let onward = Cursor::at(covers.clone(), true);
-        Some(Reading { fold: Fold::new(board, epoch, covers), inputs, bases, anchors, onward })
+        Some(Reading { fold: Fold::new(board, &inputs, covers), inputs, bases, anchors, onward })
     }
 
     /// All that the device had read when it began, unless witnesses are slow to bear that out.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
+use super::dispute::Inquiry;
 use super::offers::Offers;
 use super::recovering::Recovering;
 use super::renewing::Renewing;
@@ -33,6 +34,7 @@ pub(super) struct Full<D> {
     pub snapshotting: Snapshotting,
     pub recovering: Recovering,
     pub renewing: Renewing,
+    pub inquiry: Inquiry,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
@@ -47,6 +49,7 @@ impl<D: Document> Full<D> {
             renewing: Renewing::default(),
             content,
             recovering: Recovering::default(),
+            inquiry: Inquiry::default(),
             offers: Offers::default(),
             are_offers_fresh: false,
             waiting: 0,
@@ -121,6 +124,9 @@ impl<D: Document> Full<D> {
         }
         let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
+        if witnesses.is_synced && self.content.is_complete() {
+            self.content.end_interim(core);
+        }
         if feed.is_caught_up() {
             self.content.residue.handle_caught_up(&mut core.context, &self.content.echoes, &feed.cursor);
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);

@@ -9,6 +9,7 @@ mod folding;
 mod full;
 mod handing_in;
 mod history;
+mod interim;
 mod journal;
 mod kept;
 #[cfg(feature = "light")]
@@ -70,6 +71,8 @@ pub(crate) struct Board<D> {
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
     was_page_in_vain: bool,
+    /// Not between a rebuild and its first fetch: a page from before would get in ahead of the snapshot.
+    takes_pages: bool,
     /// The relays that have nothing more to send again to this device, since it has been removed.
     has_all_sent_by: RelaySet,
     /// A sync has begun since the last turn.
@@ -97,7 +100,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn state(&self) -> Option<&BoardState> {
-        self.full.as_ref().map(|full| &full.content.state)
+        self.full.as_ref().map(|full| full.content.shown())
     }
 
     #[cfg(feature = "faults")]
@@ -224,13 +227,13 @@ impl<D: Document> Board<D> {
     }
 
     pub fn needs_rebuilding<S: Store>(&self, core: &Core<S>) -> bool {
-        self.full.as_ref().is_some_and(|full| full.content.is_tainted)
+        self.full.as_ref().is_some_and(|full| full.content.is_tainted || full.content.rebuilds_with.is_some())
             && matches!(core.standing(self.id.group), Standing::Reader | Standing::Writer | Standing::Creator)
     }
 
     /// The caller subscribes again.
     pub fn rebuild<S: Store>(self, core: &mut Core<S>, outbox: &Outbox) -> Board<D> {
-        Board::with(self.id, self.full.map(|full| full.rebuild(core, outbox)))
+        Board { takes_pages: false, ..Board::with(self.id, self.full.map(|full| full.rebuild(core, outbox))) }
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
@@ -305,6 +308,9 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
+        if !self.takes_pages {
+            return;
+        }
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
         let is_for_fold = !self.feed.is_behind() && self.lagging_fold().is_some();
@@ -417,7 +423,7 @@ impl<D: Document> Board<D> {
             core.context.agenda.touch(self.feed.topic);
         }
         if was_synced && !is_loading {
-            self.full.iter_mut().for_each(|full| full.content.read_afresh_if_due(outbox));
+            self.full.iter_mut().for_each(|full| full.content.read_afresh_if_due(core, outbox));
         }
         // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
         let has_gaps = self.state().is_some_and(BoardState::has_gaps);
@@ -441,7 +447,10 @@ impl<D: Document> Board<D> {
         }
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
-            if full.snapshotting.take_question() | full.recovering.take_question() {
+            if full.snapshotting.take_question()
+                | full.recovering.take_question()
+                | full.inquiry.is_due(core, &mut full.content)
+            {
                 self.renew_at = Some(core.context.now());
             }
             if full.content.replica.lacks_blob {
@@ -467,6 +476,7 @@ impl<D: Document> Board<D> {
             is_outdated: false,
             renew_at: None,
             was_page_in_vain: false,
+            takes_pages: true,
             has_all_sent_by: RelaySet::default(),
             is_sync_new: true,
         };
@@ -482,7 +492,10 @@ impl<D: Document> Board<D> {
             self.feed.fetch(&mut core.context, None);
         } else if let Some(cursor) = self.lagging_fold() {
             self.feed.fetch(&mut core.context, Some(&cursor));
+        } else {
+            return;
         }
+        self.takes_pages = true;
     }
 
     /// Whether nothing is about to look at the cursor of a light board.

@@ -109,10 +109,8 @@ impl Offers {
                 let notice = &choice.notice;
                 match Snapshot::fetch(core, content.board, notice, Purpose::Load) {
                     Fetched::Ready(snapshot) => {
-                        let is_base = content.skipped.distance_to(&feed.cursor.heads()) == 0;
                         content.loaded.truncate(REMEMBERED_LOADS - 1);
                         content.loaded.push_front(notice.blob);
-                        content.note_snapshot(core, notice.blob, is_base);
                         content.footing.change(core, content.board, |footing| footing.note_merged(notice));
                         snapshot.merge_into(core, content, feed, &self.trimmed)
                     }
@@ -179,7 +177,14 @@ impl Offers {
         // Relays will name the mark in place of logs.
         let has_new_mark =
             mark_in(&notice.covers).is_some_and(|(log, head)| !feed.cursor.has_read((log, head.position)));
+        // Of rivals, it may have kept other content than the records under it do.
+        let is_later_start = !content.loaded.contains(&notice.blob)
+            && content
+                .dispute
+                .as_ref()
+                .is_some_and(|dispute| dispute.began_before(reach(&notice.covers, &self.trimmed, feed).0));
         if (is_only_start && saves > 0)
+            || is_later_start
             || has_new_mark
             || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
         {
@@ -268,6 +273,7 @@ impl Snapshot {
         trimmed: &Heads,
     ) {
         let ((reach, renaming), cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        let is_base = content.skipped.distance_to(&cursor.heads()) == 0;
         self.pending.rename(&renaming);
         // A log that is not followed holds other records here, which other fences cover.
         self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
@@ -292,6 +298,7 @@ impl Snapshot {
         }
         content.residue.handle_covered(&mut core.context, &reach);
         content.skipped.skip_to(&reach);
+        content.note_snapshot(core, reach, cursor, is_base);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);
         let streams = self.streams.into_iter().map(|(stream, count)| first_edits(stream, count));

@@ -12,6 +12,7 @@ impl<D: Document> Board<D> {
     pub fn restore<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) -> bool {
         let Some(full) = &mut self.full else { return false };
         full.content.add_and_store(core, copy, false);
+        full.content.end_interim(core);
         core.context.rows.put(Table::Tainted.of_board(self.id), &());
         core.context.emit(Event::SnapshotMerged { board: self.id, streams: Vec::new() });
         self.taint();

@@ -281,6 +281,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn take_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
+        if let Some(board) = self.boards.get_mut(&id) {
+            board.prepare_edit(&mut self.core, &mut self.outbox);
+        }
         let (edits, blob) = self.outbox.push_edit(&mut self.core, id, update.clone());
         match self.boards.get_mut(&id) {
             Some(board) => board.note_own(&mut self.core, &edits, update, blob, is_shown),

@@ -86,6 +86,15 @@ impl World {
         copy
     }
 
+    /// Opens a store with this device's settings, outside the world.
+    pub fn open_store_as(
+        &mut self,
+        device: Dev,
+        store: DeviceDisk,
+    ) -> Result<SimDevice, tessellate_device::Error> {
+        Device::open(self.config_of(device), store, self.clock(device.into()))
+    }
+
     pub fn await_accounts(&mut self, devices: &[Dev]) {
         self.run_until("key packages are published", |world| {
             devices.iter().all(|device| world.device(*device).membership().is_account_settled())

@@ -278,6 +278,28 @@ fn fences_under_a_key_that_the_relay_hides_count_once_the_device_learns_it() {
     world.settle();
 }
 
+#[test]
+fn writers_agree_on_a_snapshot_though_only_one_knows_a_relays_new_key() {
+    for proposer in 0..2 {
+        let mut world = crate::snapshots::world(7, 5_000);
+        let ([ann, bob, eve], group) = team(&mut world);
+        world.set(eve, group, "early", "eve");
+        world.tamper(move |packet| match message_to(packet, bob) {
+            Some(ToDevice::Charter(_)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.change_key(relay(4));
+        world.nodes().into_iter().for_each(|node| world.tell_map(node));
+        world.run_for(Duration::from_secs(40));
+        world.commit(ann, group, Change::Remove { user: world.user(eve) });
+        world.run_for(Duration::from_secs(10));
+        crate::snapshots::ask_for_snapshot(&mut world, [ann, bob][proposer], proposer, group);
+        world.run_for(Duration::from_secs(30));
+        assert_eq!([ann, bob].map(|writer| world.device(writer).differing_folds()), [0, 0]);
+        crate::snapshots::await_trim(&mut world, group);
+    }
+}
+
 /// Only relay 3 had Eve's edit in time. Every member gets the liar's fence, but only Bob the story that it names.
 #[test]
 fn a_fence_over_a_story_that_a_liar_shows_to_one_device_counts_for_nothing() {

@@ -37,6 +37,7 @@ mod overload;
 mod pending;
 mod presence;
 mod reading;
+mod rebuilds;
 mod refused_work;
 mod refusing;
 mod releases;

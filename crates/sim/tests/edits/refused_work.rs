@@ -200,3 +200,22 @@ fn a_saved_edit_behind_a_proof_is_still_saved_after_a_restart() {
     world.restart(bob);
     assert_eq!(world.device(bob).edit_state(group.first_board(), second), Ok(EditState::Saved));
 }
+
+#[test]
+#[should_panic(expected = "the earlier value has won")]
+fn a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one() {
+    let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(2);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.run_until("Bob may write", |world| world.device(bob).check_writable(group.first_board()).is_ok());
+    go_offline(&mut world, bob);
+    world.open(bob, group);
+    // The lowest client id loses to every simultaneous value.
+    let mut copy = YrsDocument::new(0);
+    copy.apply(&world.device(bob).board_state(group.first_board()).unwrap().encode()).unwrap();
+    let (_, update) =
+        copy.edit(|edit| yrs::WriteTxn::get_or_insert_map(edit, "map").insert(edit, "owner", "Bob"));
+    world.act(bob, |core| core.apply_edit(group.first_board(), update.unwrap())).unwrap();
+    world.heal();
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.board(ann, group)["owner"], "Bob", "the earlier value has won");
+}

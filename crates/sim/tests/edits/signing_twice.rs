@@ -17,16 +17,16 @@ use crate::{add_member, count_events, cut_from_peers, move_to, pin, team};
 const FORGED: &str = "forged";
 
 /// The first update of this Yjs client.
-fn setting(client: u64, key: &str, value: &str) -> Vec<u8> {
+pub fn setting(client: u64, key: &str, value: &str) -> Vec<u8> {
     YrsDocument::new(client).edit(|edit| edit.get_or_insert_map(FORGED).insert(edit, key, value)).1.unwrap()
 }
 
-fn sign(world: &mut World, writer: Dev, group: GroupId, stream: u8, update: &[u8]) {
+pub fn sign(world: &mut World, writer: Dev, group: GroupId, stream: u8, update: &[u8]) {
     world.sign_as_first(writer, group, StreamId([stream; 8]), update, &mut Rng::seed_from_u64(1));
     world.run_for(Duration::from_millis(300));
 }
 
-fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+pub fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let newcomer = add_member(world, admin, group, 4, Role::Viewer);
     world.open(newcomer, group);
     world.run_until("it is synced", |world| {
@@ -45,7 +45,7 @@ fn forged(world: &World, device: Dev, group: GroupId) -> BTreeMap<String, String
 }
 
 /// The forged keys of the board that they all hold.
-fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String> {
+pub fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String> {
     let of = |device: &Dev| {
         (
             forged(world, *device, group),

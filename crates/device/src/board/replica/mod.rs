@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::federation::KeyCounts;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
@@ -36,6 +37,8 @@ pub(super) struct Replica {
     board: BoardId,
     /// The epoch whose rights it goes by, if that is not the device's own.
     as_of: Option<u64>,
+    /// The same for the relays' keys.
+    keys: Option<KeyCounts>,
     /// Each stream's next sequence number.
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
@@ -122,6 +125,7 @@ impl Replica {
         Replica {
             board,
             as_of: None,
+            keys: None,
             streams,
             pending,
             hearsay: Vec::new(),
@@ -291,7 +295,7 @@ impl Replica {
             Record::Authored(record) if record.header.kind == Kind::Snapshot => {
                 self.note_notice(core, &arrival.record)
             }
-            other if names_unknown_key(&other, &core.context.config.federation) => {
+            other if names_unknown_key(&other, self.known_keys(core)) => {
                 self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
             }
             other => {

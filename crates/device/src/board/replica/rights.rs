@@ -1,5 +1,6 @@
 //! The rights of a record's author: now, or as they stood in an earlier epoch.
 
+use tessellate_wire::federation::KeyCounts;
 use tessellate_wire::record::Header;
 use tessellate_wire::{BoardId, DeviceId};
 
@@ -9,9 +10,13 @@ use crate::context::Core;
 use crate::membership::Authority;
 
 impl Replica {
-    /// One that knows nothing of later epochs, and so judges alike on every device that has entered this one.
-    pub fn as_of(board: BoardId, epoch: u64) -> Replica {
-        Replica { as_of: Some(epoch), ..Replica::new(board) }
+    /// One that knows nothing of later epochs or keys, and so judges alike on every device that has these.
+    pub fn as_of(board: BoardId, epoch: u64, keys: KeyCounts) -> Replica {
+        Replica { as_of: Some(epoch), keys: Some(keys), ..Replica::new(board) }
+    }
+
+    pub(super) fn known_keys<S: Store>(&self, core: &Core<S>) -> KeyCounts {
+        self.keys.unwrap_or_else(|| core.context.config.federation.key_counts())
     }
 
     /// Whether a later epoch has changed how what the author sealed in `epoch` is judged.

@@ -264,7 +264,7 @@ impl Replica {
             return;
         }
         let federation = &core.context.config.federation;
-        if record.as_ref().is_some_and(|record| names_unknown_key(record, federation)) {
+        if record.as_ref().is_some_and(|record| names_unknown_key(record, self.known_keys(core))) {
             return;
         }
         self.release(key);

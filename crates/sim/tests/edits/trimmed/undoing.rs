@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Batch, Event, Store, YrsDocument};
 use tessellate_sim::{Dev, World, relay};
 use tessellate_wire::device::Request;
 use tessellate_wire::{GroupId, RelayId};
@@ -106,6 +106,25 @@ fn after_one_objection_every_member_gets_the_edit_back_and_right_boards_are_left
     }
     assert_eq!([ann, bob, objector, online].map(|device| rebuilds(&world, device)), [0, 0, 1, 1]);
     world.settle();
+}
+
+/// Without that row, nothing would tell the device to read its board afresh once the snapshot is undone.
+#[test]
+fn a_store_that_no_longer_says_which_snapshots_its_board_rests_on_is_reported_as_damaged() {
+    let mut world = world(2, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    lose_an_edit(&mut world, &[ann], group);
+    open(&mut world, viewer, group);
+    let (key, sound) = world.device(viewer).store().scan(b"Z").unwrap().remove(0);
+    let damaged = [&[sound[0] ^ 1], &sound[1..]].concat();
+    let opens = [Some(sound), Some(damaged), None].map(|value| {
+        let mut store = world.device(viewer).store().clone();
+        store.write(Batch::from([(key.clone(), value)])).unwrap();
+        let device = world.open_store_as(viewer, store);
+        device.and_then(|mut device| device.open_board(group.first_board(), YrsDocument::new(1))).is_ok()
+    });
+    assert_eq!(opens, [true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! A board that is read afresh comes to what the other members have, and can be edited meanwhile.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World};
+use tessellate_wire::Topic;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::Records;
+
+use crate::signing_twice::{common_keys, newcomer, setting, sign};
+use crate::snapshots::ask_for_snapshot;
+use crate::{message_to, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn is_page_for(packet: &Packet, device: Dev) -> bool {
+    matches!(message_to(packet, device), Some(ToDevice::Page { topic: Topic::Board(_), .. }))
+}
+
+/// A snapshot drops a value that the records under it bring back, once the copy that overwrote it has lost.
+/// Relays still have those records. `disturb` gets a viewer, and the page in which it first read them.
+fn rebuild_beside_a_snapshot(disturb: impl FnOnce(&mut World, Dev, Packet)) {
+    let mut setup = Setup::new(1);
+    setup.limits.trim_grace_s = 3_600;
+    let mut world = World::with(setup);
+    let ([ann, bob, eve], group) = team(&mut world);
+    sign(&mut world, eve, group, 1, &setting(1, "b", "overwritten"));
+    sign(&mut world, eve, group, 2, &setting(7, "b", "loses"));
+    let packets = Rc::new(RefCell::new(Vec::new()));
+    let seen = packets.clone();
+    world.tamper(move |packet| (seen.borrow_mut().push(packet.clone()), Fate::Deliver).1);
+    let viewer = newcomer(&mut world, ann, group);
+    world.stop_tampering();
+    let page = packets.take().into_iter().find(|packet| is_page_for(packet, viewer)).unwrap();
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(20));
+
+    disturb(&mut world, viewer, page);
+    sign(&mut world, eve, group, 3, &setting(7, "a", "wins"));
+    world.run_for(Duration::from_secs(20));
+    world.stop_tampering();
+    world.run_for(MINUTE);
+    assert_eq!(common_keys(&world, group, &[ann, bob, viewer]), ["a"]);
+}
+
+#[test]
+fn a_page_from_before_a_rebuild_does_not_take_the_snapshots_place() {
+    rebuild_beside_a_snapshot(|world, viewer, page| {
+        world.tamper(move |packet| match message_to(packet, viewer) {
+            Some(ToDevice::Heads { topic: Topic::Board(_), .. }) => {
+                Fate::Replace(vec![page.clone(), packet.clone()])
+            }
+            _ => Fate::Deliver,
+        })
+    });
+}
+
+#[test]
+fn a_board_with_rivals_starts_again_from_a_snapshot_that_its_relay_offers_late() {
+    rebuild_beside_a_snapshot(|world, viewer, _| {
+        world.tamper(move |packet| {
+            if let Message::ToDevice(ToDevice::Heads { snapshots, .. }) = &mut packet.message
+                && packet.to == viewer.into()
+            {
+                *snapshots = Records::default();
+            }
+            Fate::Deliver
+        })
+    });
+}
+
+#[test]
+fn a_value_that_is_set_during_a_rebuild_replaces_the_earlier_one() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        let ([ann, eve], group) = team(&mut world);
+        world.set(ann, group, "key", "earlier");
+        world.settle();
+        world.tamper(move |packet| if is_page_for(packet, ann) { Fate::Drop } else { Fate::Deliver });
+        sign(&mut world, eve, group, 1, &setting(7, "b", "loses"));
+        sign(&mut world, eve, group, 2, &setting(7, "a", "wins"));
+        world.run_until("Ann reads afresh", |world| {
+            !world.device(ann).board_status(group.first_board()).is_caught_up
+        });
+        if seed >= 4 {
+            world.restart(ann);
+        }
+        world.set(ann, group, "key", "later");
+        world.stop_tampering();
+        world.settle();
+        assert_eq!(world.board(eve, group)["key"], "later", "seed {seed}");
+    }
+}

@@ -1,0 +1,50 @@
+# Reading a board afresh
+
+A device reads its board afresh when it finds [rival edits](bugs/signing-twice.md), or when a snapshot is [undone](undoing-a-snapshot.md). The [sweep at 62f503c5](sweeping-fresh-seeds.md#the-sweep-at-62f503c5) showed two faults in that.
+
+## Where a reading starts
+
+With rivals, a snapshot and the records under it make different boards: the snapshot has dropped a value that the losing copy overwrote. So all members must start from the same snapshot.
+The device rebuilt once for each snapshot that it *heard of*, and took it for granted that the rebuild then started there.
+
+In seed 95063392, d2 rebuilt at 8,117.97 ms. A page that its fold had asked for came 0.2 ms later, with the logs from their start. The snapshot then saved no reading and was never loaded, and d2 kept a key that the others lacked.
+In 95030258 such a page held only part, and the snapshot was merged over it. Reading the code showed a third way: a relay that does not offer the snapshot yet.
+
+| Option | Verdict |
+|---|---|
+| Rebuild whenever a snapshot is merged over records | This was the first guess, from 95030258. It misses 95063392, where no snapshot is merged. |
+| Only drop pages from before the rebuild | It mends both seeds, and not the late offer. |
+| Load the snapshot that a confirmation in the logs names | It needs a second way to judge notices. Not built. |
+| Store how far snapshots took the reading before its first record, and compare each offer with that | Chosen. It goes by what the board is, whatever led to that. |
+
+A snapshot that reaches past that start is loaded, and only its loading calls for the rebuild. That costs one more download of it, but a snapshot that cannot be had or believed causes no rebuild, and so no loop.
+The list of snapshots that were heard of is gone. A confirmation now only makes the board ask for offers, which it repeats at waits that double from 1 s to about an hour, while it has rivals.
+
+The first version left retired logs out of the start, and rebuilt after any snapshot that was merged over records. Seed 101003139, one of 1,000 with rivals, then rebuilt every 270 ms for ever:
+a relay's second story revived retired logs, so an older snapshot seemed to reach further.
+
+Pages from before a rebuild are dropped as well. The rule alone would be right, but a fold and a rebuild both begin when witnesses agree, so the same race could repeat.
+
+## What the app has meanwhile
+
+A rebuild emptied the document at once. A value that was set then [replaced nothing](bugs/overwrite-during-a-rebuild.md).
+
+| Option | Verdict |
+|---|---|
+| Refuse edits until the board is read | A device that goes offline just then could not work at all. |
+| Move the edit onto the board afterwards | An update's ids fix its place, and the app's document holds them too. |
+| Merge the old board into the new reading | That brings back what the rebuild is to get rid of. Sifting would also take a rival for a known repeat. |
+| Keep the old board for the app, beside the new reading | Chosen (`board/interim.rs`). |
+
+The *interim* board takes all that the reading takes, and is stored, so it outlasts a restart. The app gets its reset when the reading is synced, and never sees an empty board. Meanwhile the board is in memory twice, and stored once more.
+
+An edit may now build on a record that few relays hold, and that the rebuild has forgotten. So those records' updates are stored too, and are published ahead of the first own edit, if there is one.
+An edit can also build on something that a wrong snapshot has made up, as it could a moment before the rebuild.
+
+A board that must shed edits has no interim, since nothing may build on those. That case stays open.
+
+## The keys that a fold knows
+
+Seeds 95078859, 95057822 and 95081649 all change a relay's key, and only the first was traced. Evidence under a key that the device lacks waits in the snapshot, so the charter was an input that the notice did not name.
+The notice now says how many of each relay's keys the fold knew. A confirmer that knows more folds as if it did not. One that knows fewer waits for nothing, since the key may be made up.
+If its result differs, it proposes its own snapshot, which the other can confirm.
