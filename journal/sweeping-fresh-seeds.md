@@ -142,7 +142,7 @@ Parts of the ranges that begin at 64,000,000 and 97,000,000, and at each million
 | Seeds | What failed | Cause |
 |---|---|---|
 | 95001792, 95009136, 95015125, 95018087, 95022494, 95025569 | A newcomer was given deleted text. | [A used link code](bugs/used-link-code-ends-a-renewal-wait.md), [racing snapshots](bugs/racing-snapshot-holds-deleted-text.md) and [a rebuild](bugs/overwrite-during-a-rebuild.md) |
-| 95044669, 95050233, 95067842, 95068586, 95073657, 95080259, 95082786, 95090720, 95098610 | The same | Not traced |
+| 95044669, 95050233, 95067842, 95068586, 95073657, 95080259, 95082786, 95090720, 95098610 | The same | Traced later: six used link codes, two racing snapshots, and a rebuild in 95090720. [The first two causes are fixed](what-a-share-waits-for.md). |
 | 95078859; 95057822 and 95081649 are not traced | Two devices computed different snapshots from the same inputs. | A relay had changed its key, and only one device had the new charter. The other kept a fence under that key as a waiting record. So the charter is an input that the notice does not name. Merely waiting for the key would let a made-up one stop all snapshots. |
 | 95030258; 95063392 is not traced | Members' boards differed at rest. | Writers had signed rival edits. While one device rebuilt, a page that a fold had asked for came ahead of the snapshot, and was merged. `note_snapshot` ignores `is_base` for a snapshot that it has heard of, so the device never read afresh. Any snapshot that is merged over other records should clear `is_read_afresh`, and such pages should stay unmerged. |
 | 95045569 | A device lacked an epoch's key. | It proposed a checkpoint and crashed before entering it. A liar withheld that epoch and offered it as a checkpoint, and a Welcome seats everyone but its committer. `handle_trimmed` should ignore a checkpoint for the device's very next epoch, which an honest relay would send itself. |

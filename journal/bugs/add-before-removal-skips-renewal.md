@@ -5,5 +5,5 @@ A model tester deleted a text, added a guest, and at once removed another member
 **Cause.** Any later removal ended the wait for the [renewal](../renewing-snapshots.md), although only a link, or an add of the same user, has to come before it.
 
 **Fix.** An add goes on waiting while another user is removed, and that removal goes first. The user's own removal follows its earlier changes anyway, so it ends no wait.
-A device's removal still ends it, since that device may be the one that has yet to sign. The tests are `a_guest_who_takes_a_members_place_gets_the_board_as_it_stands`
+The removal of the device that has yet to sign still ends it. The tests are `a_guest_who_takes_a_members_place_gets_the_board_as_it_stands`
 and `an_admin_that_hands_its_board_over_and_leaves_gives_it_as_it_stands`.

@@ -1,6 +1,6 @@
 # A used link code ends an add's wait for its renewal
 
-**Found by** seeds 95009136, 95015125 and 95025569 at commit 62f503c5, and traced by a model tester. It is open, and has no script yet.
+**Found by** seeds 95009136, 95015125 and 95025569 at commit 62f503c5, and traced by a model tester. Seeds 95050233, 95067842, 95068586, 95080259, 95082786 and 95098610 show the same sequence.
 
 **How it showed.** The newcomer "was given text that was deleted before it joined", with no liar, after an add that took under a second.
 
@@ -16,7 +16,5 @@ The guarantees excuse a device's removal that "was asked for while the add waite
 
 Traces show only the sizes of records. That these are the handover and its two chores is inferred from the code, and from the same sequence in all three.
 
-**Where the fix belongs.** In `awaits_snapshot`, in `crates/device/src/membership/group/signing.rs`. A revocation ends an add's wait because it may be that of the adding device. Only one that disowns this device needs to, and no chore does.
-By reading, a link's wait ends in the same way. Its rule needs more care, since a removal must still end an earlier link.
-
-**A script** would delete a text, ask for an add, and let another device of the adder's user finish its link before the renewal is confirmed.
+**Fix.** A later removal ends the wait only if overtaking the add or the link would change its outcome. For an add that is the removal of the same user or of the adding device.
+For a link it is any removal that ends links, which the use of a link code does not. All nine seeds then passed. The script is `a_device_that_is_linked_meanwhile_ends_no_wait_for_a_renewal`, in which links leaked as adds did.

@@ -30,6 +30,8 @@ pub(crate) enum Table {
     OwnMail = b'H',
     /// By group: invitations that newer ones have displaced.
     Parked = b'I',
+    /// By board: the snapshots that relays may offer, and how far the deletions under them go.
+    Coverage = b'J',
     Keyring = b'K',
     /// By group and invite: the secrets of the links that this device made.
     Links = b'L',
@@ -124,10 +126,11 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 23] = [
+    const REPLACEABLE: [Table; 24] = [
         Table::Retired,
         Table::News,
         Table::Residue,
+        Table::Coverage,
         Table::Renewals,
         Table::Scarce,
         Table::LostEdits,

@@ -150,6 +150,8 @@ impl<D: Document> Content<D> {
             None if content.interim.is_some() => content.show_afresh(core),
             None => content.fill_document(),
         }
+        // The residue has counted those already.
+        content.state.take_loser();
         if core.context.rows.get_bytes(&Table::Gaps.of_board(board)).is_some() {
             content.forgo_gaps(core);
         }
@@ -212,6 +214,7 @@ impl<D: Document> Content<D> {
         self.replica.note_own(edits);
         self.echoes.note_own(edits);
         self.keep_own_deletions(core, &update);
+        self.residue.last_own = Some(edits.first);
         if leaves_residue(&update, self.state.keeps_history()) {
             self.residue.add_own(&mut core.context, edits.first);
         }
@@ -400,7 +403,15 @@ impl<D: Document> Content<D> {
         updates: impl IntoIterator<Item = Bytes>,
         shown: Option<&Bytes>,
     ) {
-        let Some(mut added) = self.add_to_states(core, updates) else { return self.show_afresh(core) };
+        // Until then a renewal is due anyway.
+        if self.residue.take_end() {
+            self.state.identify_losers();
+        }
+        let added = self.add_to_states(core, updates);
+        if self.state.take_loser() && !self.state.keeps_history() {
+            self.residue.add_loser(&mut core.context, &self.echoes);
+        }
+        let Some(mut added) = added else { return self.show_afresh(core) };
         added.0.retain(|update| Some(update) != shown);
         self.has_broken_document |= !self.document.show(added);
     }

@@ -81,10 +81,10 @@ impl<D: Document> Full<D> {
             arrivals.iter().filter_map(|it| self.content.residue.handle_arrival(core, it)).collect();
         self.content.handle_arrivals(core, outbox, &feed.cursor, arrivals);
         // They may cover edits that have come with them.
-        for (stance, mut notice) in notices {
-            self.snapshotting.spell_out(&mut notice);
-            self.content.residue.handle_notice(&mut core.context, stance, &notice);
-            self.renewing.handle_notice(core.context.now(), stance, &notice);
+        for (stance, notice) in notices {
+            let reach = self.snapshotting.spell_out(&notice);
+            self.content.residue.handle_notice(&mut core.context, stance, &notice, reach, &feed.cursor);
+            self.renewing.handle_notice(core.context.now(), stance);
         }
     }
 

@@ -1,6 +1,7 @@
 //! An open board: reads its logs, merges what counts, and knows when it has everything.
 
 mod content;
+mod coverage;
 mod dispute;
 mod echoes;
 mod evidence;
@@ -166,9 +167,10 @@ impl<D: Document> Board<D> {
 
     /// Returns whether nothing more can be done to keep deleted content from a newcomer.
     pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        // The own relay may have yet to hear of a deletion.
+        let has_read_all = self.has_all_in_reach();
         let Some(full) = &mut self.full else { return true };
-        self.is_caught_up
-            && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
+        has_read_all && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
     }
 
     pub fn end_share(&mut self) {

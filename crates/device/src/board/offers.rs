@@ -112,7 +112,7 @@ impl Offers {
                         content.loaded.truncate(REMEMBERED_LOADS - 1);
                         content.loaded.push_front(notice.blob);
                         content.footing.change(core, content.board, |footing| footing.note_merged(notice));
-                        snapshot.merge_into(core, content, feed, &self.trimmed)
+                        snapshot.merge_into(core, content, feed, notice, &self.trimmed)
                     }
                     Fetched::NotYet => return true,
                     Fetched::Unusable => {}
@@ -270,6 +270,7 @@ impl Snapshot {
         core: &mut Core<S>,
         content: &mut Content<D>,
         feed: &mut Feed,
+        notice: &SnapshotNotice,
         trimmed: &Heads,
     ) {
         let ((reach, renaming), cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
@@ -296,7 +297,7 @@ impl Snapshot {
             cursor.retire(retired);
             cursor.store_retired(&mut core.context.rows, content.board);
         }
-        content.residue.handle_covered(&mut core.context, &reach);
+        content.residue.handle_loaded(&mut core.context, notice, &reach);
         content.skipped.skip_to(&reach);
         content.note_snapshot(core, reach, cursor, is_base);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));

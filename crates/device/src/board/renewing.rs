@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
-use super::residue::covers;
+use super::coverage::{Places, Stage};
 use super::snapshot::Stance;
 use super::snapshotting::Snapshotting;
 use super::timers::{CONFIRMED_WITHIN, SOON};
 use crate::context::Context;
-use crate::reading::cursor::Place;
 use crate::{EditId, Store};
 
 #[derive(Default)]
@@ -27,8 +25,7 @@ pub(super) struct Renewing {
 struct Share {
     unechoed: Option<EditId>,
     /// Known once that edit has come back.
-    places: Option<Vec<Place>>,
-    is_proposed: bool,
+    places: Option<Places>,
     /// When the first renewal for it began, and the last.
     attempts: Option<(Time, Time)>,
 }
@@ -53,15 +50,9 @@ impl Renewing {
             && context.is_due(Topic::Board(content.board), self.retry_at)
     }
 
-    pub fn handle_notice(&mut self, now: Time, stance: Stance, notice: &SnapshotNotice) {
-        let share = self.share.as_mut().filter(|share| share.places.is_some());
-        let share = share.filter(|share| covers(&notice.covers, share.places.iter().flatten().copied()));
-        match (stance, share) {
-            (Stance::Proposes, share) => {
-                self.proposed_at = Some(now);
-                share.into_iter().for_each(|share| share.is_proposed = true);
-            }
-            (Stance::Confirms, share) => share.into_iter().for_each(|share| share.places = Some(Vec::new())),
+    pub fn handle_notice(&mut self, now: Time, stance: Stance) {
+        if stance == Stance::Proposes {
+            self.proposed_at = Some(now);
         }
     }
 
@@ -69,7 +60,7 @@ impl Renewing {
         self.share = None;
     }
 
-    /// Call it while the board is caught up. Returns whether nothing more can be done before it is shared.
+    /// Call it once all in reach is read. Returns whether nothing more can be done before the board is shared.
     pub fn prepare_share<S: Store, D>(
         &mut self,
         context: &mut Context<S>,
@@ -77,17 +68,21 @@ impl Renewing {
         snapshotting: &mut Snapshotting,
     ) -> bool {
         let (residue, now) = (&content.residue, context.now());
-        let new = || Share { unechoed: residue.unechoed, places: None, is_proposed: false, attempts: None };
+        let new = || Share { unechoed: residue.unechoed, places: None, attempts: None };
         let share = self.share.get_or_insert_with(new);
         if residue.is_empty() {
             return true;
         } else if share.unechoed.is_some_and(|edit| !content.echoes.has_come_back(edit)) {
             return false;
         }
-        if share.places.get_or_insert_with(|| residue.places().collect()).is_empty() {
-            return true;
-        }
-        if share.is_proposed || residue.is_proposed() {
+        share.places = share.places.take().or_else(|| residue.deletions());
+        let is_proposed = match share.places.as_ref().map(|places| residue.coverage.stage(places)) {
+            None => return false,
+            Some(Stage::Hidden) => return true,
+            Some(Stage::Proposed(_)) => true,
+            Some(Stage::Exposed) => residue.is_proposed(),
+        };
+        if is_proposed {
             // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
             let wait =
                 context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);

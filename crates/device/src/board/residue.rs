@@ -1,15 +1,18 @@
 //! What a newcomer could still read of a board although it is deleted, and when a snapshot should end that.
 //!
 //! The *residue* is the edits that delete content or remove an attachment, and that no confirmed snapshot covers.
-//! A newcomer reads those records, and so the ones that they undo. A *renewal* is a snapshot that is made for that.
+//! A newcomer reads those records, and so the ones that they undo. It also takes in a [stale](super::coverage)
+//! snapshot, and an edit that loses content by being merged. A *renewal* is a snapshot that is made to end the residue.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Heads, LogId};
+use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
-use tessellate_wire::{BlobId, BoardId, Map, Topic};
+use tessellate_wire::retired::mark_in;
+use tessellate_wire::{BlobId, BoardId, Hash, Topic};
 
+use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
 use super::snapshot::{Stance, parse_notice};
 use super::timers::{LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S};
@@ -45,11 +48,16 @@ pub(super) struct Residue {
     board: BoardId,
     schedule: Schedule,
     /// In each log, the position of its last record.
-    through: Map<LogId, u64>,
+    through: Places,
+    pub coverage: Coverage,
     /// Its last own edit, until that has come back in a log.
     pub unechoed: Option<EditId>,
     /// It is from before the board was opened, so any edit that is read again may belong to it.
     is_unplaced: bool,
+    /// Merging has deleted content, which may lie in any record that has been read or in any own edit.
+    has_loser: bool,
+    has_ended: bool,
+    pub last_own: Option<EditId>,
 }
 
 impl Schedule {
@@ -121,20 +129,28 @@ impl Residue {
             schedule
         });
         let is_unplaced = schedule.since_s.is_some();
-        let heads = cursor.heads().into_iter().filter(|_| is_unplaced);
         let own =
             outbox.own_edits(board).filter(|(_, update, _)| is_unplaced && leaves_residue(update, false));
         Residue {
             board,
             schedule,
-            through: heads.map(|(log, head)| (log, head.position)).collect(),
+            through: if is_unplaced { Places::of(&cursor.heads()) } else { Places::default() },
+            coverage: context.rows.get(&Table::Coverage.of_board(board)).unwrap_or_default(),
             unechoed: own.last().map(|(edits, ..)| edits.first).filter(|edit| !echoes.has_come_back(*edit)),
             is_unplaced,
+            has_loser: false,
+            has_ended: false,
+            last_own: None,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.schedule.since_s.is_none()
+    }
+
+    /// Whether it has become empty since the last call.
+    pub fn take_end(&mut self) -> bool {
+        std::mem::take(&mut self.has_ended)
     }
 
     /// Whether a snapshot that covers all of it waits for its confirmation.
@@ -146,8 +162,11 @@ impl Residue {
         self.schedule.snapshot_bytes
     }
 
-    pub fn places(&self) -> impl Iterator<Item = Place> {
-        self.through.iter().map(|(log, position)| (*log, *position))
+    /// How far the board's deletions go, covered or not, unless that has yet to be worked out.
+    pub fn deletions(&self) -> Option<Places> {
+        let mut all = self.coverage.deletions.clone();
+        all.extend(self.through.iter());
+        (!self.has_loser).then_some(all)
     }
 
     pub fn is_due<S: Store>(&self, context: &mut Context<S>) -> bool {
@@ -162,7 +181,14 @@ impl Residue {
     }
 
     pub fn add<S: Store>(&mut self, context: &mut Context<S>, place: Place, is_own: bool) {
-        self.extend_to(place);
+        self.through.extend([place]);
+        self.reschedule(context, |schedule, context| schedule.add(context, is_own));
+    }
+
+    pub fn add_loser<S: Store>(&mut self, context: &mut Context<S>, echoes: &Echoes) {
+        self.has_loser = true;
+        self.unechoed = self.last_own.filter(|edit| !echoes.has_come_back(*edit)).or(self.unechoed);
+        let is_own = self.last_own.is_some();
         self.reschedule(context, |schedule, context| schedule.add(context, is_own));
     }
 
@@ -176,7 +202,7 @@ impl Residue {
         if header.kind == Kind::Edit
             && (self.is_unplaced || self.unechoed.is_some() && header.author == core.id)
         {
-            self.extend_to(arrival.place);
+            self.through.extend([arrival.place]);
             let edits = parse_authored(&arrival.record).and_then(|record| edits_of(&record))?;
             self.unechoed.take_if(|edit| edits.contains(*edit));
         }
@@ -187,48 +213,78 @@ impl Residue {
         (core.authority(self.board.group, &header) != Authority::Never).then_some((stance, notice))
     }
 
+    /// `reach` is what the snapshot covers, with the retired logs if they are known.
     pub fn handle_notice<S: Store>(
         &mut self,
         context: &mut Context<S>,
         stance: Stance,
         notice: &SnapshotNotice,
+        reach: &Heads,
+        cursor: &Cursor,
     ) {
         let (is_last, date) = (self.schedule.proposal == Some(notice.blob), context.calendar.best_guess());
-        let covers_all = self.is_placed() && covers(&notice.covers, self.places());
+        if stance == Stance::Proposes && is_last {
+            return;
+        }
+        let has_new_mark = mark_in(reach).is_some_and(|(log, head)| !cursor.has_read((log, head.position)));
+        let read = (has_new_mark && *reach == notice.covers).then(|| cursor.heads());
+        let known = self.coverage.describe(notice, reach, read, date);
+        self.change_coverage(context, |coverage, through| {
+            coverage.forget_unread(cursor);
+            match stance {
+                Stance::Proposes => coverage.note(known),
+                Stance::Confirms => coverage.note_confirmed(known, through),
+            }
+        });
         if stance == Stance::Confirms && self.schedule.covering == Some(notice.blob) {
             (self.through, self.unechoed, self.is_unplaced) = Default::default();
         }
         self.reschedule(context, |schedule, _| {
-            schedule.snapshot_bytes = notice.bytes;
-            match stance {
-                Stance::Proposes if is_last => return,
-                Stance::Proposes => {
-                    (schedule.unconfirmed, schedule.proposal) =
-                        (schedule.unconfirmed.saturating_add(1), Some(notice.blob));
-                    let is_covering = covers_all && schedule.since_s.is_some();
-                    schedule.covering = is_covering.then_some(notice.blob).or(schedule.covering);
-                }
-                Stance::Confirms => schedule.unconfirmed = 0,
-            }
-            schedule.since_s = schedule.since_s.map(|_| date);
+            (schedule.snapshot_bytes, schedule.since_s) = (notice.bytes, schedule.since_s.map(|_| date));
+            (schedule.unconfirmed, schedule.proposal) = match stance {
+                Stance::Proposes => (schedule.unconfirmed.saturating_add(1), Some(notice.blob)),
+                Stance::Confirms => (0, schedule.proposal),
+            };
         });
-        if stance == Stance::Confirms {
-            self.handle_covered(context, &notice.covers);
-        }
+        self.review(context, stance);
     }
 
-    /// A confirmed snapshot has every edit up to these heads.
-    pub fn handle_covered<S: Store>(&mut self, context: &mut Context<S>, heads: &Heads) {
-        let covered = Cursor::at(heads.clone(), false);
-        self.through.retain(|log, position| !covered.has_read((*log, *position)));
+    /// The board has taken a confirmed snapshot in place of records, any of which may have deleted something.
+    pub fn handle_loaded<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        notice: &SnapshotNotice,
+        reach: &Heads,
+    ) {
+        let known = self.coverage.describe(notice, reach, None, context.calendar.best_guess());
+        self.through.extend(Places::of(reach).iter());
+        self.change_coverage(context, |coverage, through| coverage.note_confirmed(known, through));
+        self.review(context, Stance::Confirms);
+    }
+
+    /// Call it for each fold that could become a snapshot. Returns whether that would replace a stale one.
+    pub fn handle_fold<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        covers: &Heads,
+        bases: &[Hash],
+    ) -> bool {
+        let date = context.calendar.best_guess();
+        self.change_coverage(context, |coverage, _| coverage.note_fold(covers, bases, date))
+    }
+
+    /// The only snapshot on offer has every edit up to these heads.
+    pub fn handle_covered<S: Store>(&mut self, context: &mut Context<S>, snapshot: Hash, heads: &Heads) {
+        self.through.keep_beyond(&Places::of(heads));
+        self.change_coverage(context, |coverage, _| coverage.note_complete(snapshot));
         self.end_if_gone(context);
     }
 
     /// Call it while the board has read all that its relay holds.
     pub fn handle_caught_up<S: Store>(&mut self, context: &mut Context<S>, echoes: &Echoes, cursor: &Cursor) {
         // A log that has been renamed or unread is no longer where the records lie.
-        if self.places().any(|place| !cursor.has_read(place)) {
-            self.through = cursor.heads().into_iter().map(|(log, head)| (log, head.position)).collect();
+        if std::mem::take(&mut self.has_loser) || self.through.iter().any(|place| !cursor.has_read(place)) {
+            self.through = Places::of(&cursor.heads());
         }
         self.unechoed.take_if(|edit| echoes.is_confirmed(*edit));
         self.is_unplaced = false;
@@ -236,20 +292,45 @@ impl Residue {
     }
 
     fn is_placed(&self) -> bool {
-        self.unechoed.is_none() && !self.is_unplaced
+        self.unechoed.is_none() && !self.is_unplaced && !self.has_loser
+    }
+
+    /// Follows the news of a snapshot.
+    fn review<S: Store>(&mut self, context: &mut Context<S>, stance: Stance) {
+        let stage = self.deletions().filter(|_| self.is_placed()).map(|all| self.coverage.stage(&all));
+        let has_stale = self.coverage.has_stale();
+        self.reschedule(context, |schedule, context| {
+            if has_stale {
+                schedule.add(context, false);
+            }
+            schedule.covering = match stage {
+                Some(Stage::Proposed(blob)) => schedule.since_s.map(|_| blob),
+                _ => schedule.covering.filter(|_| stance == Stance::Proposes),
+            };
+        });
+        self.end_if_gone(context);
     }
 
     fn end_if_gone<S: Store>(&mut self, context: &mut Context<S>) {
-        if self.is_placed() && self.through.is_empty() {
+        if self.is_placed() && self.through.is_empty() && !self.coverage.has_stale() {
+            self.has_ended |= !self.is_empty();
             self.reschedule(context, |schedule, _| {
                 (schedule.since_s, schedule.is_own, schedule.covering) = (None, false, None)
             });
         }
     }
 
-    fn extend_to(&mut self, (log, position): Place) {
-        let last = self.through.entry(log).or_default();
-        *last = position.max(*last);
+    fn change_coverage<S: Store, T>(
+        &mut self,
+        context: &mut Context<S>,
+        change: impl FnOnce(&mut Coverage, &mut Places) -> T,
+    ) -> T {
+        let stored = self.coverage.clone();
+        let result = change(&mut self.coverage, &mut self.through);
+        if self.coverage != stored {
+            context.rows.put(Table::Coverage.of_board(self.board), &self.coverage);
+        }
+        result
     }
 
     fn reschedule<S: Store>(
@@ -263,9 +344,4 @@ impl Residue {
             self.schedule.store(context, self.board);
         }
     }
-}
-
-pub(super) fn covers(heads: &Heads, mut places: impl Iterator<Item = Place>) -> bool {
-    let covered = Cursor::at(heads.clone(), false);
-    places.all(|place| covered.has_read(place))
 }

@@ -7,6 +7,7 @@ use tessellate_wire::codec::size_of;
 use tessellate_wire::limits::MAX_AWAITED;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::record::{Inputs, SnapshotNotice};
+use tessellate_wire::retired::mark_in;
 use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
 
 use super::content::Content;
@@ -43,6 +44,8 @@ pub(super) struct Snapshotting {
     computed: Option<SnapshotNotice>,
     /// The last own snapshot, with all that it covers. Its notice leaves out retired logs.
     made: Option<(BlobId, Heads)>,
+    /// The same for the last one that it has confirmed.
+    confirmed: Option<(BlobId, Heads)>,
     /// Until then it proposes no snapshot in place of one that it cannot check, or two writers could do so for ever.
     replaces_from: Time,
     #[cfg(feature = "faults")]
@@ -73,6 +76,8 @@ enum Outcome {
     Agreed,
     /// This one cannot be had or confirmed, and a new one could.
     Overtaken,
+    /// It would give newcomers what a confirmed one keeps from them. The next renewal replaces it.
+    Stale,
     Failed,
 }
 
@@ -89,6 +94,7 @@ impl Snapshotting {
             draft: draft.map(|notice| Draft { notice, is_posted: false }),
             computed: None,
             made: None,
+            confirmed: None,
             replaces_from: Time(0),
             #[cfg(feature = "faults")]
             faults: Faults::default(),
@@ -113,11 +119,10 @@ impl Snapshotting {
         (self.is_wanted, self.is_urgent) = (true, is_urgent);
     }
 
-    /// Puts back the retired logs, if the snapshot is the own.
-    pub fn spell_out(&self, notice: &mut SnapshotNotice) {
-        if let Some((_, covers)) = self.made.as_ref().filter(|(blob, _)| *blob == notice.blob) {
-            notice.covers = covers.clone();
-        }
+    /// What the snapshot covers, with the retired logs if the device has computed it.
+    pub fn spell_out<'a>(&'a self, notice: &'a SnapshotNotice) -> &'a Heads {
+        let mut computed = self.made.iter().chain(&self.confirmed);
+        computed.find(|(blob, _)| *blob == notice.blob).map_or(&notice.covers, |(_, covers)| covers)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -245,6 +250,9 @@ impl Snapshotting {
             Showing::Behind => return (core.context.agenda.wake(feed.topic, now + SOON), Outcome::Pending).1,
             Showing::Failed => return Outcome::Failed,
         }
+        if would_expose(content, feed, folding) {
+            return Outcome::Stale;
+        }
         if let Some(notice) = folding.notice.as_ref().filter(|_| self.proposed.is_none()) {
             if notice.inputs.is_none() {
                 return Outcome::Overtaken;
@@ -301,14 +309,22 @@ impl Snapshotting {
         // Relays cannot tell notices from edits by their number, and would ask for one snapshot after another. But
         // only the next trim frees a large snapshot that was proposed too late.
         let frees_another = fold.largest_proposed > (size_of(&snapshot) + LEAST_CONDENSED_BYTES) as u64;
-        if is_new && !fold.has_news && !frees_another && inputs.bases.len() == 1 {
-            content.residue.handle_covered(&mut core.context, &snapshot.covers);
+        let replaces_stale =
+            is_new && content.residue.handle_fold(&mut core.context, &snapshot.covers, &inputs.bases);
+        if is_new
+            && !fold.has_news
+            && !frees_another
+            && !replaces_stale
+            && let [base] = inputs.bases[..]
+        {
+            content.residue.handle_covered(&mut core.context, base, &snapshot.covers);
             return Outcome::Failed;
         }
         let awaits = fold.replica.awaited_places(core);
         match &folding.notice {
             None => Outcome::Computed { snapshot: Box::new(snapshot), awaits, inputs },
             Some(notice) if self.proposed == Some(snapshot.digest()) && notice.awaits == awaits => {
+                self.confirmed = Some((notice.blob, snapshot.covers));
                 Outcome::Agreed
             }
             // Snapshots forget the hashes that late fences are checked against, so a base can make a difference.
@@ -369,6 +385,17 @@ impl Faults {
         self.proofs.iter().for_each(|digest| fold.replica.pending.evidence.make_up_proof(*digest));
         self.releases.iter().for_each(|blob| fold.replica.spend(*blob));
     }
+}
+
+/// An answer to an objection must be confirmed all the same, and places in two stories cannot be compared.
+fn would_expose<D>(content: &Content<D>, feed: &Feed, folding: &Folding) -> bool {
+    let Some(notice) = &folding.notice else { return false };
+    // Only the snapshot itself says what a mark stands for.
+    let covers = if mark_in(&notice.covers).is_some() { &folding.covers } else { &notice.covers };
+    !covers.is_empty()
+        && notice.round().number <= content.footing.round
+        && content.residue.coverage.is_stale(covers)
+        && feed.cursor.heads().iter().chain(covers).all(|(log, _)| !log.is_branch())
 }
 
 fn is_described_by(snapshot: &Snapshot, notice: &SnapshotNotice) -> bool {

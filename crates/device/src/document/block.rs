@@ -39,7 +39,7 @@ pub(super) enum Anchor<'a> {
     Inside { parent: Parent<'a>, key: Option<&'a str> },
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Parent<'a> {
     Root(&'a str),
     Type(Id),

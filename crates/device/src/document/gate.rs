@@ -10,6 +10,7 @@ use super::BadUpdate;
 use super::block::{Block, Content, Detail};
 use super::ids::{Id, IdSet, Ids};
 use super::lineage::Lineage;
+use super::losers::Losers;
 use super::nesting::{Position, Positions, Ruling, rule_on};
 use super::reader::{Piece, Reader};
 use super::union::Union;
@@ -18,6 +19,7 @@ use super::union::Union;
 pub(super) struct Gate {
     passed: Positions,
     lineage: Lineage,
+    pub losers: Losers,
     /// By an id that they need: blocks, each as an update.
     waiting: BTreeMap<Id, Vec<Vec<u8>>>,
     /// Ids that are not waited for merely because their author's later ones follow them.
@@ -32,6 +34,7 @@ struct Sorted<'a> {
     /// With an id that each needs.
     waiting: Vec<(Id, Block<'a>)>,
     is_altered: bool,
+    drops_content: bool,
     fault: Option<&'static str>,
 }
 
@@ -108,6 +111,8 @@ impl Gate {
                 sorted.is_altered |= shown.anchor != std::mem::replace(block, shown).anchor;
             }
         }
+        self.losers.is_found |= sorted.drops_content;
+        self.losers.note(&sorted.ready, &sorted.deleted, &self.passed);
         sorted.ready.iter().for_each(|block| self.free(block.ids, freed));
         for (needed, block) in &sorted.waiting {
             let alone = Union { blocks: vec![*block], ..Union::default() };
@@ -181,6 +186,7 @@ fn sort_out<'a>(
             _ => block,
         };
         sorted.is_altered |= shown.detail() < block.detail();
+        sorted.drops_content |= block.detail() == Detail::Content && shown.detail() < Detail::Content;
         if position.is_under_key() && shown.detail() == Detail::Content && block.ids.len() > 1 {
             // `yrs` frees memory that is still in use if it collects a key with two living values.
             sorted.deleted.push(Ids { end: block.ids.end - 1, ..block.ids });

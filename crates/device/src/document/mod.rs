@@ -9,6 +9,7 @@ mod gate;
 mod ids;
 mod json;
 mod lineage;
+mod losers;
 #[cfg(feature = "yrs")]
 mod mending;
 #[cfg(feature = "yrs")]

@@ -63,6 +63,13 @@ impl Position {
         self.slot().is_some_and(|slot| slot.holds != Holds::OneValue)
     }
 
+    /// The type in whose sequence it lies. A root's hash is all but never an id.
+    pub fn sequence_owner(self) -> Option<Id> {
+        let (Holds::Text(sequence) | Holds::Items(sequence)) = self.slot()?.holds else { return None };
+        let number = u128::from_le_bytes(sequence);
+        Some(Id { client: u64::try_from(number >> 32).ok()?, clock: number as u32 })
+    }
+
     fn slot(self) -> Option<Slot> {
         match self {
             Position::Nowhere => None,

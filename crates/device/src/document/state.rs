@@ -88,6 +88,7 @@ impl BoardState {
     pub fn show_afresh(&mut self) -> Bytes {
         (self.gate, self.showable) = (self.gate.afresh(), Vec::new());
         let board = self.gate.pass_whole(self.encode());
+        self.take_loser();
         // It may have a pair whole that only a discarded copy of some block had split.
         self.pairs.note(&board, &self.gate);
         board
@@ -125,6 +126,16 @@ impl BoardState {
     pub fn take_rivals(&mut self) -> bool {
         let is_whole = !self.is_missing_dependencies();
         self.rivals.review(self.updates.iter().map(|update| &update[..]), is_whole)
+    }
+
+    /// Whether merging the updates since the last call may have deleted content that none of them lists as deleted.
+    pub(crate) fn take_loser(&mut self) -> bool {
+        std::mem::take(&mut self.gate.losers.is_found)
+    }
+
+    /// Reads the whole board, so that [`BoardState::take_loser`] notices what is put into a loser from now on.
+    pub(crate) fn identify_losers(&mut self) {
+        self.gate.losers.deleted = self.pruned_with(&[]).deleted;
     }
 
     /// Whether [`BoardState::take_rivals`] has ever found any.

@@ -131,6 +131,32 @@ fn updates_in_any_order_and_grouping_give_one_state_and_one_document() {
     }
 }
 
+#[test]
+fn every_deletion_that_no_edit_lists_is_noticed() {
+    let (mut noticed, mut needless, mut quiet) = (0, 0, 0);
+    for seed in 0..500 {
+        let mut state = BoardState::default();
+        let deleted = |state: &BoardState| union::Union::of([&state.encode()[..]]).unwrap().deleted;
+        for edit in history(&mut Rng::seed_from_u64(seed)).0 {
+            let (before, is_listed) = (deleted(&state), outline::deletes(&edit));
+            state.add(edit.into()).unwrap();
+            let is_found = state.take_loser();
+            // As when a snapshot has covered the edit.
+            if is_found || is_listed {
+                state.identify_losers();
+            }
+            match (is_found, deleted(&state) != before) {
+                _ if is_listed => {}
+                (true, true) => noticed += 1,
+                (true, false) => needless += 1,
+                (false, false) => quiet += 1,
+                (false, true) => panic!("seed {seed}"),
+            }
+        }
+    }
+    assert!(needless < noticed && noticed < quiet, "{noticed} noticed, {needless} needless, {quiet} quiet");
+}
+
 fn however_spelt(state: &[u8]) -> Vec<u8> {
     union::Union::of([state]).unwrap().encode_with(writer::Writer::values_however_spelt)
 }

@@ -1,6 +1,6 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
-use tessellate_group::{Action, Intent, Reason, Role};
+use tessellate_group::{Action, Identity, Intent, Reason, Role};
 use tessellate_wire::{Set, Time, UserId};
 
 use super::nudge::Nudge;
@@ -33,8 +33,7 @@ impl Group {
         let own_user = context.account.identity().user();
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
-        let removals = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal());
-        let removals: Vec<_> = removals.map(|(id, wish)| (*id, wish.goal.lane(own_user))).collect();
+        let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
         for (id, wish) in &self.wishes {
             let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
                 let follows =
@@ -48,16 +47,12 @@ impl Group {
             let awaits_outbox = wish.intent.is_none()
                 && wish.goal.ends_writing(own_user)
                 && context.host.is_sending(self.id());
-            // Only the user's own removal waits for a snapshot. Another must still end an earlier link or add, and a
-            // device's may be that of this one.
             let mut awaits_snapshot = || {
-                let mut later = removals.iter().filter(|(removal, _)| removal > id).map(|(_, lane)| lane);
-                let lets_in = match wish.goal {
-                    Goal::Add { .. } => later.all(|lane| lane.is_some() && *lane != wish.goal.lane(own_user)),
-                    Goal::Invite { .. } => later.all(|lane| *lane == Some(Lane::Everything)),
-                    _ => false,
-                };
-                lets_in && !context.host.may_share(self.id(), *id)
+                let mut later = removals.iter().filter(|(removal, _)| *removal > id);
+                matches!(wish.goal, Goal::Add { .. } | Goal::Invite { .. })
+                    && !later
+                        .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()))
+                    && !context.host.may_share(self.id(), *id)
             };
             if wish.intent.is_none()
                 && !is_held_back
@@ -239,6 +234,20 @@ impl Goal {
 
     fn is_removal(&self) -> bool {
         matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
+    }
+
+    /// Whether an add or a link stops waiting for its snapshot, since this later removal would otherwise overtake it
+    /// and change its outcome.
+    fn must_precede(&self, removal: &Goal, own: &Identity) -> bool {
+        match (self, removal) {
+            // This device could not sign it afterwards.
+            (_, Goal::Act(Action::Revoke(revocation))) if revocation.disowns(&own.credential) => true,
+            (_, Goal::Act(Action::RemoveDevice(device))) if *device == own.device() => true,
+            (Goal::Add { .. }, _) => self.lane(own.user()) == removal.lane(own.user()),
+            // A removal ends earlier links, but the use of a link code does not.
+            (_, Goal::Act(Action::Revoke(revocation))) => !revocation.is_of_code(),
+            _ => removal.lane(own.user()) != Some(Lane::Everything),
+        }
     }
 
     fn lane(&self, own_user: UserId) -> Option<Lane> {

@@ -1,13 +1,18 @@
 //! Deleted content and removed attachments lead to a snapshot, so that newcomers get the board as it stands.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_device::membership::{Change, Role};
+use tessellate_device::membership::{Change, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, Time};
 
-use super::{ask_for_snapshot, ask_to_confirm, blobs, notice_from, notices_from, trimmed, write};
+use super::{
+    ask_for_snapshot, ask_to_confirm, blobs, notice_from, notices_from, parse_notice, trimmed, write,
+};
 use crate::space::{attach, remove};
 use crate::{await_key, meter, team};
 
@@ -95,6 +100,29 @@ fn an_admin_keeps_back_what_another_writer_deleted_while_both_had_the_board_clos
     world.close(bob, group);
     world.run_for(ms(2_000));
     let (guest, _) = add(&mut world, ann, group, guest, Role::Editor);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn so_does_one_whose_relay_has_yet_to_hear_of_the_deletion() {
+    let mut world = world(28);
+    let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+    world.close(ann, group);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if packet.to.relay() == Some(relay(0)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    type_and_delete(&mut world, bob, group);
+    world.run_for(ms(500));
+    world.open(guest, group);
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.run_for(ms(300));
+    world.stop_tampering();
+    world.await_outcome(ann, change).unwrap();
     assert!(!has_read_secret(&mut world, guest, group));
 }
 
@@ -344,7 +372,130 @@ fn an_admin_that_hands_its_board_over_and_leaves_gives_it_as_it_stands() {
 }
 
 #[test]
+fn a_device_that_is_linked_meanwhile_ends_no_wait_for_a_renewal() {
+    let mut leaks = Vec::new();
+    for (head_start, is_link) in [(0, false), (0, true), (100, false), (100, true)] {
+        let mut world = world(19);
+        let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+        type_and_delete(&mut world, ann, group);
+        let code = world.act(ann, |core| core.with_membership(|groups, host| groups.link_device(host)));
+        world.run_for(ms(3_000));
+        world
+            .tamper(move |packet| notice_from(packet, bob).map_or(Fate::Deliver, |_| Fate::Delay(ms(2_000))));
+        world.add_device(Enrolment::Link(code.unwrap()));
+        world.run_for(ms(head_start));
+        if is_link {
+            let made = world.act(ann, |core| {
+                core.with_membership(|groups, host| groups.create_invite(host, group, Role::Viewer, MINUTE))
+            });
+            let (link, change) = made.unwrap();
+            world.await_outcome(ann, change).unwrap();
+            world.kill(ann);
+            let join =
+                world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link)));
+            join.unwrap();
+            world.open(guest, group);
+        } else {
+            add(&mut world, ann, group, [guest], Role::Viewer);
+        }
+        leaks.extend(has_read_secret(&mut world, guest, group).then_some((head_start, is_link)));
+    }
+    assert_eq!(leaks, []);
+}
+
+/// Bob edits and folds while Ann deletes and adds a guest, and his proposal is held up for `held`.
+/// `None` unless each of the two snapshots lacks the other's edit.
+fn leaks_in_a_race<const WRITERS: usize>(mut world: World, held: Duration, role: Role) -> Option<bool> {
+    let ((writers, group), [guest]) = (team::<WRITERS>(&mut world), world.add_users());
+    let (ann, bob) = (writers[0], writers[1]);
+    world.set(ann, group, "note", SECRET);
+    world.set(bob, group, "first", "what Bob wrote");
+    world.run_for(ms(3_000));
+    let covers: Rc<[OnceCell<Heads>; 2]> = Rc::default();
+    for (index, (writer, held)) in [(ann, ms(0)), (bob, held)].into_iter().enumerate() {
+        let covers = covers.clone();
+        world.tamper(move |packet| match notice_from(packet, writer) {
+            Some(record) if covers[index].set(parse_notice(record).covers).is_ok() => Fate::Delay(held),
+            _ => Fate::Deliver,
+        });
+    }
+    world.set(bob, group, "other", "what Bob wrote");
+    world.set(ann, group, "note", "for everyone");
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role });
+    world.run_for(ms(20));
+    ask_for_snapshot(&mut world, bob, 1, group);
+    world.await_outcome(ann, change).unwrap();
+    // Relays have then heard all there is of both.
+    world.run_for(ms(5_000));
+    let lacks = |one: &Heads, other: &Heads| {
+        other.iter().any(|(log, head)| head_of(one, *log).position < head.position)
+    };
+    let (hers, his) = (covers[0].get()?, covers[1].get()?);
+    (lacks(hers, his) && lacks(his, hers)).then(|| {
+        world.open(guest, group);
+        await_key(&mut world, guest, group, "other");
+        has_read_secret(&mut world, guest, group)
+    })
+}
+
+#[test]
+fn a_snapshot_that_races_the_renewal_gives_a_guest_no_deleted_text() {
+    // A notice names no log that its snapshot retires.
+    for (role, retires) in [(Role::Viewer, false), (Role::Editor, false), (Role::Viewer, true)] {
+        let world = |seed| {
+            let mut world = world(seed);
+            if retires {
+                world.device_config.retire_after_logs = 0;
+            }
+            world
+        };
+        let leaks = [0, 100, 300, 600, 1_500].map(ms).map(|held| {
+            [leaks_in_a_race::<2>, leaks_in_a_race::<3>]
+                .map(|race| (20..60).find_map(|seed| race(world(seed), held, role)))
+        });
+        assert_eq!(leaks, [[Some(false); 2]; 5], "{role:?}, {retires}");
+    }
+}
+
+fn leaks_in_a_race_at_a_lagging_relay(seed: u64) -> bool {
+    let mut world = world(seed);
+    let (([ann, bob, cat, _], group), [guest]) = (team(&mut world), world.add_users());
+    crate::move_to(&mut world, cat, relay(1));
+    world.set(ann, group, "note", SECRET);
+    world.set(bob, group, "first", "what Bob wrote");
+    world.run_for(ms(3_000));
+    let proposals = meter(&mut world, notices_from(ann));
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if proposals.get() > 0 && packet.to.relay() == Some(relay(1)) =>
+        {
+            Fate::Drop
+        }
+        _ => notice_from(packet, bob).map_or(Fate::Deliver, |_| Fate::Delay(ms(1_500))),
+    });
+    world.set(bob, group, "other", "what Bob wrote");
+    world.set(ann, group, "note", "for everyone");
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.run_for(ms(20));
+    ask_for_snapshot(&mut world, bob, 1, group);
+    // Cat syncs, and so needs no witnesses later.
+    world.close(cat, group);
+    world.open(cat, group);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(ms(2_000));
+    world.stop_tampering();
+    world.run_for(ms(10_000));
+    world.open(guest, group);
+    has_read_secret(&mut world, guest, group)
+}
+
+#[test]
 #[should_panic(expected = "the guest reads it")]
+fn nor_does_one_that_is_confirmed_at_a_relay_which_has_not_heard_of_the_renewal() {
+    assert!(!(20..60).any(leaks_in_a_race_at_a_lagging_relay), "the guest reads it");
+}
+
+#[test]
 fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     let mut world = world(18);
     let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
@@ -356,6 +507,28 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     await_key(&mut world, guest, group, "note");
     world.run_for(ms(5_000));
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
+}
+
+#[test]
+fn nor_does_one_whose_rival_comes_after_a_snapshot() {
+    for seed in 22..28 {
+        let mut world = world(seed);
+        let (([ann, bob, _], group), [guest]) = (team(&mut world), world.add_users());
+        let values = ["what Ann wrote", "what Bob wrote"];
+        world.isolate(ann);
+        world.set(ann, group, "note", values[0]);
+        world.set(bob, group, "note", values[1]);
+        world.run_for(ms(1_000));
+        ask_for_snapshot(&mut world, bob, 1, group);
+        world.run_for(ms(3_000));
+        world.heal();
+        world.settle();
+        world.restart(ann);
+        add(&mut world, ann, group, [guest], Role::Viewer);
+        await_key(&mut world, guest, group, "note");
+        world.run_for(ms(5_000));
+        assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
+    }
 }
 
 #[test]

@@ -1,0 +1,188 @@
+//! The snapshots that relays offer a newcomer or may come to, and whether any holds content that has been deleted.
+//!
+//! Relays offer each confirmed snapshot until another includes it. So one that covers a deletion is not enough: a
+//! *stale* snapshot, which has raced it and lacks the deletion, stays on offer until a third includes both.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::log::{Heads, LogId};
+use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::retired::is_mark;
+use tessellate_wire::{BlobId, Hash};
+
+use super::timers::COPY_WITHIN;
+use crate::reading::cursor::{Cursor, Place};
+
+/// As many as a relay lists, proposed or standing.
+const MAX_SNAPSHOTS: usize = 24;
+
+/// A position in each of some logs.
+#[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Places(BTreeMap<LogId, u64>);
+
+#[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Coverage {
+    /// No deletion that a confirmed snapshot covers lies past these.
+    pub deletions: Places,
+    /// Those that no other confirmed one includes, oldest first.
+    snapshots: Vec<Known>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Known {
+    digest: Hash,
+    blob: BlobId,
+    bases: Vec<Hash>,
+    /// It covers at least `reach`, and at most `extent`. They differ if its notice has a mark in place of logs.
+    reach: Places,
+    extent: Places,
+    is_confirmed: bool,
+    noticed_s: u64,
+}
+
+/// How far snapshots are with hiding what some edits have deleted.
+pub(super) enum Stage {
+    Exposed,
+    /// This one only lacks its confirmation.
+    Proposed(BlobId),
+    Hidden,
+}
+
+impl Places {
+    pub fn of(heads: &Heads) -> Places {
+        Places(heads.iter().filter(|it| !is_mark(it)).map(|(log, head)| (*log, head.position)).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Place> {
+        self.0.iter().map(|(log, position)| (*log, *position))
+    }
+
+    pub fn extend(&mut self, places: impl IntoIterator<Item = Place>) {
+        for (log, position) in places {
+            if !self.has((log, position)) {
+                self.0.insert(log, position);
+            }
+        }
+    }
+
+    pub fn keep_beyond(&mut self, reach: &Places) {
+        self.0.retain(|log, position| !reach.has((*log, *position)));
+    }
+
+    fn position(&self, log: LogId) -> u64 {
+        self.0.get(&log).copied().unwrap_or(0)
+    }
+
+    fn has(&self, (log, position): Place) -> bool {
+        position <= self.position(log)
+    }
+
+    fn includes(&self, other: &Places) -> bool {
+        other.iter().all(|place| self.has(place))
+    }
+
+    fn within(&self, bounds: &Places) -> impl Iterator<Item = Place> {
+        self.iter().map(|(log, position)| (log, position.min(bounds.position(log))))
+    }
+}
+
+impl Known {
+    fn includes(&self, other: &Known) -> bool {
+        self.digest == other.digest
+            || self.bases.contains(&other.digest)
+            || self.reach.includes(&other.extent)
+    }
+}
+
+impl Coverage {
+    /// `covers` may leave out retired logs. `read` is how far the device has read, if it does not know which.
+    pub fn describe(
+        &self,
+        notice: &SnapshotNotice,
+        covers: &Heads,
+        read: Option<Heads>,
+        noticed_s: u64,
+    ) -> Known {
+        let (digest, named) = (notice.digest(), Places::of(covers));
+        let bases: Vec<Hash> = notice.inputs.iter().flat_map(|inputs| &inputs.bases).copied().collect();
+        let (mut reach, mut extent) = (named.clone(), named.clone());
+        for base in self.snapshots.iter().filter(|one| one.digest == digest || bases.contains(&one.digest)) {
+            reach.extend(base.reach.iter().filter(|(log, _)| named.position(*log) == 0));
+        }
+        extent.extend(Places::of(&read.unwrap_or_default()).iter());
+        Known { digest, blob: notice.blob, bases, reach, extent, is_confirmed: false, noticed_s }
+    }
+
+    pub fn note(&mut self, known: Known) {
+        if !self.is_covered(&known.extent) && self.snapshots.iter().all(|one| one.digest != known.digest) {
+            self.snapshots.push(known);
+            self.snapshots.drain(..self.snapshots.len().saturating_sub(MAX_SNAPSHOTS));
+        }
+    }
+
+    /// Takes over the deletions that it covers.
+    pub fn note_confirmed(&mut self, known: Known, uncovered: &mut Places) {
+        self.deletions.extend(uncovered.within(&known.reach));
+        uncovered.keep_beyond(&known.reach);
+        self.snapshots.retain(|old| !known.includes(old));
+        self.note(Known { is_confirmed: true, ..known });
+    }
+
+    /// The device has folded the board up to `covers`. Returns whether that would replace a stale snapshot.
+    pub fn note_fold(&mut self, covers: &Heads, bases: &[Hash], date: u64) -> bool {
+        let reach = Places::of(covers);
+        // The records that any other names would have come by now, so no snapshot will ever include it.
+        self.snapshots.retain(|one| {
+            let is_recent = date.abs_diff(one.noticed_s) < COPY_WITHIN.as_secs();
+            is_recent || bases.contains(&one.digest) || reach.includes(&one.extent)
+        });
+        self.lacking(&self.deletions).any(|one| !bases.contains(&one.digest) && reach.includes(&one.extent))
+    }
+
+    /// The relay offers only this snapshot, and no edit follows it. So it has every deletion, under whatever names.
+    pub fn note_complete(&mut self, digest: Hash) {
+        if let Some(only) = self.snapshots.iter().find(|one| one.digest == digest) {
+            self.deletions = Places(self.deletions.within(&only.reach).collect());
+        }
+    }
+
+    /// A log that has been renamed or unread is no longer where the deletions lie.
+    pub fn forget_unread(&mut self, cursor: &Cursor) {
+        self.deletions.0.retain(|log, position| cursor.has_read((*log, *position)));
+    }
+
+    pub fn has_stale(&self) -> bool {
+        self.lacking(&self.deletions).next().is_some()
+    }
+
+    pub fn is_stale(&self, covers: &Heads) -> bool {
+        let reach = Places::of(covers);
+        !reach.includes(&self.deletions) && !self.is_covered(&reach)
+    }
+
+    pub fn stage(&self, deletions: &Places) -> Stage {
+        let is_covered = deletions.is_empty() || self.is_covered(deletions);
+        if is_covered && self.lacking(deletions).next().is_none() {
+            return Stage::Hidden;
+        }
+        // Of two proposals that race, one is confirmed before a third is made.
+        let in_the_way = || self.lacking(deletions).filter(|one| one.is_confirmed || is_covered);
+        let will_do = |new: &&Known| {
+            !new.is_confirmed && new.reach.includes(deletions) && in_the_way().all(|old| new.includes(old))
+        };
+        self.snapshots.iter().rfind(will_do).map_or(Stage::Exposed, |one| Stage::Proposed(one.blob))
+    }
+
+    fn lacking(&self, deletions: &Places) -> impl Iterator<Item = &Known> {
+        self.snapshots.iter().filter(|one| !one.reach.includes(deletions))
+    }
+
+    fn is_covered(&self, places: &Places) -> bool {
+        self.snapshots.iter().any(|one| one.is_confirmed && one.reach.includes(places))
+    }
+}
