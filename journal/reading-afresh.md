@@ -23,6 +23,8 @@ The list of snapshots that were heard of is gone. A confirmation now only makes 
 The first version left retired logs out of the start, and rebuilt after any snapshot that was merged over records. Seed 101003139, one of 1,000 with rivals, then rebuilt every 270 ms for ever:
 a relay's second story revived retired logs, so an older snapshot seemed to reach further.
 
+That loop has no script of its own.
+
 Pages from before a rebuild are dropped as well. The rule alone would be right, but a fold and a rebuild both begin when witnesses agree, so the same race could repeat.
 
 ## What the app has meanwhile

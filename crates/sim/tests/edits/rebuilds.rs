@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World};
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Records;
 
 use crate::signing_twice::{common_keys, newcomer, setting, sign};
 use crate::snapshots::ask_for_snapshot;
-use crate::{message_to, team};
+use crate::{cut_from_peers, message_to, move_to, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -92,4 +92,26 @@ fn a_value_that_is_set_during_a_rebuild_replaces_the_earlier_one() {
         world.settle();
         assert_eq!(world.board(eve, group)["key"], "later", "seed {seed}");
     }
+}
+
+/// The rebuild forgets Eve's record, which Ann could otherwise hand in.
+#[test]
+fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
+    let mut world = World::new(1);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(0));
+    sign(&mut world, eve, group, 1, &setting(7, "b", "loses"));
+    world.run_for(MINUTE);
+    cut_from_peers(&mut world, relay(0));
+    world.tamper(move |packet| if is_page_for(packet, ann) { Fate::Drop } else { Fate::Deliver });
+    world.set(eve, group, "key", "earlier");
+    sign(&mut world, eve, group, 2, &setting(7, "a", "wins"));
+    assert!(!world.device(ann).board_status(group.first_board()).is_caught_up);
+    assert_eq!(world.board(ann, group)["key"], "earlier");
+    world.destroy(eve);
+    world.wipe(relay(0));
+    world.set(ann, group, "key", "later");
+    world.stop_tampering();
+    world.settle();
+    assert_eq!(world.board(bob, group)["key"], "later");
 }
