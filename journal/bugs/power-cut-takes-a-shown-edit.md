@@ -18,9 +18,22 @@ The test still failed, since the cut had also taken the device's joining, and wi
 **Cost.** One row of 90 bytes and about 12 more for each log, when a live reader leaves a board that was read or edited in the last five minutes. A daily pass erases those that are a week old. The first draft put the week first in the key to spare that pass, and a move of shards then left the rows behind. A removed device gets at most 64 pages.
 Whoever has a copy of a device's store can fetch, after its revocation, what the original was sent before. It opens only with keys that the copy had, and could have been fetched until then.
 
-**Still open.** Only the relay that sent the edit knows of that, and it sends no blob again, since it does not know which ones the device had. A device nearly always returns to the same relay.
+**Three gaps were closed later.** Only the relay that sent the edit knew of that, it sent no large edit's content, and it hid from every device what a snapshot hides from newcomers.
 
-**Tests.** `a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown`, and `crates/sim/tests/edits/last_sent.rs`. `a_removed_device_gets_what_it_has_shown_at_another_relay` is expected to fail.
+| Gap | Fix |
+|---|---|
+| The device returns to another relay. | The owner tells its peers when the reader leaves. Asking then fails if that relay is down, and telling at the removal fails if it died before. The price is four small messages and rows for each such leaving. A liar gains nothing later than the removal, since a peer takes the word only for a member, and only as far as its own logs go. |
+| The edit was large. | The device may fetch a large edit's blob from its own time. The id is a salted hash inside the sealed record, so naming it shows that the record was sent. |
+| A snapshot covers it. | The row begins where the logs begin for this device, while that is still known. |
+
+**What no design closes.** A device that shows an edit before its own disk has it can lose it, and must then get it from relays.
+
+1. Let its relay fail in the same instant. All that survives is then the same as if the device had lost power a moment sooner and never been sent the edit. A design that returns the edit in one case hands a removed device an unsent edit in the other.
+2. Let it return after relays have erased the record. Only a snapshot has the edit, merged with later ones and sealed with a later key. A design that keeps each record for any reader that may return frees nothing, and erases no deleted content.
+
+So the choice is between a durable write before every showing, a removal that lets a stolen device read on, and this. The week and the 64 pages are our choice of bound in the second case.
+
+**Tests.** `a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown`, and `crates/sim/tests/edits/last_sent.rs`.
 
 **A false alarm.** Seed 81010353 said that a removed device was handed a later record. That record had been forged and sent to it live before the removal, and a writer handed it in again afterwards.
 The check had not dated forged records, so it took the second sending for the first. It now dates them, and so also checks them.

@@ -22,5 +22,24 @@ Attachments are only called refused, and go out by themselves if the device may 
 **Tests.** `a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved`, `a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost`, `a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved` and `an_edit_from_before_a_restart_is_refused_like_any_other`.
 The simulator checks every removed device's refusals, and `backup-calls-saved-edit-refused` plants the bug.
 
-**Still open.** A model reviewer found that this only narrows the bug: the edit is still called refused, with a flag beside it, and the simulator's check proves little, since every removed device sets the flag.
-An edit that the command line had put off is kept through `keep_refused`, which never sets it. So `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` is expected to fail again.
+**That only narrowed the bug,** as a model reviewer found: the edit was still called refused, with a flag beside it. An edit that the command line had put off did not even get the flag.
+
+## The second fix: learn the truth
+
+The first option above was dismissed too quickly. Nobody has to sign anything new, since fences and endorsements are signed already. One relay hands over the evidence, and the device checks it (`outbox/fenced.rs`, and `serving/own_edits.rs` at the relay).
+
+| Question | Answer |
+|---|---|
+| Why not ask whether relays hold the record? | They all hold a removed writer's late edit too, and a liar can plant a record under any header. |
+| Why three fences, where members need two? | A liar could show its fence to the author alone. The author would call an edit saved that no member counts. |
+| What is left after a trim? | We first meant to have relays count streams as they erase. Unless they checked every signature, a liar could fill a gap with a forgery. So the snapshot's two writers count instead, in a tally that lies in the clear. It costs 18 bytes for each stream, and one record in each snapshot. |
+| Why does the notice's digest have two steps? | The device must see that the tally's root is endorsed. The whole notice would tell it the ids of large edits that it was never sent. |
+| Why ask at the start of each session? | The answer then precedes the removal, and no state in between is needed. It costs 48 bytes for each board with unsaved edits. |
+| Why not hold the refusal back when the removal comes live? | A program could see that it is removed, find nothing refused, and clear the only copy. So that refusal is reported, with the flag, and taken back half a second later. |
+| How does a backup find a put-off edit? | The original makes it under an id that the backup cannot know. So it sends an empty *marker* behind it, in a stream that is named after the request, and the backup asks for that. Our first try judged it by the fences, and failed: such a backup has never joined, and knows no epochs. So a marker leaves only once the edit is saved, and its signature is the proof. |
+
+**What remains is "refused, and may be saved", which is true.** No design can do without that answer. A removed device whose relay lies, or lacks the record, sees the same bytes whether or not two relays out of its reach have saved its copy's edit.
+It is also given for a large edit until a snapshot has it, for a record beyond the first 16 MiB of a board's logs, and for a put-off edit that was made without a majority or whose one question met no evidence. Other edits are asked about again in each session.
+
+**Tests.** `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` and its neighbours, and `a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_has_not_made`.
+The simulator's checks that a saved edit is on two disks and reaches every member cover the new answer. `two-fences-make-an-edit-saved` plants a bug in it.

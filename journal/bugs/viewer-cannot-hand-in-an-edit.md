@@ -12,8 +12,18 @@ The guarantees said that no copy is left when both of an edit's signers lose it 
 |---|---|
 | A viewer sends old edits again to fill the group's quota, or makes relays check signatures. | Each user may hand in 2 MiB a month to a group at a node, and a record counts as at least 512 bytes. |
 | Thousands of viewers hand in the same records after a failover. | A viewer waits 4 to 6 s, by when its relay has nearly always copied them. The relay stores a repeat of a recent record once. |
-| The record of a large edit comes without its content, and holds up its stream. | A viewer stops before it. |
+| The record of a large edit comes without its content, and holds up its stream. | A viewer stops before it until the content is saved. |
 
-**Still open.** A large edit is sealed by whoever uploads it, and relays cannot tell a viewer's honest upload from any other. A viewer also has no signed record of what a majority once held, as [after all five relays are restored](ops-k5-restore-all-five.md).
+**Large edits** stayed open at first: a blob is sealed by whoever uploads it, and relays cannot tell a viewer's honest upload from any other.
 
-**Tests.** `a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost` and `a_viewer_can_hand_in_only_so_much_and_only_what_a_writer_has_signed`. `a_viewer_hands_in_a_large_edit_too` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Let viewers seal chunks, since a blob's id binds its content | Relays cannot check that, so any viewer could fill the group's quota. |
+| Keep the downloaded records | It doubles what each reader writes for a large edit. |
+| Keep each chunk's header, path, nonce, tag and signature, and seal the stored data again | Chosen, in `signed_chunks.rs`. The result is the sender's record, byte for byte, so relays and readers need no new rule of trust. It takes about 300 bytes a chunk, until a majority holds the blob. |
+
+A blob may be far larger than the allowance, so its chunks are free until the relay holds as many as their sender has signed for. The viewer does not give the edit up while that upload advances.
+
+A viewer still has no signed record of what a majority once held, as [after all five relays are restored](ops-k5-restore-all-five.md).
+
+**Tests.** `a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost`, `a_viewer_hands_in_a_large_edit_too` and `a_viewer_can_hand_in_only_so_much_and_only_what_a_writer_has_signed`.

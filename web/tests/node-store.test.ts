@@ -238,7 +238,7 @@ test('a process that is killed keeps every edit that it has shown', async () => 
   }
 });
 
-test('a removed backup says that its original may have saved an edit', async () => {
+test('a removed backup finds out that its original has saved an edit', async () => {
   const admin = await world.nativeUser('admin');
   const board = await admin.command('group', 'create');
   const run = (name: string, code: string) =>
@@ -254,8 +254,11 @@ test('a removed backup says that its original may have saved an edit', async () 
   cpSync(join(root, 'original'), join(root, 'backup'), { recursive: true });
   await run('original', 'await provider.whenSaved();');
   await admin.command('group', 'remove', board, user);
-  const asking = 'console.log(await provider.whenSaved().catch(String), provider.mayBeSaved);';
-  assert.match((await run('backup', asking)).join(), /were refused true$/);
+  const asking = `
+    await provider.whenSaved().catch(String);
+    while (provider.mayBeSaved) await new Promise((resolve) => setTimeout(resolve, 50));
+    console.log(await provider.whenSaved().then(() => 'saved', String));`;
+  assert.deepEqual(await run('backup', asking), ['saved']);
 });
 
 test('signToken reads the key file as TOML, comments and all', async (context) => {

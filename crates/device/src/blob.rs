@@ -11,7 +11,6 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
-use crate::Store;
 use crate::blob_name::{Name, proved_data};
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
@@ -22,6 +21,7 @@ use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::timers::ABSENT_FOR;
+use crate::{Store, signed_chunks};
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -187,6 +187,7 @@ pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, name: Name, cont
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete_all(&Table::Chunk.of_topic(topic));
+    rows.delete_all(&Table::Kept.of_topic(topic));
     rows.delete(Table::Cursor.of_topic(topic));
     rows.delete(Table::Cached.of_topic(topic));
     rows.delete(Table::Scarce.of_topic(topic));
@@ -427,9 +428,9 @@ impl Download {
     }
 
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.
-    fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, record: &[u8]) -> bool {
+    fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, bytes: &[u8]) -> bool {
         let topic @ Topic::Blob(_, blob) = self.feed.topic else { return true };
-        let signed = parse_authored(record).filter(|record| record.is_signed_for(&topic));
+        let signed = parse_authored(bytes).filter(|record| record.is_signed_for(&topic));
         self.has_seen_forgery |= signed.is_none();
         let Some((count, record)) = signed.and_then(|record| Some((count_of(&record)?, record))) else {
             return true;
@@ -449,7 +450,14 @@ impl Download {
         let is_bound = !header.is_of_unbound(blob);
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
             true => {
-                proved_data(blob, &header, count, &plaintext).map(|(name, data)| (Some(name), data.to_vec()))
+                let (name, data) = proved_data(blob, &header, count, &plaintext)?;
+                signed_chunks::keep(
+                    &mut core.context.rows,
+                    topic,
+                    bytes,
+                    &plaintext[..plaintext.len() - data.len()],
+                );
+                Some((Some(name), data.to_vec()))
             }
             false => Some((None, plaintext)),
         });

@@ -28,6 +28,7 @@ mod refusals;
 mod rows;
 mod salvage;
 mod sealing;
+mod signed_chunks;
 mod store;
 mod timers;
 

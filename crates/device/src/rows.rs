@@ -91,7 +91,7 @@ pub(crate) enum Table {
     Extent = b'i',
     /// Marks a board that shows what follows a gap in an author's ids.
     Gaps = b'j',
-    /// Merged records that few relays may hold, by board and number.
+    /// Merged records that few relays may hold, by board and number. For a blob, see [`crate::signed_chunks`].
     Kept = b'k',
     /// By board: the kept records that begin with edits which count without them, and where the rest start.
     Overlaps = b'l',

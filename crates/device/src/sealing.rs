@@ -37,6 +37,18 @@ pub(crate) fn stamp_of(record: &[u8]) -> Option<SealStamp> {
     SealStamp::of(decode_first::<u64>(parse_authored(record)?.body).ok()?.1)
 }
 
+/// The body that `stamp` is of, if the key and the input are the same.
+pub(crate) fn body_again(
+    topic: &Topic,
+    header: Header,
+    count: u64,
+    plaintext: &[u8],
+    key: &ContentKey,
+    stamp: SealStamp,
+) -> Option<Vec<u8>> {
+    Some([encode(&count), key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?].concat())
+}
+
 pub(crate) fn count_of(record: &Authored) -> Option<u64> {
     decode_first(record.body).ok().map(|(count, _)| count).filter(|count| *count > 0)
 }
@@ -76,8 +88,7 @@ impl<S: Store> Core<S> {
         key: &ContentKey,
         stamp: SealStamp,
     ) -> Option<Bytes> {
-        let sealed = key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?;
-        Some(self.sign(topic, header, &[encode(&count), sealed].concat()))
+        Some(self.sign(topic, header, &body_again(topic, header, count, plaintext, key, stamp)?))
     }
 
     pub fn sign(&self, topic: &Topic, header: Header, body: &[u8]) -> Bytes {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
+use crate::fenced::Fenced;
 use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
@@ -20,7 +21,7 @@ use crate::shorthand::Short;
 use crate::time::Dated;
 use crate::{
     BlobId, BoardId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Signature,
-    Topic, UserId, framed, framing,
+    StreamId, Topic, UserId, framed, framing,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +152,14 @@ pub enum Request {
         nonce: u64,
         /// In order of their ids.
         groups: Vec<Known>,
+    },
+    /// Which of the device's own edits count. Answered by [`ToDevice::Fenced`], unless the device may write.
+    AskFenced {
+        board: BoardId,
+        /// Each stream's first edit in question.
+        from: Vec<(StreamId, u64)>,
+        /// Whether the answer must also cover the records that those may build on.
+        covers_all: bool,
     },
 }
 
@@ -307,6 +316,10 @@ pub enum ToDevice {
         relays: RelaySet,
     },
     News(Box<RelaySigned<News>>),
+    Fenced {
+        board: BoardId,
+        fenced: Box<Fenced>,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -368,6 +381,7 @@ pub enum Operation {
     MakeRoom,
     Notice,
     AskNews,
+    AskFenced,
 }
 
 impl Request {
@@ -381,6 +395,7 @@ impl Request {
             | Request::AskWitnesses { topic, .. } => *topic,
             Request::Presence { board, .. }
             | Request::Notice { board, .. }
+            | Request::AskFenced { board, .. }
             | Request::MakeRoom { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
@@ -402,6 +417,7 @@ impl Request {
             Request::MakeRoom { .. } => Operation::MakeRoom,
             Request::Notice { .. } => Operation::Notice,
             Request::AskNews { .. } => Operation::AskNews,
+            Request::AskFenced { .. } => Operation::AskFenced,
         }
     }
 }

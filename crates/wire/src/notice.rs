@@ -29,6 +29,8 @@ pub struct SnapshotNotice {
     pub inputs: Option<Inputs>,
     /// The board is about to be shared, so relays turn at once to writers that have it closed.
     pub is_urgent: bool,
+    /// The root of its [`Tally`](crate::tally::Tally). Zero without `inputs`.
+    pub tally: Hash,
 }
 
 /// What a snapshot was computed from, besides the records that it covers.
@@ -49,6 +51,15 @@ impl SnapshotNotice {
     }
 
     pub fn digest(&self) -> Hash {
+        if self.inputs.is_some() { SnapshotNotice::digest_of(self.hash(), self.tally) } else { self.hash() }
+    }
+
+    pub fn digest_of(hash: Hash, tally: Hash) -> Hash {
+        Hash::of("tessellate tallied snapshot", &(hash, tally))
+    }
+
+    /// Stands for the notice towards a device that may see only its tally.
+    pub fn hash(&self) -> Hash {
         Hash::of("tessellate snapshot", self)
     }
 }
@@ -56,9 +67,9 @@ impl SnapshotNotice {
 /// A notice keeps the form that it was signed, endorsed and stored in.
 impl Serialize for SnapshotNotice {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs, is_urgent } = self;
+        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs, is_urgent, tally } = self;
         if let Some(inputs) = inputs {
-            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs, is_urgent))
+            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally))
                 .serialize(serializer);
         }
         // The first form lists awaited places after the covered heads, with no hash.
@@ -87,7 +98,7 @@ impl<'de> Visitor<'de> for EitherForm {
         let too_short = || A::Error::invalid_length(0, &self);
         let blob: BlobId = parts.next_element()?.ok_or_else(too_short)?;
         if blob == SECOND_FORM {
-            let (blob, bytes, covers, releases, awaits, inputs, is_urgent) =
+            let (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally) =
                 parts.next_element()?.ok_or_else(too_short)?;
             return Ok(SnapshotNotice {
                 blob,
@@ -97,12 +108,22 @@ impl<'de> Visitor<'de> for EitherForm {
                 awaits,
                 inputs: Some(inputs),
                 is_urgent,
+                tally,
             });
         }
         let (bytes, mut covers, releases): (u64, Heads, _) = parts.next_element()?.ok_or_else(too_short)?;
         let awaited = covers.extract_if(.., |(_, head)| head.hash == Hash::ZERO && head.position > 0);
         let awaits = awaited.map(|(log, head)| (log, head.position)).collect();
-        Ok(SnapshotNotice { blob, bytes, covers, releases, awaits, inputs: None, is_urgent: false })
+        Ok(SnapshotNotice {
+            blob,
+            bytes,
+            covers,
+            releases,
+            awaits,
+            inputs: None,
+            is_urgent: false,
+            tally: Hash::ZERO,
+        })
     }
 }
 
@@ -122,6 +143,7 @@ mod tests {
             awaits: [(log, 7)].into(),
             inputs: None,
             is_urgent: false,
+            tally: Hash::ZERO,
         };
         let inputs = Some(Inputs {
             bases: vec![Hash([8; 32])],
@@ -129,7 +151,7 @@ mod tests {
             round: Round { number: 11, from: 12 },
             keys: [2; 5],
         });
-        let second = SnapshotNotice { inputs, is_urgent: true, ..first.clone() };
+        let second = SnapshotNotice { inputs, is_urgent: true, tally: Hash([13; 32]), ..first.clone() };
         let log: &[u8] = &[1, 2, 0, 0, 0, 0, 0, 0, 0];
         let id = |byte: u8| [&[16][..], &[byte; 16]].concat();
         let hash = |byte: u8| [&[32][..], &[byte; 32]].concat();
@@ -147,6 +169,7 @@ mod tests {
             &[7, 1],
             &hash(8),
             &[10, 11, 12, 2, 2, 2, 2, 2, 1],
+            &hash(13),
         ];
         for (notice, bytes) in [(first, old), (second, new.concat())] {
             assert_eq!(encode(&notice), bytes);

@@ -17,7 +17,7 @@ use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
 use crate::time::Dated;
-use crate::{BoardId, GroupId, Hash, RelaySet, RelaySigned, Release, Topic, UserId, framed};
+use crate::{BoardId, DeviceId, GroupId, Hash, RelaySet, RelaySigned, Release, Topic, UserId, framed};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,6 +100,12 @@ pub enum PeerMessage {
     News {
         session: u64,
         news: Box<RelaySigned<News>>,
+    },
+    /// A live reader has left the sender, and had been sent each log up to this position.
+    LastSent {
+        board: BoardId,
+        device: DeviceId,
+        ends: Vec<(LogId, u64)>,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]

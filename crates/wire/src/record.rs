@@ -70,7 +70,7 @@ pub enum Kind {
     PresenceChange,
     /// Board: an encoded [`Objection`](crate::objection::Objection).
     Objection,
-    /// Blob: a part of a snapshot's list of [retired](crate::retired) logs, in the clear.
+    /// Blob: a part of a snapshot's list of [retired](crate::retired) logs, or of its [tally](crate::tally), in the clear.
     Retired,
 }
 

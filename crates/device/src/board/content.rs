@@ -352,7 +352,7 @@ impl<D: Document> Content<D> {
         cursor: &Cursor,
         is_synced: bool,
     ) {
-        self.hand_in_as_viewer(core);
+        self.hand_in_as_viewer(core, outbox);
         let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now(), is_synced);
         let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.board), at));
         self.has_given_up = is_due && is_synced;

@@ -11,13 +11,13 @@ use super::timers::HAND_IN_AFTER;
 use crate::agenda::jittered;
 use crate::context::{Core, Standing};
 use crate::membership::Host;
-use crate::outbox::SUBMIT_BYTES;
+use crate::outbox::{Outbox, SUBMIT_BYTES};
 use crate::sealing::parse_authored;
 use crate::{Document, Store};
 
 impl<D: Document> Content<D> {
     /// Call it while the device has read all that its relay holds.
-    pub fn hand_in_as_viewer<S: Store>(&mut self, core: &mut Core<S>) {
+    pub fn hand_in_as_viewer<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         if !self.kept.has_orphans() || core.standing(self.board.group) != Standing::Reader {
             return self.hand_in_at = None;
         }
@@ -29,13 +29,20 @@ impl<D: Document> Content<D> {
         }
         self.hand_in_at = None;
         context.agenda.touch(topic);
-        // A viewer cannot upload a large edit's content, and the record alone would hold up its stream for everyone.
+        if outbox.is_upload_advancing(self.board) {
+            self.kept.wait_for_orphans();
+        }
+        // A large edit's record without its content would hold up its stream for everyone.
         let mut stopped = Set::default();
         let mut records: Vec<_> = self.kept.orphans_of_writers().collect();
-        records.retain(|record| {
-            parse_authored(record).is_some_and(|record| {
+        records.retain(|bytes| {
+            parse_authored(bytes).is_some_and(|record| {
                 let stream = (record.header.author, record.header.stream);
-                stopped.extend(self.replica.open_inline(core, &record).is_none().then_some(stream));
+                if let Some(blob) = self.replica.blob_of(core, bytes)
+                    && !outbox.hand_in_blob(core, Topic::Blob(self.board, blob))
+                {
+                    stopped.insert(stream);
+                }
                 !stopped.contains(&stream)
             })
         });

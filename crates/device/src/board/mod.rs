@@ -80,6 +80,11 @@ pub(crate) struct Board<D> {
     is_sync_new: bool,
 }
 
+/// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
+pub(crate) fn stored_kept<S: Store>(rows: &Rows<S>, id: BoardId, heads: &Heads) -> Vec<Bytes> {
+    Kept::stored(rows, id, heads)
+}
+
 impl<D: Document> Board<D> {
     pub fn open<S: Store>(core: &mut Core<S>, outbox: &Outbox, id: BoardId, document: D) -> Board<D> {
         let (content, cursor) = Content::load(core, outbox, id, document);
@@ -89,11 +94,6 @@ impl<D: Document> Board<D> {
     #[cfg(feature = "light")]
     pub fn open_light(id: BoardId) -> Board<D> {
         Board::with(id, None)
-    }
-
-    /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
-    pub fn stored_kept<S: Store>(rows: &Rows<S>, id: BoardId, heads: &Heads) -> Vec<Bytes> {
-        Kept::stored(rows, id, heads)
     }
 
     pub fn document(&self) -> Option<&D> {

@@ -8,6 +8,7 @@ use tessellate_wire::limits::MAX_AWAITED;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::retired::mark_in;
+use tessellate_wire::tally::Tally;
 use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
 
 use super::content::Content;
@@ -263,7 +264,10 @@ impl Snapshotting {
             let fetched = (!content.replica.is_fetching_blob)
                 .then(|| Snapshot::fetch(core, self.board, notice, Purpose::Check));
             match fetched {
-                Some(Fetched::Ready(snapshot)) if is_described_by(&snapshot, notice) => {
+                Some(Fetched::Ready(snapshot))
+                    if is_described_by(&snapshot, notice)
+                        && Tally::of(&snapshot.streams).tree().root() == notice.tally =>
+                {
                     self.proposed = Some(snapshot.digest());
                     folding.covers = snapshot.covers;
                 }
@@ -350,8 +354,10 @@ impl Snapshotting {
             (Outcome::Computed { snapshot, awaits, inputs }, _) => {
                 let bytes = snapshot.encode();
                 if bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
+                    let tally = Tally::of(&snapshot.streams);
                     let notice = SnapshotNotice {
-                        blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired),
+                        blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired, &tally),
+                        tally: tally.tree().root(),
                         bytes: bytes.len() as u64,
                         releases: releases_of(&snapshot),
                         covers: snapshot.retired.abridge(&snapshot.covers),

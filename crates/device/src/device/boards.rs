@@ -318,7 +318,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn hold_back_unchecked(&mut self, id: BoardId, edit: EditId) {
         if !self.outbox.light.contains(&id)
             && self.outbox.held_back(id).is_none()
-            && !Board::<D>::stored_kept(&self.core.context.rows, id, &Vec::new()).is_empty()
+            && !board::stored_kept(&self.core.context.rows, id, &Vec::new()).is_empty()
         {
             self.outbox.hold_back(&mut self.core.context, id, Some(edit));
         }

@@ -142,6 +142,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         context.carrier.begin_session(&context.link);
         context.held.clear();
+        self.outbox.ask_about_unsaved(context);
         context.holdings.begin_session();
         self.closed_boards.restart();
         self.news.restart();
@@ -192,6 +193,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
+            ToDevice::Fenced { board, fenced } => self.outbox.handle_fenced(core, board, fenced),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => self.handle_witness(witness),
             ToDevice::FewWitnesses { topic, nonce } => {

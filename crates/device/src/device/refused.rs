@@ -30,7 +30,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Whether members may have a refused edit, since its receipts were lost or a copy of the device sent it.
-    /// Only a sync that lacks the edit rules that out, and a device that has been removed cannot sync.
+    /// An edit that a relay has shown to count is saved and not refused. For the rest, only a sync rules that out.
     pub fn may_be_saved(&self, id: BoardId, edit: EditId) -> Result<bool, Error> {
         let refused = RefusedEdit::all(&self.core.context.rows, id);
         self.core.context.rows.check()?;
@@ -39,9 +39,42 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Keeps, as refused, an update that the device has turned down and that the app's own document holds.
     pub fn keep_refused(&mut self, id: BoardId, update: Vec<u8>) {
+        self.set_update_aside(id, update, false);
+    }
+
+    /// The same for a request that was put off, and which a copy of the device may have carried out.
+    pub fn keep_put_off(&mut self, id: BoardId, update: Vec<u8>) {
+        self.set_update_aside(id, update, self.core.standing(id.group) != Standing::Reader);
+    }
+
+    /// Follows the edits so far with a marker. A copy of the device that knows its name can
+    /// [ask for it](Device::ask_for_markers) even after its removal, and so learn that those edits were made.
+    pub fn mark_edits(&mut self, id: BoardId, marker: StreamId) -> Result<(), Error> {
+        if !self.takes_edits(id) {
+            self.check_writable(id)?;
+        }
+        let edits = self.outbox.push_marker(&mut self.core, id, marker);
+        if let Some(board) = self.boards.get_mut(&id) {
+            board.note_own(&mut self.core, &edits, Bytes::new(), None, true);
+        }
+        Ok(())
+    }
+
+    /// For a device that may not write.
+    pub fn ask_for_markers(&mut self, id: BoardId, markers: &[StreamId]) {
+        let from = markers.iter().map(|marker| (*marker, 0)).collect();
+        self.outbox.ask_fenced(&mut self.core.context, id, from, false);
+    }
+
+    /// Those of them that count, once the relay has answered.
+    pub fn found_markers(&mut self, id: BoardId, markers: &[StreamId]) -> Option<Vec<StreamId>> {
+        self.outbox.counted_markers(&mut self.core, id, markers)
+    }
+
+    fn set_update_aside(&mut self, id: BoardId, update: Vec<u8>, may_be_saved: bool) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
-        let refused = RefusedEdit { edits, update: update.into(), release: None, may_be_saved: false };
+        let refused = RefusedEdit { edits, update: update.into(), release: None, may_be_saved };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }

@@ -8,7 +8,7 @@ use tessellate_wire::{BoardId, Clock, Time, Topic};
 
 use super::Device;
 use crate::blob::{self, Download, Progress};
-use crate::board::Board;
+use crate::board::{Board, stored_kept};
 use crate::context::{Errand, Standing};
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
@@ -316,7 +316,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 missing
             }),
             None if self.outbox.has_entries(topic) => {
-                Some(Board::<D>::stored_kept(&self.core.context.rows, id, &self.outbox.held(topic)))
+                Some(stored_kept(&self.core.context.rows, id, &self.outbox.held(topic)))
             }
             None => None,
         };

@@ -126,6 +126,16 @@ impl Entry {
         matches!(&self.cargo, Cargo::Record(record) if matches!(Record::parse(record), Ok(Record::Proof(_))))
     }
 
+    /// Another's, which is being handed in.
+    pub fn is_signed_chunk(&self) -> bool {
+        matches!(&self.cargo, Cargo::Record(record) if Header::of(record).is_some_and(|it| it.kind == Kind::Chunk))
+    }
+
+    /// Nothing builds on an empty edit, and a marker has no other in its stream.
+    pub fn is_marker(&self) -> bool {
+        matches!(&self.cargo, Cargo::Edits { edits, update, blob: None } if update.is_empty() && edits.first.sequence == 0)
+    }
+
     pub fn is_settled(&self) -> bool {
         self.parcel.as_ref().is_some_and(|parcel| parcel.signers.len() >= SETTLED_RELAYS)
     }

@@ -112,8 +112,8 @@ impl Outbox {
     /// Whether a snapshot's chunks wait, or an edit that leaves less for the next one to hold.
     fn frees_space(&self, board: BoardId) -> bool {
         let uploads = self.uploads.keys().filter(|topic| topic.board() == Some(board));
-        let mut firsts = uploads.filter_map(|topic| self.queues.get(topic)?.entries.front());
-        firsts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
+        let mut lasts = uploads.filter_map(|topic| self.queues.get(topic)?.entries.back());
+        lasts.any(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
             || self.backlog_frees_space(board)
     }
 

@@ -3,6 +3,7 @@
 mod condensing;
 mod edit_window;
 mod entry;
+mod fenced;
 mod gate;
 mod gesture;
 mod making_room;
@@ -28,10 +29,12 @@ use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::retired::{ENTRIES_PER_RECORD, Retired};
+use tessellate_wire::tally::{COUNTS_PER_RECORD, TALLY_STREAM, Tally};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
+use self::fenced::Inquiry;
 pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
 use self::second_opinion::Hold;
@@ -61,6 +64,7 @@ pub(crate) struct Outbox {
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
     set_aside: Map<BoardId, SetAside>,
+    inquiries: Map<BoardId, Inquiry>,
     /// At the last look, only the own relay could store.
     is_alone: bool,
 }
@@ -157,21 +161,23 @@ impl Outbox {
         self.push_chunks(core, board, stream, content, ChunkHome::Blob)
     }
 
-    /// Relays read the list of retired logs, which goes ahead of the chunks.
+    /// Relays read the list of retired logs and the tally, which go ahead of the chunks.
     pub fn push_snapshot<S: Store>(
         &mut self,
         core: &mut Core<S>,
         board: BoardId,
         content: &Bytes,
         retired: &Retired,
+        tally: &Tally,
     ) -> BlobId {
         let name = Name { author: core.id, stream: SNAPSHOT_STREAM, salt: core.context.rng.random() };
         let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
         let (topic, epoch) = (Topic::Blob(board, blob), core.epoch(board.group).unwrap_or(0));
-        for (sequence, part) in (0..).zip(retired.0.chunks(ENTRIES_PER_RECORD)) {
-            let header =
-                Header { kind: Kind::Retired, epoch, author: core.id, stream: StreamId([0; 8]), sequence };
-            let record = core.sign(&topic, header, &encode(part));
+        let retired = retired.0.chunks(ENTRIES_PER_RECORD).map(|part| (StreamId([0; 8]), encode(part)));
+        let tally = tally.0.chunks(COUNTS_PER_RECORD).map(|part| (TALLY_STREAM, encode(part)));
+        for (sequence, (stream, part)) in (0..).zip(retired.chain(tally)) {
+            let header = Header { kind: Kind::Retired, epoch, author: core.id, stream, sequence };
+            let record = core.sign(&topic, header, &part);
             self.push(&mut core.context, topic, Cargo::Record(record));
         }
         chunks.for_each(|chunk| self.push(&mut core.context, topic, chunk));
@@ -350,6 +356,11 @@ impl Outbox {
             self.resume_uploads(core, board);
             self.advance_at_quota(&mut core.context, board);
         }
+        if let Topic::Board(board) = topic
+            && !self.set_aside.is_empty()
+        {
+            self.ask_about_refused(core, board);
+        }
         if !self.has_entries(topic) && permit.missing.is_empty() {
             return self.tidy(core, topic);
         }
@@ -417,7 +428,7 @@ impl Outbox {
                     let barrier =
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
                     let unsealed = (hold == Hold::Unsealed).then(|| queue.first_unsealed()).flatten();
-                    let barrier = unsealed.map_or(barrier, |row| row.min(barrier));
+                    let barrier = unsealed.into_iter().chain(queue.next_marker()).fold(barrier, u64::min);
                     queue.send(
                         core,
                         Clearance { key, window, barrier, early_from, awaited: &mut self.awaited },

@@ -9,7 +9,8 @@ use super::{Cargo, ChunkHome, Outbox, chunk_cargo};
 use crate::blob_name::Name;
 use crate::context::Core;
 use crate::link::Link;
-use crate::{EditId, Store};
+use crate::rows::Table;
+use crate::{EditId, Store, blob, signed_chunks};
 
 impl Outbox {
     /// Uploads the blob of another writer's edit, which the relays in reach lack.
@@ -25,6 +26,24 @@ impl Outbox {
         if matches!(topic, Topic::Blob(_, id) if id == blob) {
             cargo.for_each(|chunk| self.push(&mut core.context, topic, chunk));
         }
+    }
+
+    /// The same for a viewer, unless a majority of relays have held the blob. Returns whether its record may follow.
+    pub fn hand_in_blob<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) -> bool {
+        if blob::is_stored(&core.context.rows, topic)
+            && core.context.rows.is_at_hand(&Table::Chunk.of_topic(topic))
+            && let Some(chunks) = signed_chunks::restore(core, topic)
+        {
+            blob::delete(&mut core.context.rows, topic);
+            chunks.into_iter().for_each(|chunk| self.push(&mut core.context, topic, Cargo::Record(chunk)));
+        }
+        !blob::is_stored(&core.context.rows, topic) && !self.awaits_upload(&core.context.link, topic)
+    }
+
+    /// Whether an unsaved blob of the board is on its way, and has met no refusal or timeout.
+    pub fn is_upload_advancing(&self, board: BoardId) -> bool {
+        let mut unsaved = self.topics_of(board).filter(|topic| self.uploads.get(topic) == Some(&false));
+        unsaved.any(|topic| self.queues.get(&topic).is_some_and(|queue| queue.failures == 0))
     }
 
     /// Whether the blob is being uploaded, and a record that needs it must wait. That includes one that is saved only

@@ -176,11 +176,23 @@ impl Queue {
     pub fn next_stream(&self) -> Option<u64> {
         let stream = |entry: &Entry| entry.edits().map(|edits| edits.first.stream);
         let signed = self.signed();
-        let unsaved = || self.entries.range(signed..);
+        let markers = self.entries.range(signed..).take_while(|entry| entry.is_marker()).count();
+        let unsaved = || self.entries.range(signed + markers..);
         let first =
             unsaved().find_map(stream).filter(|first| unsaved().rev().find_map(stream) != Some(*first))?;
         unsaved()
             .find(|entry| stream(entry).is_some_and(|stream| stream != first))
+            .map(|entry| entry.rows.start)
+    }
+
+    /// The row of the first marker that follows an unsaved edit.
+    pub fn next_marker(&self) -> Option<u64> {
+        let mut unsaved = self.entries.range(self.saved..).skip_while(|entry| entry.is_marker());
+        // A marker ends its stream, so most queues need no search.
+        let first = unsaved.clone().find_map(Entry::edits)?.first.stream;
+        self.stream
+            .is_none_or(|(stream, _)| stream != first)
+            .then(|| unsaved.find(|entry| entry.is_marker()))?
             .map(|entry| entry.rows.start)
     }
 

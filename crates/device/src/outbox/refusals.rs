@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
+use super::entry::Entry;
 use super::{Cargo, Outbox, RefusedEdit};
-use crate::context::{Core, Errand};
+use crate::context::{Core, Errand, Standing};
 use crate::link::Trouble;
 use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
@@ -54,9 +55,11 @@ impl Outbox {
         };
         // Relays take a proof from anyone, so such a refusal was of something else.
         let is_about_access = matches!(refusal, Refusal::NotMember { .. } | Refusal::ReadOnly { .. });
+        // An own blob is of use only whole.
+        let may_drop = is_lasting && !queue.entries.back().is_some_and(Entry::is_chunk);
         let culprit = queue
             .first_unsaved()
-            .filter(|entry| is_lasting && entry.is_verbatim() && !(entry.is_proof() && is_about_access));
+            .filter(|entry| may_drop && entry.is_verbatim() && !(entry.is_proof() && is_about_access));
         if let Some((row, digest)) =
             culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
         {
@@ -92,10 +95,15 @@ impl Outbox {
 
     /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
     pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, board: BoardId) {
+        if topic == Topic::Board(board) && self.own_edits(board).any(|(.., is_saved)| !is_saved) {
+            self.credit_fenced(core, board);
+        }
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         let is_deleted =
             core.membership.group(board.group).is_some_and(|info| info.status == Status::Deleted);
-        if !is_deleted && queue.entries.iter().all(|entry| entry.is_proof()) {
+        let may_hand_in = core.standing(board.group) == Standing::Reader;
+        let may_send = |entry: &Entry| entry.is_proof() || may_hand_in && entry.is_signed_chunk();
+        if !is_deleted && queue.entries.iter().all(may_send) {
             return;
         }
         let has_joined = core

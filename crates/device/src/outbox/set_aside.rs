@@ -9,7 +9,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Standing};
 use crate::rows::{Rows, Table, or_default};
-use crate::{Edits, Event, Store, blob};
+use crate::{EditState, Edits, Event, Store, blob};
 
 /// Once it is dealt with only `edits` is left, so that their state can still be told.
 #[derive(Serialize, Deserialize)]
@@ -73,6 +73,27 @@ impl Outbox {
                 (edit.may_be_saved, aside.may_be_saved) = (false, aside.may_be_saved - edit.outstanding());
                 rows.put(Table::Refused.numbered(topic, row), &edit);
             }
+        }
+    }
+
+    /// Reports as saved the edits in doubt, up to the first that fails the test. Later ones may build on that.
+    pub(super) fn take_back_refusals<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        board: BoardId,
+        counts: impl Fn(&RefusedEdit) -> bool,
+    ) {
+        let Some(aside) = self.set_aside.get_mut(&board) else { return };
+        let refused = context.rows.scan::<RefusedEdit>(&Table::Refused.of_board(board)).into_iter();
+        let in_doubt =
+            refused.filter(|(.., edit)| edit.may_be_saved && edit.outstanding() > 0 && edit.edits.count > 0);
+        for (topic, row, edit) in in_doubt.take_while(|(.., edit)| counts(edit)) {
+            let edits = edit.edits;
+            context.rows.delete(Table::Refused.numbered(topic, row));
+            context.rows.put(Table::Saved.of_stream(topic, edits.first.stream), &edits.sequences().end);
+            (aside.edits, aside.may_be_saved) =
+                (aside.edits - edit.outstanding(), aside.may_be_saved - edit.outstanding());
+            context.emit(Event::Edits { board, edits, state: EditState::Saved });
         }
     }
 

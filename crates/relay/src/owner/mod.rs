@@ -226,6 +226,9 @@ impl<S: Store> Owner<S> {
             PeerMessage::Endorsement(endorsement) => self.shared.handle_endorsement(endorsement),
             PeerMessage::AskNews { session, nonce, groups } => self.tell_news(from, session, nonce, &groups),
             PeerMessage::News { session, news } => self.pass_on_news(session, news),
+            PeerMessage::LastSent { board, device, ends } => {
+                self.shared.handle_last_sent(board, device, ends)
+            }
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
             PeerMessage::Listing { session, listing } => {
                 hand_over_listing(&mut self.shared, session, listing)

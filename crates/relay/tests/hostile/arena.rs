@@ -123,6 +123,7 @@ impl Arena {
         let body = encode(&SnapshotNotice {
             inputs: None,
             is_urgent: false,
+            tally: tessellate_wire::Hash::ZERO,
             blob: BlobId::Long(rng.random()),
             bytes: 1000,
             covers,

@@ -146,6 +146,7 @@ impl Attacker {
                 let notice = encode(&SnapshotNotice {
                     inputs: None,
                     is_urgent: false,
+                    tally: tessellate_wire::Hash::ZERO,
                     blob,
                     bytes,
                     covers: self.heads(topic, 900),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, World, relay};
+use tessellate_sim::{Dev, Message, Packet, World, relay};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
 
 use crate::trimmed::{newcomers::pry, snapshot};
@@ -11,11 +12,15 @@ use crate::{add_member, await_key, cut_from_peers, move_to, team, trimmed};
 
 /// Bob is shown one edit and loses power. Ann makes one more while he is a member, and one after she has removed him.
 fn remove_after_a_power_cut(seed: u64) -> (World, Dev, GroupId) {
+    remove_after_showing(seed, "1")
+}
+
+fn remove_after_showing(seed: u64, value: &str) -> (World, Dev, GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob], group) = team(&mut world);
     world.run_for(Duration::from_secs(2));
     world.slow_disk(bob, Duration::from_secs(1));
-    world.set(ann, group, "shown", "1");
+    world.set(ann, group, "shown", value);
     await_key(&mut world, bob, group, "shown");
     world.power_off(bob);
     world.run_for(Duration::from_secs(200));
@@ -128,9 +133,7 @@ fn neither_it_nor_a_copy_pries_out_a_later_edit_whatever_its_relay_has_been_thro
     }
 }
 
-/// A known issue: only the relay that has sent it knows of that.
 #[test]
-#[should_panic(expected = "its copy lacks an edit that it has shown")]
 fn a_removed_device_gets_what_it_has_shown_at_another_relay() {
     for seed in 0..32 {
         let (mut world, bob, group) = remove_after_a_power_cut(seed);
@@ -141,4 +144,23 @@ fn a_removed_device_gets_what_it_has_shown_at_another_relay() {
             "its copy lacks an edit that it has shown"
         );
     }
+}
+
+#[test]
+fn a_removed_device_gets_a_large_edit_that_it_has_shown() {
+    for seed in 0..8 {
+        let (mut world, bob, group) = remove_after_showing(seed, &"1".repeat(200_000));
+        assert_eq!(start_and_read(&mut world, bob, group), ["shown"]);
+    }
+}
+
+#[test]
+fn a_peers_word_gets_a_removed_device_no_later_edit() {
+    let (mut world, bob, group) = remove_after_a_power_cut(1);
+    let [liar, owner] = [4, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let logs = world.store(owner).logs(&Topic::Board(group.first_board()));
+    let ends = logs.iter().map(|span| (span.log, u64::MAX)).collect();
+    let word = PeerMessage::LastSent { board: group.first_board(), device: world.device_id(bob), ends };
+    world.inject(Packet { from: liar.into(), to: owner.into(), message: Message::Peer(word) });
+    assert_eq!(start_and_read(&mut world, bob, group), ["shown"]);
 }

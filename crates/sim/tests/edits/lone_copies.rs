@@ -249,11 +249,11 @@ fn a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
     lose_both_signers(Role::Viewer, 1);
 }
 
-/// A known issue: relays take a blob's chunks only from writers.
+/// The second is larger than a viewer's allowance.
 #[test]
-#[should_panic(expected = "nobody has handed it in")]
 fn a_viewer_hands_in_a_large_edit_too() {
     lose_both_signers(Role::Viewer, 200_000);
+    lose_both_signers(Role::Viewer, 3_000_000);
 }
 
 #[test]

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{EditId, Event};
-use tessellate_sim::{Dev, Fate, World, ms, relay};
+use tessellate_device::{EditId, EditState, Event};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_storage::Store;
 use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::fenced::Fenced;
 
-use crate::{await_key, count_events, move_to, request_from, team};
+use crate::{await_key, count_events, move_to, request_from, team, trimmed};
 
 fn add_newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let [newcomer] = world.add_users();
@@ -195,7 +197,7 @@ fn a_reader_that_loses_power_and_is_removed_keeps_what_it_has_shown() {
     }
 }
 
-/// Relays tell a removed device nothing more of the board. Neither of two copies knows of the other.
+/// Neither of two copies knows of the other.
 #[test]
 fn a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved() {
     for is_original in [false, true] {
@@ -214,7 +216,7 @@ fn a_removed_copy_does_not_deny_an_edit_that_its_twin_has_saved() {
         world.heal();
         world.run_for(Duration::from_secs(60));
         assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
-        assert_is_kept_and_not_denied(&mut world, absent, group, edit);
+        assert_is_saved(&mut world, absent, group, edit);
     }
 }
 
@@ -231,7 +233,16 @@ fn a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost() {
     world.heal();
     world.run_for(Duration::from_secs(60));
     assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
-    assert_is_kept_and_not_denied(&mut world, bob, group, edit);
+    assert_is_saved(&mut world, bob, group, edit);
+}
+
+fn assert_is_saved(world: &mut World, author: Dev, group: GroupId, edit: EditId) {
+    for _ in 0..2 {
+        let device = world.device(author);
+        assert_eq!(device.edit_state(group.first_board(), edit), Ok(EditState::Saved));
+        assert!(!device.has_unsaved_work());
+        world.restart(author);
+    }
 }
 
 fn assert_is_kept_and_not_denied(world: &mut World, author: Dev, group: GroupId, edit: EditId) {
@@ -267,29 +278,104 @@ fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
         let (device, board) = (world.device(backup), group.first_board());
         let status = device.board_status(board);
         assert_eq!((status.refused, status.may_be_saved), (usize::from(!is_saved), 0));
-        assert_eq!(device.may_be_saved(board, edit), Ok(is_saved));
+        let state = if is_saved { EditState::Saved } else { EditState::Refused };
+        assert_eq!(
+            (device.edit_state(board, edit), device.may_be_saved(board, edit)),
+            (Ok(state), Ok(false))
+        );
     }
 }
 
-/// A known issue: relays tell a removed device nothing more of the board.
-#[test]
-#[should_panic(expected = "it calls a saved edit refused")]
-fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    (0..5).for_each(|seat| world.kill(relay(seat)));
-    world.set(bob, group, "key", "1");
+/// Returns Ann, the backup, which is not running, and the edit in its outbox.
+fn save_an_edit_that_a_backup_has(world: &mut World) -> ([Dev; 2], GroupId, EditId) {
+    let ([ann, bob], group) = team(world);
+    world.set(ann, group, "key", "0");
+    await_key(world, bob, group, "key");
+    world.isolate(bob);
+    let edit = world.set(bob, group, "key", "1");
     world.run_for(Duration::from_secs(1));
     let backup = world.copy_device(bob);
     world.kill(backup);
-    (0..5).for_each(|seat| world.start(relay(seat)));
-    await_key(&mut world, ann, group, "key");
+    world.heal();
+    world.run_until("it is saved", |world| world.is_saved(edit));
     world.run_for(Duration::from_secs(10));
     world.destroy(bob);
     world.commit(ann, group, Change::Remove { user: world.user(backup) });
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.board(ann, group)["key"], "1", "the edit is lost");
+    ([ann, backup], group, edit)
+}
+
+#[test]
+fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        let ([_, backup], group, edit) = save_an_edit_that_a_backup_has(&mut world);
+        start_and_find_saved(&mut world, backup, group, edit);
+    }
+}
+
+fn start_and_find_saved(world: &mut World, backup: Dev, group: GroupId, edit: EditId) {
     world.start(backup);
     world.run_for(Duration::from_secs(30));
-    assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
-    let status = world.device(backup).board_status(group.first_board());
-    assert_eq!(status.refused, 0, "it calls a saved edit refused");
+    let is_refusal = |event: &Event| matches!(event, Event::Edits { state: EditState::Refused, .. });
+    assert_eq!(count_events(world, backup, is_refusal), 0, "it calls a saved edit refused");
+    assert_is_saved(world, backup, group, edit);
+}
+
+#[test]
+fn a_removed_backup_does_not_deny_an_edit_or_call_it_saved_on_weak_evidence() {
+    let lies: [fn(&mut Fenced); 4] = [
+        |fenced| *fenced = Fenced::default(),
+        |fenced| fenced.fences = fenced.fences[..2].iter().cycle().take(6).cloned().collect(),
+        |fenced| fenced.fences.iter_mut().for_each(|fence| fence.statement.epoch -= 1),
+        |fenced| fenced.chains.iter_mut().for_each(|(after, _)| after.hash.0[0] ^= 1),
+    ];
+    for lie in lies {
+        let mut world = World::new(1);
+        let ([_, backup], group, edit) = save_an_edit_that_a_backup_has(&mut world);
+        world.tamper(move |packet| {
+            if let Message::ToDevice(ToDevice::Fenced { fenced, .. }) = &mut packet.message {
+                lie(fenced);
+            }
+            Fate::Deliver
+        });
+        world.start(backup);
+        world.run_for(Duration::from_secs(30));
+        assert_is_kept_and_not_denied(&mut world, backup, group, edit);
+    }
+}
+
+#[test]
+fn a_removed_backup_finds_its_saved_edit_after_relays_have_erased_the_record() {
+    for is_forged in [false, true] {
+        let mut world = trimmed::world(1, |_| {});
+        let ([ann, backup], group, edit) = save_an_edit_that_a_backup_has(&mut world);
+        trimmed::snapshot(&mut world, ann, group);
+        trimmed::pass_hours(&mut world, 48);
+        world.tamper(move |packet| {
+            if let Message::ToDevice(ToDevice::Fenced { fenced, .. }) = &mut packet.message {
+                assert!(fenced.records.0.is_empty());
+                fenced.tallied[0].counts[0].1 += u64::from(is_forged);
+            }
+            Fate::Deliver
+        });
+        if is_forged {
+            world.start(backup);
+            world.run_for(Duration::from_secs(30));
+            assert_is_kept_and_not_denied(&mut world, backup, group, edit);
+        } else {
+            start_and_find_saved(&mut world, backup, group, edit);
+        }
+    }
+}
+
+#[test]
+fn a_removed_writer_does_not_call_its_late_edit_saved_though_every_relay_holds_it() {
+    let (mut world, [_, _, eve], group) = merge_a_removed_writers_edit(1, Role::Viewer);
+    world.end_faults();
+    world.run_for(Duration::from_secs(30));
+    world.restart(eve);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(world.device(eve).board_status(group.first_board()).refused, 1);
 }

@@ -36,6 +36,9 @@ fn holdings(world: &mut World, relay: RelayId, group: GroupId) -> BTreeMap<Strin
     bytes
 }
 
+/// The table with one row for each reader that has left, which goes after a week.
+const LAST_SENT: &str = "z";
+
 /// Repeats something, and returns the bytes that a relay has gained each time.
 fn cost(world: &mut World, group: GroupId, what: &str, act: impl Fn(&mut World, usize)) -> i64 {
     const TIMES: i64 = 20;
@@ -44,7 +47,7 @@ fn cost(world: &mut World, group: GroupId, what: &str, act: impl Fn(&mut World, 
     world.run_for(seconds(60));
     let mut gained = holdings(world, relay(4), group);
     gained.iter_mut().for_each(|(kind, bytes)| *bytes = (*bytes - before.get(kind).unwrap_or(&0)) / TIMES);
-    gained.retain(|_, bytes| *bytes != 0);
+    gained.retain(|kind, bytes| *bytes != 0 && kind != LAST_SENT);
     let total = gained.values().sum();
     println!("{what}: {total} bytes, {gained:?}");
     total
@@ -79,6 +82,8 @@ fn what_no_snapshot_frees_is_small() {
         world.save(members[nth % 5], group, "key");
     });
     assert!(rotation < 3_500 && visit < 7_500 && start == 0 && crash - edit < 100);
+    let (logs, last_sent) = (5 + 20, holdings(&mut world, relay(4), group)[LAST_SENT]);
+    assert!(last_sent <= members.len() as i64 * (90 + 12 * logs), "{last_sent} bytes");
 }
 
 #[test]

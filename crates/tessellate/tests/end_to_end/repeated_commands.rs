@@ -60,6 +60,31 @@ fn a_backup_does_not_make_postponed_edits_again() {
 }
 
 #[test]
+fn a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_has_not_made() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "made", "1"]);
+    let backup = Home::empty(relays.path("backup"));
+    copy_folder(&bob.path, &backup.path);
+    backup.unconfirmed(&["board", "set", &group, "unmade", "1"]);
+    relays.restart(0..5);
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "made": "1" }));
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    // Each try is on a fresh copy, until the fences have reached its relay.
+    let mut tries = 0;
+    eventually(|| {
+        tries += 1;
+        let copy = Home::empty(relays.path(&format!("copy-{tries}")));
+        copy_folder(&backup.path, &copy.path);
+        copy.refused(&["sync"], "were refused");
+        copy.ok(&["board", "export", &group]) == r#"{"unmade":"1"}"#
+    });
+}
+
+#[test]
 fn a_device_that_has_not_read_the_board_neither_overwrites_an_export_nor_denies_an_attachment() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));

@@ -69,6 +69,11 @@ impl Kept {
         self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
     }
 
+    /// Starts their time anew, since they cannot be handed in yet.
+    pub fn wait_for_orphans(&mut self) {
+        self.missed_at = None;
+    }
+
     pub fn lost(&self, now: Time) -> Vec<Lost> {
         let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
         let mut broken = Set::default();

@@ -67,7 +67,7 @@ impl Replica {
         }
     }
 
-    fn blob_of<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Option<BlobId> {
+    pub fn blob_of<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Option<BlobId> {
         let record = parse_authored(record)?;
         match self.payload(&record, &core.content_key(self.board.group, record.header.epoch)?)? {
             Payload::Blob(blob) | Payload::Release(blob) => Some(blob),

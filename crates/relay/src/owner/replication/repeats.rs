@@ -77,14 +77,16 @@ impl Recent {
 }
 
 impl<S: Store> Owner<S> {
-    /// Takes records of which some may be here already. The session gets receipts for its own either way. Others' it
-    /// only hands in, as every writer does that comes from a failed relay.
+    /// Takes records of which some may be here already. The session gets receipts for its own either way, and for
+    /// any chunk. Others' edits it only hands in, as every writer does that comes from a failed relay.
     pub(in crate::owner) fn take_again(&mut self, caller: Caller, topic: Topic, records: &Records) {
         let (mut new, mut has_new_own) = (Vec::new(), false);
         for record in records.iter() {
-            let header = Header::of(record)
-                .filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Mail));
-            let is_own = header.is_some_and(|header| header.author == caller.device);
+            let header = Header::of(record).filter(|header| {
+                matches!(header.kind, Kind::Edit | Kind::Chunk | Kind::Retired | Kind::Mail)
+            });
+            let is_own =
+                header.is_some_and(|header| header.author == caller.device || header.kind == Kind::Chunk);
             match header.and_then(|_| self.find_stored(&topic, record, record.len())) {
                 Some(run) if is_own => {
                     // What is new goes first, since a repeat's receipt must cover all that came before it.

@@ -199,7 +199,7 @@ pub struct Page {
 /// From one log, the longest first. An author that changed relay may have left the same chunks in several, and
 /// a reader stops once it has each. But a liar's log may be the longest and never end. So once a reader has had well
 /// more than some unread log holds, the logs take turns.
-fn read_chunks(
+pub(super) fn read_chunks(
     store: &impl Store,
     topic: &Topic,
     logs: &[LogSpan],

@@ -1,9 +1,10 @@
 //! Devices' requests: who may ask what.
 
 use tessellate_storage::Store;
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
+use tessellate_wire::limits::{EDIT_MARK, MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
@@ -119,6 +120,10 @@ impl<S: Store> Owner<S> {
                 self.make_room(caller.device, board, &removed, &spent, frees_space, edit_bytes)?;
             }
             Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
+            Request::AskFenced { board, from, covers_all } => {
+                self.settle_fences(&Topic::Board(board));
+                self.shared.show_fenced(caller, board, from, covers_all)?
+            }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => {
                 self.shared.audiences.unsubscribe(topic, caller.session);
@@ -129,6 +134,9 @@ impl<S: Store> Owner<S> {
             Request::Fetch { topic, cursor, max_bytes } => match (self.check_reader(caller, topic), topic) {
                 (Err(refusal @ Refusal::NotMember { .. }), Topic::Board(board)) => {
                     self.shared.send_again(caller, board, cursor, max_bytes, refusal)?
+                }
+                (Err(refusal @ Refusal::NotMember { .. }), Topic::Blob(board, blob)) => {
+                    self.shared.send_blob_again(caller, (board, blob), cursor, refusal)?
                 }
                 (Err(refusal), _) => return Err(refusal),
                 (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
@@ -328,10 +336,13 @@ impl<S: Store> Owner<S> {
         };
         let is_own = record.header.author == caller.device;
         match (topic, record.header.kind) {
-            (Topic::Board(board), Kind::Edit)
-                if !is_own && self.shared.access(board.group, caller.device) == Access::Read =>
+            (Topic::Board(board), Kind::Edit) | (Topic::Blob(board, _), Kind::Chunk)
+                if !is_own
+                    && (record.header.kind == Kind::Edit
+                        || record.header.stream.0.starts_with(EDIT_MARK))
+                    && self.shared.access(board.group, caller.device) == Access::Read =>
             {
-                self.check_handed_in(caller, board, &record, bytes.len())
+                self.check_handed_in(caller, board.group, topic, &record, bytes.len(), nth)
             }
             (Topic::Board(board), Kind::Edit) => self.check_access(caller, board.group, Access::Write),
             (Topic::Blob(board, blob), _)
@@ -361,19 +372,25 @@ impl<S: Store> Owner<S> {
     fn check_handed_in(
         &mut self,
         caller: Caller,
-        board: BoardId,
+        group: GroupId,
+        topic: Topic,
         record: &Authored,
         bytes: usize,
+        nth: u64,
     ) -> Result<(), Refusal> {
-        let (topic, author) = (Topic::Board(board), record.header.author);
+        let author = record.header.author;
         self.check_reader(caller, topic)?;
-        self.check_access(Caller { device: author, ..caller }, board.group, Access::Write).map_err(
-            |refusal| match refusal {
+        self.check_access(Caller { device: author, ..caller }, group, Access::Write).map_err(|refusal| {
+            match refusal {
                 Refusal::NotMember { epoch: Some(epoch) } => Refusal::ReadOnly { epoch },
                 refusal => refusal,
-            },
-        )?;
-        charge_handed_in(&mut self.shared, caller, board.group, bytes)?;
+            }
+        })?;
+        // A blob may be far larger than the allowance, so it grows for free to the size that its author has signed.
+        let chunks = decode_first::<u64>(record.body).map_or(0, |(count, _)| count);
+        if record.header.kind == Kind::Edit || self.shared.topic(&topic).length() + nth >= chunks {
+            charge_handed_in(&mut self.shared, caller, group, bytes)?;
+        }
         let forged = || Refusal::Malformed("an edit that is handed in is not its author's".into());
         record.is_signed_for(&topic).then_some(()).ok_or_else(forged)
     }

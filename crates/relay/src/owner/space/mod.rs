@@ -19,6 +19,7 @@ pub mod shedding;
 pub mod snapshot_list;
 pub mod snapshot_questions;
 mod snapshots;
+mod tallies;
 pub mod trims;
 mod unbound_snapshots;
 pub mod usage;

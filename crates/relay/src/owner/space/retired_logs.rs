@@ -7,12 +7,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::record::{Kind, Record, SnapshotNotice};
 use tessellate_wire::retired::{Retired, mark_in};
-use tessellate_wire::{BoardId, DeviceId, Map, Topic, decode};
+use tessellate_wire::{BoardId, DeviceId, Map, StreamId, Topic, decode};
 
 use super::snapshot_list::Snapshots;
 use crate::owner::shared::Shared;
@@ -54,7 +55,10 @@ impl<S: Store> Shared<S> {
     pub(super) fn retired_by(&self, board: BoardId, notice: &SnapshotNotice) -> Option<Arc<Retired>> {
         let (mark, mut lists) = (mark_in(&notice.covers)?, self.retired_lists.0.borrow_mut());
         if !lists.contains_key(&mark) {
-            let list = self.read_lists(board, notice).find(|list| list.is_marked_by(mark))?;
+            let list = self
+                .read_lists(board, notice, StreamId([0; 8]))
+                .map(Retired)
+                .find(|list| list.is_marked_by(mark))?;
             if lists.len() >= MAX_CACHED {
                 lists.clear();
             }
@@ -67,9 +71,14 @@ impl<S: Store> Shared<S> {
     }
 
     /// One for each author. An upload may be spread over several logs, and a liar's may hold anything.
-    fn read_lists(&self, board: BoardId, notice: &SnapshotNotice) -> impl Iterator<Item = Retired> + use<S> {
+    pub(super) fn read_lists<T: DeserializeOwned>(
+        &self,
+        board: BoardId,
+        notice: &SnapshotNotice,
+        stream: StreamId,
+    ) -> impl Iterator<Item = Vec<T>> + use<S, T> {
         let topic = Topic::Blob(board, notice.blob);
-        let mut parts: BTreeMap<DeviceId, BTreeMap<u64, Heads>> = BTreeMap::new();
+        let mut parts: BTreeMap<DeviceId, BTreeMap<u64, Vec<T>>> = BTreeMap::new();
         for span in self.store.logs(&topic) {
             for run in (0..MAX_RECORDS).map_while(|position| self.store.read(&topic, span.log, position, 1)) {
                 self.heavy_reads.count(board.group.0, MAX_RECORD_BYTES);
@@ -79,10 +88,12 @@ impl<S: Store> Shared<S> {
                 if record.header.kind != Kind::Retired || !record.is_signed_for(&topic) {
                     break;
                 }
-                let own = parts.entry(record.header.author).or_default();
-                own.insert(record.header.sequence, decode(record.body).unwrap_or_default());
+                if record.header.stream == stream {
+                    let own = parts.entry(record.header.author).or_default();
+                    own.insert(record.header.sequence, decode(record.body).unwrap_or_default());
+                }
             }
         }
-        parts.into_values().map(|parts| Retired(parts.into_values().flatten().collect()))
+        parts.into_values().map(|parts| parts.into_values().flatten().collect())
     }
 }

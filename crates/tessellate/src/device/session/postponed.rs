@@ -1,7 +1,8 @@
 //! Edits that were asked for while no relay could say whether the device is in the group.
 //!
 //! They are kept as requests and not as Yjs updates, so that each is made on the board as a member reads it.
-//! A backup of the home holds them too, so the board itself records which have been made.
+//! A backup of the home holds them too, so the board itself records which have been made. For a backup that
+//! can no longer read the board, each is also followed by a marker.
 //! An edit that is saved waits here too while a former writer's may yet beat it, and is made again only if one has.
 
 use std::io::ErrorKind;
@@ -11,8 +12,8 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, Contest, DeviceId, Error, GroupId, KeyOutcome};
-use tessellate_wire::Hash;
+use tessellate_sdk::{Board, Connectivity, Contest, DeviceId, Error, GroupId, KeyOutcome};
+use tessellate_wire::{Hash, StreamId};
 use tokio::time::Instant;
 
 use super::{Session, outcome_of};
@@ -57,6 +58,18 @@ impl Entry {
         let made = change.get_or_insert_map(MADE);
         self.ids.iter().for_each(|id| _ = made.insert(change, id.as_str(), true));
     }
+
+    /// Markers wait until the edit is saved, so with few relays they would hold up later edits.
+    fn send_markers(&self, board: &Board) -> Result<(), Error> {
+        let is_synced = board.status()?.is_synced;
+        self.markers().filter(|_| is_synced).try_for_each(|marker| board.mark_edits(marker))
+    }
+
+    /// One for each of its ids.
+    fn markers(&self) -> impl DoubleEndedIterator<Item = StreamId> {
+        let hashes = self.ids.iter().map(|id| Hash::of("tessellate postponed marker", id));
+        hashes.map(|hash| StreamId(std::array::from_fn(|index| hash.0[index])))
+    }
 }
 
 impl Postponed {
@@ -88,6 +101,7 @@ impl Postponed {
         let group = board.group().id();
         for entry in self.entries(group)?.iter().filter(|entry| entry.edit.key() == edit.key()) {
             board.edit(|change| entry.mark_as_made(change))?;
+            entry.send_markers(board)?;
         }
         self.forget(group, &[edit.key()])
     }
@@ -157,24 +171,24 @@ impl Session {
             }
             let due = due(&board, &entries)?;
             board.edit(|change| {
-                for entry in due {
+                for entry in &due {
                     entry.edit.apply(change);
                     entry.mark_as_made(change);
                 }
             })?;
+            due.iter().try_for_each(|entry| entry.send_markers(&board))?;
             anyhow::Ok(true)
         };
-        let is_done = made.await.or_else(|error| match error.downcast_ref() {
-            Some(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
-                let due = due(&board, &entries)?;
-                if !due.is_empty() {
-                    output::note(format!("note: an earlier edit was refused: {cause}"));
-                    board.keep_as_refused(|change| due.iter().for_each(|entry| entry.edit.apply(change)))?;
+        let is_done = match made.await {
+            Ok(is_done) => is_done,
+            Err(error) => match error.downcast_ref() {
+                Some(cause @ (Error::NotMember | Error::ReadOnly | Error::TurnedDown(_))) => {
+                    self.refuse_postponed(&board, &entries, cause).await?;
+                    true
                 }
-                Ok(true)
-            }
-            _ => Err(error),
-        })?;
+                _ => return Err(error),
+            },
+        };
         if is_done {
             // Until then the file is the only copy that would outlast a crash.
             self.client.stored().await?;
@@ -182,6 +196,25 @@ impl Session {
                 .forget(group, &entries.iter().map(|entry| entry.edit.key()).collect::<Vec<_>>())?;
         }
         Ok(is_done)
+    }
+
+    /// Spares those that a copy of the device has made.
+    async fn refuse_postponed(&self, board: &Board, entries: &[Entry], cause: &Error) -> anyhow::Result<()> {
+        let mut due = due(board, entries)?;
+        let own_marker = |entry: &&Entry| entry.markers().next_back();
+        let markers: Vec<StreamId> = due.iter().filter_map(own_marker).collect();
+        if *cause == Error::NotMember
+            && !markers.is_empty()
+            && self.client.connectivity()? != Connectivity::Offline
+            && let Ok(Some(made)) = self.wait_until(self.halfway(), board.find_markers(&markers)).await
+        {
+            due.retain(|entry| own_marker(entry).is_none_or(|marker| !made.contains(&marker)));
+        }
+        if !due.is_empty() {
+            output::note(format!("note: an earlier edit was refused: {cause}"));
+            board.keep_put_off(|change| due.iter().for_each(|entry| entry.edit.apply(change)))?;
+        }
+        Ok(())
     }
 
     pub(super) async fn confirm_postponed(&self, group: GroupId) -> anyhow::Result<()> {

@@ -1,0 +1,201 @@
+//! Finding out which unsaved edits count all the same, when the device has lost the right to write.
+//!
+//! Their receipts may have been lost, or a copy of the device may have sent them. The question opens each session, so
+//! a device that has been away has the answer before the news of its loss, and calls no such edit refused. One that
+//! gets the news live refuses its edits at once, since apps must keep them, and takes that back on the answer.
+
+use bytes::Bytes;
+use tessellate_wire::device::Request;
+use tessellate_wire::fenced::Fenced;
+use tessellate_wire::record::Kind;
+use tessellate_wire::tally::{Key, key_of};
+use tessellate_wire::{BoardId, Map, Set, StreamId, Time, Topic};
+
+use super::timers::ASK_FENCED_AFTER;
+use super::{Cargo, Outbox, RefusedEdit};
+use crate::agenda::doubled;
+use crate::board::stored_kept;
+use crate::context::{Context, Core, Standing};
+use crate::membership::{Authority, Host};
+use crate::sealing::{PLAINTEXT_BYTES, edits_of, parse_authored};
+use crate::{EditId, Edits, Store};
+
+/// In one session, about edits that have been refused. The fences may be slow to arrive.
+const QUESTIONS: u32 = 3;
+
+/// Of one board, in this session.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    answer: Option<Box<Fenced>>,
+    times_asked: u32,
+    ask_at: Option<Time>,
+}
+
+/// What an answer proves.
+struct Counted {
+    /// Each stream's records under the fences, in order.
+    fenced: Map<StreamId, Vec<Edits>>,
+    tallied: Map<Key, u64>,
+    /// Whether all the merged records that those may build on are under the fences too.
+    has_premises: bool,
+}
+
+impl Counted {
+    fn is_tallied(&self, edits: Edits) -> bool {
+        self.tallied_of(edits.first) >= edits.sequences().end
+    }
+
+    fn has(&self, edits: Edits, update: &[u8]) -> bool {
+        let fenced = self.fenced.get(&edits.first.stream).map_or(&[][..], Vec::as_slice);
+        let mut next = edits.first.sequence.max(self.tallied_of(edits.first));
+        let start = fenced.partition_point(|record| record.first.sequence <= next).saturating_sub(1);
+        let completes = |record: &Edits| {
+            next = if record.first.sequence <= next { next.max(record.sequences().end) } else { next };
+            next >= edits.sequences().end
+        };
+        // A large edit's record may have left before its blob was saved.
+        self.is_tallied(edits) || (update.len() <= PLAINTEXT_BYTES && fenced[start..].iter().any(completes))
+    }
+
+    fn tallied_of(&self, edit: EditId) -> u64 {
+        self.tallied.get(&key_of(edit.author, edit.stream)).copied().unwrap_or(0)
+    }
+}
+
+impl Outbox {
+    /// Must come first in a session.
+    pub fn ask_about_unsaved<S: Store>(&mut self, context: &mut Context<S>) {
+        self.inquiries.clear();
+        let boards =
+            self.queues.keys().filter(|topic| matches!(topic, Topic::Board(_)) && !self.is_light(**topic));
+        for board in boards.filter_map(Topic::board).collect::<Vec<_>>() {
+            let unsaved = self.own_edits(board).filter(|(.., is_saved)| !is_saved);
+            let from = starts(unsaved.map(|(edits, ..)| edits));
+            self.ask_fenced(context, board, from, self.held_back(board).is_some());
+        }
+        self.boards_with_refused_work().for_each(|board| context.agenda.touch(Topic::Board(board)));
+    }
+
+    pub fn ask_fenced<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        board: BoardId,
+        from: Vec<(StreamId, u64)>,
+        covers_all: bool,
+    ) {
+        if !from.is_empty() {
+            self.inquiries.entry(board).or_default().answer = None;
+            context.send(Request::AskFenced { board, from, covers_all });
+        }
+    }
+
+    pub fn handle_fenced<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, fenced: Box<Fenced>) {
+        self.inquiries.entry(board).and_modify(|inquiry| inquiry.answer = Some(fenced));
+        if self.has_doubts(core, board)
+            && let Some(counted) = self.counted(core, board)
+        {
+            self.take_back_refusals(&mut core.context, board, |RefusedEdit { edits, update, .. }| {
+                counted.is_tallied(*edits) || (counted.has_premises && counted.has(*edits, update))
+            });
+        }
+    }
+
+    /// A marker leaves only once the edits before it are saved, so its signature is proof enough. `None` until the relay has answered.
+    pub fn counted_markers<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        board: BoardId,
+        markers: &[StreamId],
+    ) -> Option<Vec<StreamId>> {
+        let (counted, topic) = (self.counted(core, board)?, Topic::Board(board));
+        let records = self.inquiries.get(&board)?.answer.as_ref()?.records.iter().filter_map(parse_authored);
+        let signed = records.filter(|record| record.header.author == core.id && record.is_signed_for(&topic));
+        let sent: Set<StreamId> = signed.map(|record| record.header.stream).collect();
+        let is_found = |stream: &StreamId| sent.contains(stream) || counted.is_tallied(marker(core, *stream));
+        Some(markers.iter().copied().filter(is_found).collect())
+    }
+
+    /// An empty edit in a stream of its own, which leaves once the edits before it are saved.
+    pub fn push_marker<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, stream: StreamId) -> Edits {
+        let edits = marker(core, stream);
+        let cargo = Cargo::Edits { edits, update: Bytes::new(), blob: None };
+        self.push(&mut core.context, Topic::Board(board), cargo);
+        self.end_stream(board);
+        edits
+    }
+
+    pub(super) fn ask_about_refused<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        if !self.has_doubts(core, board) || core.context.relay().is_none() {
+            return;
+        }
+        let (context, inquiry) = (&mut core.context, self.inquiries.entry(board).or_default());
+        let at =
+            *inquiry.ask_at.get_or_insert(context.now() + doubled(ASK_FENCED_AFTER, 2 * inquiry.times_asked));
+        if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
+            (inquiry.ask_at, inquiry.times_asked) = (None, inquiry.times_asked + 1);
+            let refused = RefusedEdit::all(&context.rows, board).into_iter();
+            let from = starts(refused.filter(|edit| edit.may_be_saved).map(|edit| edit.edits));
+            self.ask_fenced(context, board, from, true);
+            context.agenda.touch(Topic::Board(board));
+        }
+    }
+
+    /// Reports as saved the edits that count for every member. Call it before the rest are refused.
+    pub(super) fn credit_fenced<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        let Some(counted) = self.counted(core, board) else { return };
+        let Some(queue) = self.queues.get_mut(&Topic::Board(board)) else { return };
+        let (mut gate, mut is_behind_gate) = (queue.gate, false);
+        for entry in queue.entries.range_mut(queue.saved..) {
+            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
+            is_behind_gate |= queue.gate.is_some_and(|gate| edits.contains(gate));
+            gate = if is_behind_gate { Some(edits.first) } else { gate };
+            let has_premises = !is_behind_gate || counted.has_premises || counted.is_tallied(*edits);
+            if !(has_premises && (entry.has_receipts || counted.has(*edits, update))) {
+                break;
+            }
+            (entry.has_receipts, gate) = (true, gate.filter(|_| !is_behind_gate));
+        }
+        queue.rewind();
+        queue.report_saved(&mut core.context);
+        self.hold_back(&mut core.context, board, gate);
+    }
+
+    /// A device that may still read finds out by syncing.
+    fn has_doubts<S: Store>(&self, core: &Core<S>, board: BoardId) -> bool {
+        self.edits_that_may_be_saved(board) > 0 && core.standing(board.group) == Standing::Out
+    }
+
+    fn counted<S: Store>(&self, core: &mut Core<S>, board: BoardId) -> Option<Counted> {
+        let (answer, federation) = (self.inquiries.get(&board)?.answer.as_ref()?, core.context.federation());
+        let mut counts: Vec<_> =
+            answer.tallied.iter().flat_map(|one| one.proved(board, federation)).copied().collect();
+        counts.sort_unstable();
+        let (epochs, mut fenced) = (answer.epochs(board, federation), Map::<_, Vec<_>>::default());
+        for bytes in answer.records.iter() {
+            if let Some(record) = parse_authored(bytes)
+                && (record.header.kind, record.header.author) == (Kind::Edit, core.id)
+                && let Authority::LostIn(epoch) = core.authority(board.group, &record.header)
+                && epochs.precedes(bytes, epoch)
+                && record.is_signed_for(&Topic::Board(board))
+            {
+                fenced.entry(record.header.stream).or_default().extend(edits_of(&record));
+            }
+        }
+        fenced.values_mut().for_each(|edits| edits.sort_by_key(|edits| (edits.first.sequence, edits.count)));
+        let premises = || stored_kept(&core.context.rows, board, &Vec::new());
+        let has_premises =
+            !fenced.is_empty() && premises().iter().all(|record| epochs.precedes(record, u64::MAX));
+        Some(Counted { fenced, tallied: counts.into_iter().collect(), has_premises })
+    }
+}
+
+fn marker<S>(core: &Core<S>, stream: StreamId) -> Edits {
+    Edits { first: EditId { author: core.id, stream, sequence: 0 }, count: 1 }
+}
+
+fn starts(edits: impl Iterator<Item = Edits>) -> Vec<(StreamId, u64)> {
+    let firsts = edits.filter(|edits| edits.count > 0).map(|edits| edits.first);
+    let mut starts: Vec<_> = firsts.map(|first| (first.stream, first.sequence)).collect();
+    starts.dedup_by_key(|(stream, _)| *stream);
+    starts
+}

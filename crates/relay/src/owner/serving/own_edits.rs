@@ -1,0 +1,109 @@
+//! Showing a former writer which of its own edits lie under the fences, or in a snapshot.
+//!
+//! It cannot read the board, and may lack receipts that were lost or went to a copy of it. Each sealing differs, so it
+//! names its edits by their numbers, and the logs are searched.
+
+use tessellate_storage::Store;
+use tessellate_wire::codec::decode_first;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::fenced::Fenced;
+use tessellate_wire::link::Pace;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::{Authored, Kind, Record};
+use tessellate_wire::tally::key_of;
+use tessellate_wire::{BoardId, DeviceId, Map, Refusal, StreamId, Topic};
+
+use crate::epochs::{Access, Caller};
+use crate::owner::Shared;
+
+const MAX_STREAMS: usize = 4096;
+/// Each log has its share of these. Snapshots keep nearly all boards far smaller.
+const SEARCHED_BYTES: usize = 16 << 20;
+const SEARCHED_RECORDS: usize = 100_000;
+const READ_BYTES: usize = 64 << 10;
+/// With the digests, the answer then fits a frame.
+const RETURNED_BYTES: usize = 2 << 20;
+
+impl<S: Store> Shared<S> {
+    pub(super) fn show_fenced(
+        &mut self,
+        caller: Caller,
+        board: BoardId,
+        mut from: Vec<(StreamId, u64)>,
+        covers_all: bool,
+    ) -> Result<(), Refusal> {
+        if self.access(board.group, caller.device) == Access::Write {
+            return Ok(());
+        }
+        from.truncate(MAX_STREAMS);
+        let mut fenced = Fenced::default();
+        if self.wrote_in(board, caller.device, 0) {
+            self.heavy_reads.check(board.group.0)?;
+            self.audiences.links.check_room(caller.session)?;
+            let keys = from.iter().map(|(stream, _)| key_of(caller.device, *stream)).collect();
+            fenced = self.search(board, caller.device, &from.into_iter().collect(), covers_all);
+            fenced.tallied = self.prove_tallied(board, &keys);
+            let mut is_in_time = |epoch: u64| self.wrote_in(board, caller.device, epoch.saturating_sub(1));
+            fenced.fences.sort_by_key(|fence| std::cmp::Reverse(fence.statement.epoch));
+            let late = fenced.fences.partition_point(|fence| !is_in_time(fence.statement.epoch));
+            fenced.fences = fenced.fences.drain(late..).take(Fenced::MAX_FENCES).collect();
+        }
+        let answer = ToDevice::Fenced { board, fenced: Box::new(fenced) };
+        self.audiences.links.reply(caller.session, Pace::Now, &answer);
+        Ok(())
+    }
+
+    /// Whether the device has lost the right to write after this epoch.
+    fn wrote_in(&mut self, board: BoardId, device: DeviceId, epoch: u64) -> bool {
+        self.with_epochs(|epochs, host| epochs.has_lost_right_since(host, board.group, device, epoch))
+    }
+
+    fn search(
+        &mut self,
+        board: BoardId,
+        author: DeviceId,
+        from: &Map<StreamId, u64>,
+        covers_all: bool,
+    ) -> Fenced {
+        let is_wanted = |Authored { header, body, .. }: &Authored| {
+            let end =
+                || decode_first::<u64>(body).map_or(0, |(count, _)| header.sequence.saturating_add(count));
+            (header.kind, header.author) == (Kind::Edit, author)
+                && from.get(&header.stream).is_some_and(|first| *first < end())
+        };
+        let (topic, mut found, mut own) = (Topic::Board(board), Fenced::default(), Vec::new());
+        let mut logs = self.topic(&topic).logs.clone();
+        logs.sort_by_key(|span| span.head.position - span.base.position);
+        let (mut bytes, mut count) = (0, 0);
+        for (index, span) in logs.iter().enumerate() {
+            let share = |used: usize, most: usize| used + most.saturating_sub(used) / (logs.len() - index);
+            let (most_bytes, most_records) = (share(bytes, SEARCHED_BYTES), share(count, SEARCHED_RECORDS));
+            let (mut position, mut chain) = (span.base.position, None);
+            while position < span.head.position
+                && bytes < most_bytes
+                && count < most_records
+                && let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES)
+            {
+                let had = own.len();
+                for record in run.records.iter() {
+                    (position, count, bytes) = (position + 1, count + 1, bytes + record.len());
+                    match Record::parse(record) {
+                        Ok(Record::Authored(edit)) if is_wanted(&edit) && own.len() < RETURNED_BYTES => {
+                            Records::push(&mut own, record)
+                        }
+                        Ok(Record::Fence(fence)) if record.len() <= READ_BYTES => found.fences.push(fence),
+                        _ => {}
+                    }
+                }
+                if covers_all || own.len() > had || chain.is_some() {
+                    let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
+                    chain.get_or_insert((run.after, Vec::new())).1.extend(digests);
+                }
+            }
+            found.chains.extend(chain);
+        }
+        self.heavy_reads.count(board.group.0, bytes);
+        self.cx.scheduler.charge_unqueued(bytes);
+        if own.is_empty() { Fenced::default() } else { Fenced { records: Records(own.into()), ..found } }
+    }
+}
