@@ -53,6 +53,9 @@ impl Link {
         }
         let (relay, round_trip, least) =
             (connection.node.relay, connection.round_trip, connection.least_round_trip);
+        if round_trip < GIVE_UP_AFTER {
+            self.outlasted = 0;
+        }
         let order = self.relays.nearest_first();
         self.relays.measure(relay, least);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.

@@ -27,6 +27,7 @@ impl Link {
                 break;
             };
             let (id, relay) = (dead.id, dead.node.relay);
+            self.outlasted += u32::from(self.is_oldest(dead));
             self.close(id, now, rng);
             if !self.relays.has_missed(relay) {
                 self.relays.pause(relay, now, rng);
@@ -126,8 +127,10 @@ impl Link {
                 .into_iter()
                 .chain(avoided)
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
+                .chain([self.consultant_due(now)])
         });
-        let changes = changes.flatten().filter(|at| now < *at);
+        let lapses = self.candidates.iter().map(|one| self.usual_expiry(one, now));
+        let changes = changes.chain(lapses).flatten().filter(|at| now < *at);
         expiries.chain(changes).chain(self.ping_due(now)).chain(self.next_dial(now).map(|(at, _)| at)).min()
     }
 
@@ -197,7 +200,7 @@ impl Link {
     pub(super) fn next_dial(&self, now: Time) -> Option<(Time, RelayId)> {
         let condition = self.current(now).map_or(Condition::Silent, |current| current.condition);
         let (start, longest_pause) = match condition {
-            Condition::Ready if !self.candidates.is_empty() => return None,
+            Condition::Ready if self.hopefuls(now).next().is_some() => return None,
             Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
             _ => {
                 let overdue = self
@@ -212,7 +215,7 @@ impl Link {
                 )
             }
         };
-        let is_dialled = |relay: RelayId| self.candidates.iter().any(|one| one.node.relay == relay);
+        let is_dialled = |relay: RelayId| self.hopefuls(now).any(|one| one.node.relay == relay);
         let wanted = || {
             RelayId::ALL
                 .into_iter()
@@ -283,7 +286,24 @@ impl Link {
         Some(session.connection.silent_since()? + wait + admission)
     }
 
+    /// The oldest connection has twice as long as the last that ran out of time, so that no path is too slow. The
+    /// others keep the usual wait, so that the end of an outage is soon noticed.
     fn expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
+        let usual = self.usual_expiry(connection, now)?;
+        let doublings = if self.is_oldest(connection) { self.outlasted.min(16) } else { 0 };
+        Some(usual + GIVE_UP_AFTER * ((1 << doublings) - 1))
+    }
+
+    fn is_oldest(&self, connection: &Connection) -> bool {
+        self.all().next().is_some_and(|first| first.id == connection.id)
+    }
+
+    /// The candidates that are within the usual wait.
+    fn hopefuls(&self, now: Time) -> impl Iterator<Item = &Connection> {
+        self.candidates.iter().filter(move |one| self.usual_expiry(one, now).is_none_or(|at| now < at))
+    }
+
+    fn usual_expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
         let since = connection.silent_since()?;
         Some(match self.overdue_at(now).filter(|_| self.is_session(connection.id)) {
             // Behind a queue it is more likely slow than dead, and a new one would wait in the same queue.

@@ -92,12 +92,11 @@ impl Connection {
 
     pub fn handle_pong(&mut self, pong: Pong, now: Time) {
         self.is_congested = false;
+        let is_first = self.word.replace(pong).is_none();
         if std::mem::take(&mut self.awaits_pong) {
-            self.round_trip = (now - self.pinged_at).min(GIVE_UP_AFTER);
-            self.answered_ping = self.pinged_at;
-        }
-        if self.word.replace(pong).is_none() || self.round_trip < self.least_round_trip {
-            self.least_round_trip = self.round_trip;
+            let took = now - self.pinged_at;
+            (self.round_trip, self.answered_ping) = (took.min(GIVE_UP_AFTER), self.pinged_at);
+            self.least_round_trip = if is_first { took } else { took.min(self.least_round_trip) };
         }
     }
 

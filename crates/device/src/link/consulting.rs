@@ -3,7 +3,7 @@
 use rand::seq::IteratorRandom;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{Federation, GroupId, Rng, Time, Topic};
+use tessellate_wire::{Federation, GroupId, RelayId, Rng, Time, Topic};
 
 use super::connection::Stage;
 use super::timers::{IN_USE_FOR, STEP_WITHIN};
@@ -34,7 +34,7 @@ impl Link {
             self.stop_consulting();
         }
         let Some(own) = self.relay().filter(|_| !self.questions.is_empty()) else { return };
-        let may_dial = self.token_at(TOKENS / 2, now) <= now;
+        let may_dial = self.consultant_due(now).is_some_and(|at| at <= now);
         match self.consultant.as_mut().or(self.standby.as_mut()) {
             Some(other) if other.stage == Stage::Greeted => {
                 let relays = [other.node.relay].into_iter().collect();
@@ -49,13 +49,26 @@ impl Link {
             }
             Some(_) => {}
             None if may_dial => {
-                let answering = own.others().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
-                let relay = answering.or_else(|| own.others().choose(rng));
+                let free = || own.others().filter(|relay| self.may_consult_at(*relay) <= now);
+                let answering = free().filter(|relay| !self.relays.has_missed(*relay)).choose(rng);
+                let relay = answering.or_else(|| free().choose(rng));
                 let node = relay.and_then(|relay| self.gateways.next_to_try(federation, relay));
                 self.consultant = node.map(|node| self.open(node, now));
             }
             None => {}
         }
+    }
+
+    /// When to dial a relay for the questions, if no connection can take them.
+    pub(super) fn consultant_due(&self, now: Time) -> Option<Time> {
+        let is_needed = !self.questions.is_empty() && self.consultant.is_none() && self.standby.is_none();
+        let free_at = self.relay().filter(|_| is_needed)?.others().map(|it| self.may_consult_at(it)).min()?;
+        Some(free_at.max(self.token_at(TOKENS / 2, now)))
+    }
+
+    /// A pause from before the question does not count, since the own relay may have brought it about.
+    fn may_consult_at(&self, relay: RelayId) -> Time {
+        self.relays.pause_since(relay, self.consulted_at).unwrap_or(self.consulted_at)
     }
 
     pub(super) fn consulting_ends(&self) -> Option<Time> {

@@ -57,6 +57,8 @@ pub(crate) struct Link {
     /// Pays for every handshake that a relay completes, and for sending the outbox again.
     bucket: Budget,
     backoff: Backoff,
+    /// How often the oldest connection has run out of time, since a pong last came within the usual wait.
+    outlasted: u32,
     /// When the relay in use last said that another is busy.
     other_busy_at: Option<Time>,
     resent_at: Option<Time>,
@@ -185,7 +187,9 @@ impl Link {
     /// How long to wait for what `usual` is ample for on a calm system.
     pub fn patience(&self, usual: Duration, now: Time) -> Duration {
         let slowest = self.slowest_save.get(now).max(self.round_trip(now));
-        if self.has_strikes(now) { usual } else { (3 * slowest).clamp(usual, 8 * usual) }
+        let wait = if self.has_strikes(now) { usual } else { (3 * slowest).clamp(usual, 8 * usual) };
+        // No limit may leave the path too little time.
+        wait.max(self.in_use().map_or(Duration::ZERO, |one| 2 * one.least_round_trip))
     }
 
     /// When an answer is overdue, given what the relay has said of its queue.

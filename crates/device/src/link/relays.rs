@@ -83,6 +83,12 @@ impl Relays {
         pause.end.min(pause.start + longest)
     }
 
+    /// The end of its pause, if that has begun since then.
+    pub fn pause_since(&self, relay: RelayId, since: Time) -> Option<Time> {
+        let pause = &self.known[relay.index()].pause;
+        (pause.start >= since).then_some(pause.end)
+    }
+
     pub fn visit_ends(&self) -> Option<Time> {
         self.visit.map(|(_, until)| until)
     }

@@ -6,6 +6,7 @@ mod blobs;
 mod claims;
 mod connection;
 mod crowds;
+mod dialling;
 mod evidence;
 mod failing_over;
 mod full_disks;

@@ -1,0 +1,54 @@
+//! How often a device dials relays that do not answer, and how long it waits for each.
+
+use std::time::Duration;
+
+use tessellate_sim::{Fate, Message, World, ms, relay};
+use tessellate_wire::device::ToDevice;
+
+use crate::{await_key, team};
+
+/// Its own relay goes on claiming a majority, so the device keeps wanting a second opinion.
+#[test]
+fn a_second_opinion_that_every_relay_refuses_is_sought_ever_more_rarely() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    world.tamper(|packet| match &mut packet.message {
+        Message::ToDevice(ToDevice::Reachable(_)) => Fate::Drop,
+        Message::ToDevice(ToDevice::Pong(pong)) => {
+            pong.reachable = (0..5).map(relay).collect();
+            Fate::Deliver
+        }
+        _ => Fate::Deliver,
+    });
+    relay(0).others().for_each(|other| world.kill(other));
+    world.take_traffic(ann);
+    world.set(ann, group, "unsaved", "1");
+    world.run_for(Duration::from_secs(15));
+    let dials = world.take_traffic(ann).dials;
+    assert!((4..=24).contains(&dials), "{dials} dials");
+}
+
+#[test]
+fn a_device_gets_through_on_a_path_that_is_slower_than_every_first_wait() {
+    for delay_ms in [7_000, 12_000, 25_000] {
+        let mut world = World::new(delay_ms);
+        let ([ann, bob], group) = team(&mut world);
+        world.tamper(move |packet| match packet.to == ann.into() {
+            true => Fate::Delay(ms(delay_ms)),
+            false => Fate::Deliver,
+        });
+        world.reset_connections(ann);
+        world.run_for(ms(100));
+        let edit = world.set(ann, group, "ann", "1");
+        world.set(bob, group, "bob", "1");
+        let is_done = |world: &mut World| {
+            world.is_saved(edit) && world.device(ann).board_status(group.first_board()).is_synced
+        };
+        assert!(
+            world.run_within(60 * ms(delay_ms), is_done),
+            "with {delay_ms} ms, saved: {}",
+            world.is_saved(edit)
+        );
+        await_key(&mut world, ann, group, "bob");
+    }
+}
