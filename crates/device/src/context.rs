@@ -1,6 +1,7 @@
 //! What every part of a device shares: the clock, the store, the link and the event queue.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
-    BoardId, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set,
-    StreamId, Time, Topic,
+    BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet,
+    Rng, Set, StreamId, Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -22,7 +23,9 @@ use crate::device::Sharing;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::reading::holdings::{Holdings, Question};
+use crate::reading::lists::Lists;
 use crate::rows::{Rows, Ticket};
+use crate::sealing::parse_authored;
 use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
 use crate::{Config, Event, Store, learned_charter};
 
@@ -46,9 +49,11 @@ pub struct Context<S> {
     pub(crate) cache: AttachmentCache,
     /// Topics that wait for the store to load chunks.
     pub(crate) awaiting_rows: Set<Topic>,
-    /// Groups with an unsaved edit or attachment, and whether a change waits for that.
-    pub(crate) sending: Map<GroupId, bool>,
+    /// Each group's boards with an unsaved edit or attachment, and whether a change waits for those.
+    pub(crate) sending: Map<GroupId, (Set<BoardId>, bool)>,
     pub(crate) sharing: Map<BoardId, Sharing>,
+    /// For each space, the ids of the wishes that wait for its further boards' renewals.
+    pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) differing_folds: u64,
     pub(crate) stream: StreamId,
     pub(crate) backstage: Map<BoardId, Backstage>,
@@ -56,13 +61,15 @@ pub struct Context<S> {
 
 /// A board that the device has opened by itself. The app sees nothing of it.
 pub(crate) struct Backstage {
-    /// The signed notice, until the check begins.
-    pub notice: Option<Bytes>,
+    /// A relay's wish for a snapshot, until the work begins, with the signed notice if it is to be checked.
+    pub wish: Option<Option<Bytes>>,
     pub until: Time,
     /// When it last had a snapshot to take or check.
     pub busy_at: Time,
     /// How many edits of other devices it had when it was opened.
     pub seen: u64,
+    /// It has been read for news, and synced.
+    pub is_read: bool,
 }
 
 /// Work for a part of the device that the asker cannot reach. It is done in the same turn.
@@ -83,6 +90,8 @@ pub(crate) enum Errand {
     Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.
     Doubt(BoardId),
+    /// The index has merged edits, or a closed board has news.
+    Relist(BoardId),
     /// The edits and attachments that a change was waiting for are saved or refused.
     Sent(GroupId),
 }
@@ -94,6 +103,14 @@ impl<S: Store> Context<S> {
 
     pub(crate) fn emit(&mut self, event: Event) {
         match event {
+            Event::Merged { board, .. }
+            | Event::SnapshotMerged { board, .. }
+            | Event::Rebuilt { board }
+            | Event::Synced { board }
+                if board.key == BoardKey::INDEX =>
+            {
+                self.errands.push_back(Errand::Relist(board))
+            }
             Event::Merged { board, .. }
             | Event::SnapshotMerged { board, .. }
             | Event::Rebuilt { board }
@@ -238,11 +255,20 @@ impl<S: Store> Host for Context<S> {
     }
 
     fn is_sending(&mut self, group: GroupId) -> bool {
-        self.sending.get_mut(&group).map(|is_awaited| *is_awaited = true).is_some()
+        self.sending.get_mut(&group).map(|(_, is_awaited)| *is_awaited = true).is_some()
     }
 
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool {
-        self.may_share_board(group.first_board(), wish)
+        let may_share_first = self.may_share_board(group.first_board(), wish);
+        if !Lists::is_stored(&self.rows, group) {
+            return may_share_first;
+        }
+        let waiting = self.shared_spaces.entry(group).or_default();
+        if wish >= waiting.end {
+            waiting.end = wish + 1;
+            self.agenda.touch(Topic::Group(group));
+        }
+        may_share_first && wish < waiting.start
     }
 
     fn follow(&mut self, topic: Topic) {
@@ -310,6 +336,14 @@ impl<S: Store> Core<S> {
 
     pub fn authority(&mut self, group: GroupId, header: &Header) -> Authority {
         self.membership.authority(&mut self.context, group, header.author, header.epoch)
+    }
+
+    /// Whether a device that could write has signed the record for this board, which therefore exists.
+    pub fn is_by_writer(&mut self, board: BoardId, record: &[u8]) -> bool {
+        parse_authored(record).is_some_and(|record| {
+            matches!(self.authority(board.group, &record.header), Authority::Holds | Authority::LostIn(_))
+                && record.is_signed_for(&Topic::Board(board))
+        })
     }
 
     pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64, from: Option<RelayId>) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{BlobId, BoardId, DeviceId, NodeId, Refusal, RelayId, RelaySet, StreamId};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, NodeId, Refusal, RelayId, RelaySet, StreamId};
 
 use crate::{StoreError, membership};
 
@@ -79,6 +79,16 @@ pub enum Event {
     /// A board that is not open has an edit that the app has not seen.
     Changed {
         board: BoardId,
+    },
+    /// What [`Device::boards`](crate::Device::boards) or [`Device::first_board`](crate::Device::first_board) gives for
+    /// the group may have changed.
+    Listed {
+        group: GroupId,
+    },
+    /// A closed board that is [kept current](crate::Device::keep_current) has been read. The update is all of it.
+    Refreshed {
+        board: BoardId,
+        update: Bytes,
     },
     /// The relay turned a write or a subscription away for now. The device keeps the write, and tries again.
     /// With [`Refusal::Outdated`], the board has a record that only a later release can read, and is not synced.

@@ -37,6 +37,7 @@ pub use blob::is_chunk_key;
 pub use config::Config;
 pub use context::Context;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
+pub use device::spaces::{BoardInfo, subdocument_board};
 pub use device::{Device, needs_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;

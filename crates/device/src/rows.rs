@@ -8,7 +8,7 @@ use std::cell::Cell;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::{BoardId, StreamId, Topic, decode, encode};
+use tessellate_wire::{BoardId, BoardKey, GroupId, StreamId, Topic, decode, encode};
 
 use crate::{Batch, Pair, Store, StoreError, census, is_chunk_key};
 
@@ -46,6 +46,8 @@ pub(crate) enum Table {
     Ledger = b'Q',
     /// By change id: new recovery keys that wait for a majority's list of the user's devices.
     Replacements = b'R',
+    /// By topic: what relays have listed of a board, and a space's marks.
+    Listed = b'S',
     /// By device: its name and date.
     Labels = b'T',
     /// By change id: revocations that wait for a majority's list of the user's devices.
@@ -126,9 +128,10 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 24] = [
+    const REPLACEABLE: [Table; 25] = [
         Table::Retired,
         Table::News,
+        Table::Listed,
         Table::Residue,
         Table::Coverage,
         Table::Renewals,
@@ -178,6 +181,13 @@ impl Table {
         self.of_topic(Topic::Board(board))
     }
 
+    /// The start of the keys of all the group's boards.
+    fn of_group(self, group: GroupId) -> Vec<u8> {
+        let mut key = self.of_board(group.first_board());
+        key.truncate(key.len() - size_of::<BoardKey>());
+        key
+    }
+
     pub fn of_stream(self, topic: Topic, stream: StreamId) -> Vec<u8> {
         self.numbered(topic, u64::from_be_bytes(stream.0))
     }
@@ -191,6 +201,10 @@ impl Table {
 pub(crate) fn parse_numbered(key: &[u8]) -> Option<(Topic, u64)> {
     let (topic, number) = key.get(1..)?.split_last_chunk()?;
     Some((Topic::from_key(topic)?, u64::from_be_bytes(*number)))
+}
+
+fn parse_board(key: &[u8]) -> Option<BoardId> {
+    Topic::from_key(key.get(1..)?)?.board()
 }
 
 /// Counts batches. Everything written before a ticket was taken is durable once the ticket is.
@@ -341,6 +355,17 @@ impl<S: Store + ?Sized> Rows<S> {
             Some((topic, number, self.decode(&value)?))
         });
         rows.collect()
+    }
+
+    /// The group's boards that have rows in the table, once for each row.
+    pub(crate) fn boards_in(&self, table: Table, group: GroupId) -> impl Iterator<Item = BoardId> + use<S> {
+        self.keys(&table.of_group(group)).into_iter().filter_map(|key| parse_board(&key))
+    }
+
+    /// The same with the rows.
+    pub(crate) fn of_boards<T: DeserializeOwned>(&self, table: Table, group: GroupId) -> Vec<(BoardId, T)> {
+        let rows = self.scan_bytes(&table.of_group(group)).into_iter();
+        rows.filter_map(|(key, value)| Some((parse_board(&key)?, self.decode(&value)?))).collect()
     }
 
     /// A whole table whose keys were made by [`Table::of`].

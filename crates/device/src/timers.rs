@@ -51,3 +51,7 @@ pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
 /// The same while too few relays are in reach for a snapshot.
 pub const MAJORITY_WITHIN: Duration = Duration::from_secs(1);
+/// A board that the app has opened has yet to catch up: closed boards are checked for news all the same.
+pub const HEAD_START: Duration = Duration::from_secs(3);
+/// After the device has dated a board by an edit: the next edit dates it again.
+pub const DATED_WITHIN: Duration = Duration::from_secs(10);

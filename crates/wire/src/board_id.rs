@@ -33,6 +33,10 @@ impl GroupId {
         BoardId { group: self, key: BoardKey::FIRST }
     }
 
+    pub const fn index(self) -> BoardId {
+        BoardId { group: self, key: BoardKey::INDEX }
+    }
+
     /// All that a board of this group can be called.
     pub const fn boards(self) -> RangeInclusive<BoardId> {
         self.first_board()..=BoardId { group: self, key: BoardKey([u8::MAX; 16]) }

@@ -43,7 +43,7 @@ use self::kept::Kept;
 use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
-pub(crate) use self::residue::{has_come, note_closed_edit};
+pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
 use crate::context::{Context, Core, Standing};
 use crate::membership::Host;

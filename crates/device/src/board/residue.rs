@@ -104,6 +104,11 @@ pub(crate) fn note_closed_edit<S: Store>(context: &mut Context<S>, board: BoardI
     }
 }
 
+/// As far as a closed board has been read.
+pub(crate) fn has_residue<S: Store>(rows: &crate::rows::Rows<S>, board: BoardId) -> bool {
+    rows.get(&Table::Residue.of_board(board)).is_some_and(|schedule: Schedule| schedule.since_s.is_some())
+}
+
 /// Whether the date has come. If not, the board is attended to then.
 pub(crate) fn has_come<S: Store>(context: &mut Context<S>, board: BoardId, due_s: u64) -> bool {
     let left = Duration::from_secs(due_s.saturating_sub(context.calendar.best_guess()));

@@ -5,14 +5,15 @@
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BoardId, DeviceId, Time, Topic};
+use tessellate_wire::{BoardId, BoardKey, DeviceId, Time, Topic};
 
 use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
-use crate::reading::news::News;
+use crate::reading::listed::Listed;
+use crate::reading::news::{News, is_untouched};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
-use crate::{Document, Edits, Store};
+use crate::{Document, Edits, Event, Store};
 
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
 const AT_ONCE: usize = 4;
@@ -27,14 +28,20 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(backstage) = context.backstage.get_mut(&id) {
             backstage.until = context.clock.now + LONGEST_BACKSTAGE;
             if confirm.is_some() {
-                return backstage.notice = confirm;
+                return backstage.wish = Some(confirm);
             }
         }
         if let Some(board) = self.boards.get_mut(&id) {
             board.handle_snapshot_wanted(&mut self.core, confirm.as_deref());
-        } else if confirm.is_some() && self.core.standing(id.group) == Standing::Writer {
-            self.open_backstage(id, confirm);
+        } else if self.core.standing(id.group) == Standing::Writer && self.is_real(id, confirm.as_deref()) {
+            self.snapshot_wishes.insert(id, confirm);
         }
+    }
+
+    /// A liar could otherwise have the device open, and store, any number of made-up boards.
+    fn is_real(&mut self, id: BoardId, notice: Option<&[u8]>) -> bool {
+        !is_untouched(&self.core.context.rows, id)
+            || notice.is_some_and(|notice| id.is_first() || self.core.is_by_writer(id, notice))
     }
 
     /// Only an open board can find out that relays hold what its edits build on, condense edits that a quota keeps out,
@@ -43,8 +50,10 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id) {
             self.open_backstage_or_retry(id);
         }
-        if self.needs_reading(id) && !self.boards.contains_key(&id) {
-            self.open_backstage(id, None);
+        let is_needed =
+            self.needs_reading(id) || self.snapshot_wishes.contains_key(&id) || self.is_followed_index(id);
+        if is_needed && !self.boards.contains_key(&id) {
+            self.open_backstage(id);
         }
     }
 
@@ -58,29 +67,36 @@ impl<S: Store, D: Document> Device<S, D> {
         if !is_writer {
             self.core.context.agenda.wake(Topic::Board(id), self.core.context.now() + TRY_AGAIN_AFTER);
         }
-        is_writer && self.open_backstage(id, None)
+        is_writer && self.open_backstage(id)
     }
 
     /// Gives each free place to a board that has waited for one.
     pub(super) fn fill_backstage(&mut self) {
-        let free = AT_ONCE.saturating_sub(self.core.context.backstage.len());
+        let free = if self.awaiting_backstage.is_empty() { 0 } else { self.free_places() };
         for id in std::iter::from_fn(|| self.awaiting_backstage.pop_first()).take(free) {
             self.core.context.agenda.touch(Topic::Board(id));
         }
     }
 
+    /// An index stays open while the app shows its list, so it takes none.
+    fn free_places(&self) -> usize {
+        AT_ONCE.saturating_sub(
+            self.core.context.backstage.keys().filter(|id| !self.is_followed_index(**id)).count(),
+        )
+    }
+
     /// Returns whether it could.
-    fn open_backstage(&mut self, id: BoardId, notice: Option<Bytes>) -> bool {
+    fn open_backstage(&mut self, id: BoardId) -> bool {
         if self.outbox.light.contains(&id) {
             return false;
         }
-        let context = &mut self.core.context;
-        if context.backstage.len() >= AT_ONCE {
+        if !self.is_followed_index(id) && self.free_places() == 0 {
             self.awaiting_backstage.insert(id);
             return false;
         }
+        let (context, wish) = (&mut self.core.context, self.snapshot_wishes.remove(&id));
         let until = context.now() + LONGEST_BACKSTAGE;
-        context.backstage.insert(id, Backstage { notice, until, busy_at: Time(0), seen: 0 });
+        context.backstage.insert(id, Backstage { wish, until, busy_at: Time(0), seen: 0, is_read: false });
         let document = D::empty(context.rng.random());
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         let seen = count_foreign(&board, self.core.id);
@@ -91,29 +107,31 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Checks the snapshot once the board is read, and closes the board after that.
     pub(super) fn advance_backstage(&mut self, id: BoardId) {
+        let is_watched = self.watches_group(id.group) && id.key != BoardKey::INDEX;
         let backstage = self.core.context.backstage.get_mut(&id);
         let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&id)) else { return };
         let has_merged_news = count_foreign(board, self.core.id) > backstage.seen;
         let is_over = backstage.until <= self.core.context.clock.now;
-        if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
-            board.handle_snapshot_wanted(&mut self.core, Some(&notice));
+        if let Some(notice) = backstage.wish.take_if(|_| board.is_synced()) {
+            board.handle_snapshot_wanted(&mut self.core, notice.as_deref());
             self.core.context.agenda.touch(Topic::Board(id));
         }
         let context = &mut self.core.context;
         let is_renewing = context.is_sharing(id) || board.is_renewal_due(context);
+        let is_read = board.is_synced() && self.news.end_reading(id);
         // The claimant may be the only honest relay with a saved edit.
-        let has_claim = board.is_synced() && self.news.end_reading(id) && board.claimant().is_some();
+        let has_claim = is_read && board.claimant().is_some();
         let is_withheld = is_over
             && self.news.needs_reading(id)
             && context.link.has_strikes(context.now())
             && !board.has_all_in_reach();
-        if context.config.watch_closed_boards && (has_merged_news || has_claim || is_withheld) {
+        if is_watched && (has_merged_news || has_claim || is_withheld) {
             News::note_read(&mut context.rows, id, None);
-            self.news.end_reading(id);
             self.news.tell(context, id);
         }
         let Some(backstage) = context.backstage.get_mut(&id) else { return };
-        let is_busy = backstage.notice.is_some() || is_renewing || board.is_busy_with_snapshot();
+        backstage.is_read |= is_read;
+        let is_busy = backstage.wish.is_some() || is_renewing || board.is_busy_with_snapshot();
         if is_busy {
             backstage.busy_at = context.clock.now;
         }
@@ -122,16 +140,24 @@ impl<S: Store, D: Document> Device<S, D> {
             || self.outbox.held_back(id).is_some()
             || self.outbox.has_edits_behind_quota(id)
             || self.needs_reading(id);
-        if self.core.context.is_due(Topic::Board(id), if is_needed { until } else { busy_at + LINGER }) {
+        let until = if is_needed { until } else { busy_at + LINGER };
+        if !self.is_followed_index(id) && self.core.context.is_due(Topic::Board(id), until) {
             self.leave_backstage(id);
         }
     }
 
     /// Must come before the app changes the board, since the document here is not the app's.
     pub(super) fn leave_backstage(&mut self, id: BoardId) {
-        if self.core.context.is_backstage(id) {
-            self.close_board(id);
+        let (context, board) = (&mut self.core.context, self.boards.get(&id));
+        let Some(backstage) = context.backstage.get(&id) else { return };
+        if let Some(board) =
+            board.filter(|it| backstage.is_read || count_foreign(it, self.core.id) > backstage.seen)
+            && Listed::load(&context.rows, id).is_some_and(|listed| listed.is_kept_current)
+            && let Some(Ok(update)) = board.state().map(|state| state.showable_of(state.encode()))
+        {
+            context.emit(Event::Refreshed { board: id, update });
         }
+        self.close_board(id);
     }
 
     /// The edits that an open board holds. [`Event::Merged`](crate::Event::Merged) does not tell of those that it had when it was opened,

@@ -1,7 +1,7 @@
 //! What an app does with boards.
 
 use bytes::Bytes;
-use tessellate_wire::{BlobId, BoardId, Topic};
+use tessellate_wire::{BlobId, BoardId, BoardKey, Topic};
 
 use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
@@ -20,11 +20,18 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
     /// A board may be opened before the device has joined its group.
     pub fn open_board(&mut self, id: BoardId, document: D) -> Result<(), Error> {
+        if id.key == BoardKey::INDEX {
+            return Err(
+                crate::membership::Error::Invalid("this id is reserved for a group's titles".into()).into()
+            );
+        }
         self.core.context.backstage.remove(&id);
         self.boards.get_mut(&id).into_iter().for_each(|board| board.close(&mut self.core, &mut self.outbox));
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         self.core.context.rows.check()?;
         self.outbox.light.remove(&id);
+        self.snapshot_wishes.remove(&id);
+        self.note_shown(id);
         self.news.note_opened(&mut self.core.context.rows, id);
         // Only the relay's answer will show how much there is to load.
         self.core.context.link.note_bulk(self.core.context.clock.now);
@@ -54,6 +61,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 News::note_read(&mut self.core.context.rows, id, board.merged_heads());
             }
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), false);
+            self.follow_open_boards(id);
             self.refocus();
         }
     }
@@ -64,7 +72,8 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn watches_for_news(&self, id: BoardId) -> bool {
-        self.core.context.config.watch_closed_boards
+        self.watches_group(id.group)
+            && id.key != BoardKey::INDEX
             && !self.boards.contains_key(&id)
             && !self.outbox.light.contains(&id)
     }
@@ -268,19 +277,21 @@ impl<S: Store, D: Document> Device<S, D> {
         self.news.stop(&mut self.core.context, id);
         self.boards.insert(id, board);
         self.subscriptions.set_live(&mut self.core.context, Topic::Board(id), true);
+        self.follow_open_boards(id);
         self.refocus();
     }
 
     /// Call when the open boards change, or their members.
     pub(super) fn refocus(&mut self) {
+        let only = self.boards.keys().next().filter(|one| self.count_open(one.group) == self.boards.len());
         let Core { context, membership, .. } = &mut self.core;
-        let only = self.boards.keys().next().filter(|_| self.boards.len() == 1);
         let mut seats = |id: &BoardId| membership.count_devices(context, id.group, SMALL_GROUP_DEVICES + 1);
         let small = only.filter(|id| (1..=SMALL_GROUP_DEVICES).contains(&seats(id)));
         context.link.focus_on(small.map(|id| id.shard()), context.clock.now, &mut context.rng);
     }
 
-    fn take_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
+    pub(super) fn take_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
+        self.date_board(id, || true);
         if let Some(board) = self.boards.get_mut(&id) {
             board.prepare_edit(&mut self.core, &mut self.outbox);
         }

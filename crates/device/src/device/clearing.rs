@@ -12,14 +12,16 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.keys_of_cached_attachments()
     }
 
-    /// Erases the board, its attachments, refused edits and keys, and takes the group off the list.
+    /// Erases the boards, their attachments, refused edits and keys, and takes the group off the list.
     /// The user must have left it or been removed, or it must have been deleted.
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
         self.core.membership.clear_group(&mut self.core.context, group)?;
-        let board = group.first_board();
-        self.close_board(board);
-        self.refuse_if_uninvited(board);
-        self.outbox.forget_refused(board);
+        for board in self.boards_with_work(group) {
+            self.close_board(board);
+            self.refuse_if_uninvited(board);
+            self.outbox.forget_refused(board);
+        }
+        self.forget_space(group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
         let spared = [Table::Outbox as u8, Table::Proof as u8];

@@ -1,6 +1,6 @@
 //! Taking in a whole Yjs document that was made elsewhere.
 
-use tessellate_wire::BoardId;
+use tessellate_wire::{BoardId, GroupId};
 
 use super::Device;
 use crate::blob::MAX_BLOB_BYTES;
@@ -35,6 +35,12 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether the board must be open and synced once more, for its history to begin.
     pub fn awaits_history(&self, id: BoardId) -> bool {
         !self.core.context.rows.keys(&Table::HistoryWish.of_board(id)).is_empty()
+    }
+
+    pub fn boards_awaiting_history(&self, group: GroupId) -> Vec<BoardId> {
+        let mut boards = Vec::from_iter(self.core.context.rows.boards_in(Table::HistoryWish, group));
+        boards.dedup();
+        boards
     }
 
     fn keep_history_of(&mut self, id: BoardId, import: &[u8]) -> Result<Option<EditId>, Error> {

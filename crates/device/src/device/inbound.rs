@@ -9,6 +9,7 @@ use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
 use tessellate_wire::receipt::Witness;
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
@@ -159,6 +160,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.restart(context);
         self.core.membership.handle_connected(context);
         self.review_all_withheld();
+        self.restart_spaces();
     }
 
     fn handle_message(&mut self, message: ToDevice) {
@@ -176,6 +178,7 @@ impl<S: Store, D: Document> Device<S, D> {
             // An honest relay that has more sends some of it.
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
             ToDevice::Page { topic: Topic::Board(id), runs, more } if !self.boards.contains_key(&id) => {
+                self.look_for_proof(id, &runs);
                 if self.news.handle_page(&mut self.core.context, self.core.id, id, &runs, more) {
                     self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
                 }
@@ -191,6 +194,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.outbox.handle_took(&mut core.context);
             }
             ToDevice::Changed { topic } => self.handle_changed(topic),
+            ToDevice::News(news) => self.handle_news(&news),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
             ToDevice::Fenced { board, fenced } => self.outbox.handle_fenced(core, board, fenced),
@@ -230,8 +234,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     core.context.calendar.hear(unix_s, Some(group.shard()), core.context.clock.now);
                 }
                 core.membership.handle_reply(&mut core.context, group, reply);
-                core.context.agenda.touch(Topic::of_group(group));
-                self.rebuild_if_tainted(group.first_board());
+                self.touch_group(group).into_iter().for_each(|id| self.rebuild_if_tainted(id));
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
             ToDevice::Unsupported(message) => {
@@ -241,7 +244,6 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Challenge { .. }
             | ToDevice::Release(_)
-            | ToDevice::News(_)
             | ToDevice::Unknown(_)
             | ToDevice::Charter(_)
             | ToDevice::Congested
@@ -287,6 +289,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let core = &mut self.core;
         self.subscriptions.handle_heads(topic);
         core.context.agenda.touch(topic);
+        if let Topic::Group(group) = topic {
+            core.membership.handle_relay_epoch(&mut core.context, group, epoch);
+            return self.ask_for_news(group);
+        }
         let Topic::Board(id) = topic else {
             return self
                 .mailboxes
@@ -307,9 +313,17 @@ impl<S: Store, D: Document> Device<S, D> {
             self.news.handle_heads(&mut self.core.context, id, &heads);
         }
         self.check_attachments(id);
+        if id.is_first() {
+            self.touch_group(id.group);
+        }
     }
 
     fn handle_run(&mut self, topic: Topic, run: Run) {
+        if let Some(id) =
+            topic.board().filter(|id| self.is_in_a_list(id.group) && self.boards.contains_key(id))
+        {
+            self.date_board(id, || run.records.iter().filter_map(Header::of).any(|it| it.kind == Kind::Edit));
+        }
         if let Topic::Board(id) = topic
             && let Some(board) = self.boards.get_mut(&id)
         {
@@ -357,7 +371,8 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn handle_changed(&mut self, topic: Topic) {
         match topic {
-            Topic::Board(id) if self.watches_for_news(id) => {
+            Topic::Group(group) => self.spaces.lists.handle_hint(&mut self.core.context, group),
+            Topic::Board(id) if id.is_first() && self.watches_for_news(id) => {
                 self.news.handle_word(&mut self.core.context, id, None)
             }
             Topic::Board(id) if !self.boards.contains_key(&id) => {}
@@ -406,6 +421,10 @@ impl<S: Store, D: Document> Device<S, D> {
                     mailbox.handle_no_page(core, Some(&refusal));
                 }
             }
+            (Operation::AskNews, _) => topic
+                .group()
+                .into_iter()
+                .for_each(|it| self.spaces.lists.handle_refused(&mut core.context, it, &refusal)),
             (Operation::AskWitnesses, Some(board)) => {
                 board.handle_witnesses_refused(&mut core.context, &refusal)
             }

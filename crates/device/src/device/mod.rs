@@ -12,6 +12,7 @@ mod recovering;
 mod refused;
 mod renewals;
 mod scarce_blobs;
+pub(crate) mod spaces;
 mod tokens;
 mod turn;
 mod upkeep;
@@ -61,8 +62,11 @@ pub struct Device<S, D> {
     subscriptions: Subscriptions,
     boards: Map<BoardId, Board<D>>,
     awaiting_backstage: BTreeSet<BoardId>,
+    /// Relays' wishes for snapshots of those boards.
+    snapshot_wishes: Map<BoardId, Option<bytes::Bytes>>,
     closed_boards: ClosedBoards,
     news: News,
+    spaces: spaces::Spaces,
     shorthand: tessellate_wire::shorthand::Reader,
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
@@ -203,6 +207,7 @@ impl<S: Store, D: Document> Device<S, D> {
             awaiting_rows: Default::default(),
             sending: Default::default(),
             sharing: Default::default(),
+            shared_spaces: Default::default(),
             differing_folds: 0,
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
@@ -238,8 +243,10 @@ impl<S: Store, D: Document> Device<S, D> {
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
             awaiting_backstage: BTreeSet::new(),
+            snapshot_wishes: Map::default(),
             closed_boards: ClosedBoards::default(),
             news: News::default(),
+            spaces: Default::default(),
             shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),

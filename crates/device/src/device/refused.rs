@@ -3,8 +3,10 @@
 //! A rebuild empties the stored board, so the *former copy* stays beside it until the board has been read again.
 //! After that only the part that the board lacks is kept, and only while refused edits may build on it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use tessellate_wire::{BoardId, Set, StreamId, Topic};
+use tessellate_wire::{BoardId, GroupId, Set, StreamId, Topic};
 
 use super::Device;
 use crate::context::Standing;
@@ -79,8 +81,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.rows.ticket();
     }
 
-    /// Erases the board's refused edits and attachments, which are then no longer reported.
+    /// Erases the board's refused edits and attachments, which are then no longer reported. Refused titles go with
+    /// those of the first board.
     pub fn discard_refused(&mut self, id: BoardId) {
+        if id.is_first() {
+            self.discard_refused(id.group.index());
+        }
         self.refuse_if_uninvited(id);
         let rows = &mut self.core.context.rows;
         self.outbox.drop_refused_edits(rows, id);
@@ -131,6 +137,15 @@ impl<S: Store, D: Document> Device<S, D> {
         };
         let stuck = self.outbox.boards().filter(|id| self.is_uninvited(*id)).filter(is_stuck);
         self.outbox.boards_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
+    }
+
+    /// The first board, and the group's others that may have unsaved or refused work.
+    pub fn boards_with_work(&self, group: GroupId) -> BTreeSet<BoardId> {
+        let mut boards = self.active_boards(group);
+        boards.extend(
+            self.outbox.boards().chain(self.outbox.boards_with_refused_work()).filter(|id| id.group == group),
+        );
+        boards
     }
 
     /// Whether erasing the device would lose an edit, an attachment, a change, or work that it owes to others.

@@ -82,6 +82,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.sharing.entry(id).and_modify(|sharing| (sharing.done, sharing.serving) = (asked, None));
             context.agenda.touch(topic);
             self.boards.get_mut(&id).into_iter().for_each(Board::end_share);
+            self.core.context.agenda.touch(Topic::Group(id.group));
             self.core.membership.resume_wishes(id.group);
         }
     }

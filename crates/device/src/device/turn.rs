@@ -51,6 +51,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let now = self.core.context.now();
         self.release_overdue(now);
         while self.change_session(now) | self.work(now) {}
+        self.spaces.lists.flush(&mut self.core.context);
+        self.report_lists();
         let check_at = self.closed_boards.advance(&mut self.core, &self.subscriptions);
         let release_at = self.withheld_deadline();
 
@@ -141,6 +143,7 @@ impl<S: Store, D: Document> Device<S, D> {
         while let Some(errand) = self.core.context.errands.pop_front() {
             self.run_errand(errand);
         }
+        self.start_board_checks();
         self.fill_backstage();
         for topic in self.core.context.agenda.take_due(now) {
             self.attend_to(topic);
@@ -157,14 +160,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn handle_membership_event(&mut self, event: membership::Event) {
         use membership::Event::{Epoch, Joined, Removed};
-        let core = &mut self.core;
         if let Joined { group } | Epoch { group, .. } | Removed { group, .. } = event {
-            let (topic, id) = (Topic::of_group(group), group.first_board());
-            core.context.agenda.touch(topic);
-            self.outbox.touch_uploads(&mut core.context);
-            if matches!(event, Joined { .. }) && !self.subscriptions.knows_epoch(topic) {
-                self.subscriptions.renew(&mut core.context, topic);
+            let boards = self.touch_group(group);
+            self.outbox.touch_uploads(&mut self.core.context);
+            if matches!(event, Joined { .. }) {
+                self.handle_joined(group);
             }
+            let core = &mut self.core;
             if matches!(event, Joined { .. }) {
                 // A removed device gets no Welcome again, and needs the keys to read what a power cut has taken.
                 core.context.sync_rows();
@@ -172,20 +174,22 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.absent_blobs.retain(|blob, _| blob.group() != Some(group));
             }
             if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
-                self.outbox.end_stream(id);
+                boards.iter().for_each(|id| self.outbox.end_stream(*id));
             }
-            if matches!(event, Joined { .. } | Epoch { revokes: true, .. }) {
+            for id in
+                boards.into_iter().filter(|_| matches!(event, Joined { .. } | Epoch { revokes: true, .. }))
+            {
                 self.boards.get_mut(&id).into_iter().for_each(|board| board.handle_revocation(core));
                 self.outbox.reseal_unsent(&mut core.context, id);
             }
         }
         if let membership::Event::Outcome { group: Some(group), .. } = event {
             // A founder's edits have waited for its change, which may have ended with no epoch.
-            core.context.agenda.touch(Topic::of_group(group));
-            self.outbox.touch_uploads(&mut core.context);
+            self.touch_group(group);
+            self.outbox.touch_uploads(&mut self.core.context);
         }
-        let may_refocus =
-            matches!(event, Joined { .. }) || matches!(event, Epoch { .. }) && core.context.link.has_focus();
+        let may_refocus = matches!(event, Joined { .. })
+            || matches!(event, Epoch { .. }) && self.core.context.link.has_focus();
         self.tell_app(event);
         if may_refocus {
             self.refocus();
@@ -208,8 +212,8 @@ impl<S: Store, D: Document> Device<S, D> {
                     .for_each(|mailbox| mailbox.witnesses.ask_everyone());
                 context.agenda.touch(topic);
             }
-            Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::of_group(group), true),
-            Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::of_group(group), false),
+            Errand::Watch(group) => self.listen_to_group(group, true),
+            Errand::Unwatch(group) => self.listen_to_group(group, false),
             // It may have arrived since it was asked for.
             Errand::Download(topic) if blob::is_stored(&context.rows, topic) => {}
             Errand::Download(topic) => {
@@ -221,6 +225,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             Errand::Trace(topic) => self.scarce_blobs.add(context, topic),
             Errand::Doubt(id) => self.doubt_attachments(id),
+            Errand::Relist(id) => self.relist(id),
             Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(id) => {
                 context.agenda.touch(Topic::Board(id));
@@ -231,9 +236,14 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn attend_to(&mut self, topic: Topic) {
         let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false };
+        if let Some(id) = topic.board().filter(|id| !id.is_first() && self.outbox.has_entries(topic)) {
+            self.make_space(id.group);
+        }
         match topic {
+            Topic::Group(group) => self.attend_to_space(group),
             Topic::Board(id) => {
                 self.attend_to_board(id);
+                self.advance_board_check(id);
                 self.advance_renewals(id);
                 permit = self.permit(id);
             }
@@ -269,6 +279,9 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn attend_to_board(&mut self, id: BoardId) {
         let Some(board) = self.boards.get_mut(&id) else {
+            if !id.is_first() && self.core.epoch(id.group).is_none() {
+                self.news.stop(&mut self.core.context, id);
+            }
             self.news.advance(&mut self.core.context, id);
             return self.open_if_needed(id);
         };
@@ -278,6 +291,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if board.is_synced() && !was_synced {
             self.review_refused(id);
+            self.ask_for_date(id);
         }
         self.rebuild_if_tainted(id);
         self.advance_backstage(id);

@@ -24,6 +24,7 @@ mod spelling;
 mod state;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;
+mod titles;
 mod union;
 mod writer;
 
@@ -33,6 +34,7 @@ pub use contest::{Contest, KeyOutcome, MapKey};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
 pub use state::BoardState;
+pub(crate) use titles::{Title, TitleWriter};
 
 /// Of arrays and objects within one value, and of types within each other. The libraries recurse through them.
 const MAX_DEPTH: usize = 512;

@@ -331,6 +331,11 @@ impl BoardState {
         (!deleted.is_empty()).then(|| Union { blocks: lacking.blocks, deleted, forgotten }.encode())
     }
 
+    /// Where the client's next item would begin.
+    pub(super) fn clock_of(&self, client: u64) -> u32 {
+        self.held.unbroken(client)
+    }
+
     pub(super) fn updates(&self) -> impl Iterator<Item = &[u8]> {
         self.updates.iter().map(|update| &update[..])
     }

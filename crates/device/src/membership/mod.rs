@@ -43,6 +43,7 @@ pub use labels::check_device_name;
 pub use ledger::{Asked, ChangeInfo};
 pub use lookups::Lookup;
 use lookups::Lookups;
+pub(crate) use operations::check_title;
 use pacing::Pacing;
 use replacing::Replacement;
 pub use revoking::Revoking;

@@ -232,7 +232,7 @@ impl Membership {
     }
 }
 
-fn check_title(title: &str) -> Result<(), Error> {
+pub(crate) fn check_title(title: &str) -> Result<(), Error> {
     if title.len() > MAX_TITLE_BYTES {
         return Err(Error::Invalid(format!("a title may be {MAX_TITLE_BYTES} bytes long at most")));
     }

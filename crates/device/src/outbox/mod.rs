@@ -454,7 +454,7 @@ impl Outbox {
     fn enqueue<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, row: u64, cargo: Cargo) {
         let ticket = if self.is_light(topic) { 0 } else { context.rows.ticket() };
         if let Some(board) = topic.board().filter(|_| !matches!(cargo, Cargo::Record(_))) {
-            context.sending.entry(board.group).or_default();
+            context.sending.entry(board.group).or_default().0.insert(board);
         }
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         queue.push(row, cargo, ticket);
@@ -522,7 +522,12 @@ impl Outbox {
         if let Some(board) = topic.board().filter(|board| core.context.sending.contains_key(&board.group))
             && self.own_edits(board).all(|(.., is_saved)| is_saved)
             && self.unsaved_attachments(&core.context, board) == 0
-            && core.context.sending.remove(&board.group) == Some(true)
+            && core
+                .context
+                .sending
+                .get_mut(&board.group)
+                .is_some_and(|(all, _)| all.remove(&board) && all.is_empty())
+            && core.context.sending.remove(&board.group).is_some_and(|(_, is_awaited)| is_awaited)
         {
             core.context.errands.push_back(Errand::Sent(board.group));
         }

@@ -225,10 +225,9 @@ impl Outbox {
         group: GroupId,
         is_answered: impl Fn(Option<&Question>) -> bool,
     ) {
-        let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
+        let topics = self.queues.keys().copied().filter(|topic| topic.group() == Some(group));
         let question = |topic: &Topic| self.queues.get(topic)?.opinion.question.as_ref();
-        let answered: Vec<Topic> =
-            blobs.chain([Topic::of_group(group)]).filter(|topic| is_answered(question(topic))).collect();
+        let answered: Vec<Topic> = topics.filter(|topic| is_answered(question(topic))).collect();
         for topic in answered {
             self.queues.get_mut(&topic).into_iter().for_each(|queue| queue.opinion.renew(core.context.now()));
             core.context.agenda.touch(topic);

@@ -5,6 +5,8 @@ pub mod cursor;
 pub mod exchange;
 pub mod feed;
 pub mod holdings;
+pub mod listed;
+pub mod lists;
 pub mod mailbox;
 pub mod news;
 mod page_size;

@@ -4,18 +4,18 @@
 //! fetches what is new and reads only the headers, until one is another device's edit that the stored board lacks.
 //! Records that are erased or withheld cannot be peeked at. The device then reads the board, unknown to the app.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BoardId, DeviceId, Map, Refusal, Set, Topic};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Refusal, Set, Topic};
 
 use super::cursor::{Arrival, Cursor, Relation};
 use super::exchange::Exchange;
 use crate::board::stored_streams;
-use crate::context::Context;
+use crate::context::{Context, Errand};
 use crate::membership::Host;
 use crate::rows::{Rows, Table};
 use crate::sealing::{edits_of, parse_authored};
@@ -23,9 +23,11 @@ use crate::{Event, Store};
 
 const PEEKS_AT_ONCE: usize = 16;
 /// The first record usually settles it. Each further page is twice as large.
-const FIRST_PAGE_BYTES: u32 = 1 << 10;
+pub(crate) const FIRST_PAGE_BYTES: u32 = 1 << 10;
 /// A relay could send records without end.
 const MAX_PAGES: u32 = 64;
+/// A device that has read or written a board has a row in one of these.
+const TOUCHED: [Table; 4] = [Table::Cursor, Table::Extent, Table::Saved, Table::Outbox];
 
 /// A board's row. It has none while the app has it open.
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,7 @@ struct Peek {
 impl News {
     pub fn note_opened<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
         self.to_read.remove(&board);
+        self.told.remove(&board);
         rows.delete(Table::News.of_board(board));
     }
 
@@ -75,6 +78,19 @@ impl News {
 
     pub fn needs_reading(&self, board: BoardId) -> bool {
         self.to_read.contains_key(&board)
+    }
+
+    /// Whether a peek or a reading is under way.
+    pub fn is_judging(&self, board: BoardId) -> bool {
+        self.peeks.contains_key(&board) || self.needs_reading(board)
+    }
+
+    pub fn has_told(&self, board: BoardId) -> bool {
+        self.told.contains(&board)
+    }
+
+    pub fn begin_reading(&mut self, board: BoardId) {
+        self.to_read.entry(board).or_default();
     }
 
     /// Returns whether the board was being read for news.
@@ -167,7 +183,10 @@ impl News {
 
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, refusal: &Refusal) {
         match (self.peeks.get_mut(&board), refusal) {
-            (_, Refusal::NotMember { .. } | Refusal::Gone) => _ = self.stop(context, board),
+            // Witnesses name a first board's heads again and again, but relays list another only once.
+            (_, Refusal::NotMember { .. } | Refusal::Gone) if board.is_first() => {
+                _ = self.stop(context, board)
+            }
             (Some(peek), _) => peek.fetch.retry_later(context, Some(refusal)),
             (None, _) => {}
         }
@@ -199,6 +218,7 @@ impl News {
     pub fn tell<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
         if self.told.insert(board) {
             context.emit(Event::Changed { board });
+            context.errands.push_back(Errand::Relist(board));
         }
     }
 }
@@ -210,14 +230,22 @@ impl Peek {
     }
 }
 
-fn has_news<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+pub(crate) fn has_news<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
     matches!(rows.get(&Table::News.of_board(board)), Some(Stored::News))
 }
 
 /// A board begins with an edit, so a new device need not peek at the thousands that it has never read or written.
-fn is_untouched<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
-    let tables = [Table::Cursor, Table::Extent, Table::Saved, Table::Outbox];
-    tables.iter().all(|table| rows.keys(&table.of_board(board)).is_empty())
+pub(crate) fn is_untouched<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+    TOUCHED.iter().all(|table| rows.keys(&table.of_board(board)).is_empty())
+}
+
+pub(crate) fn touched_boards<S: Store>(rows: &Rows<S>, group: GroupId) -> BTreeSet<BoardId> {
+    TOUCHED.iter().flat_map(|table| rows.boards_in(*table, group)).collect()
+}
+
+pub(crate) fn boards_with_news<S: Store>(rows: &Rows<S>, group: GroupId) -> BTreeSet<BoardId> {
+    let stored = rows.of_boards(Table::News, group).into_iter();
+    stored.filter_map(|(board, stored)| matches!(stored, Stored::News).then_some(board)).collect()
 }
 
 fn is_passed(cursor: &Cursor, &(log, head): &(LogId, Head)) -> bool {

@@ -42,6 +42,10 @@ impl Subscriptions {
         self.by_topic.get(&topic).is_some_and(|subscription| subscription.knows_epoch)
     }
 
+    pub fn is_watched(&self, topic: Topic) -> bool {
+        self.by_topic.get(&topic).is_some_and(|subscription| subscription.is_watched)
+    }
+
     pub fn contains(&self, topic: Topic) -> bool {
         self.by_topic.contains_key(&topic)
     }

@@ -29,3 +29,7 @@ pub const RACE_STANDS: Duration = Duration::from_secs(16);
 pub const EARLY_RACE_STANDS: Duration = Duration::from_secs(2);
 /// Answers to a question are no longer taken, and those about a topic that is not in use are dropped.
 pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
+/// After a question for a space's news: the relay's next hint may lead to another. It doubles while hints keep coming.
+pub const AFTER_HINT: Duration = Duration::from_millis(250);
+/// The same in a space that is always being edited. Each answer costs a relay a signature.
+pub const LONGEST_AFTER_HINT: Duration = Duration::from_secs(8);

@@ -132,6 +132,19 @@ impl World {
         self.feed_device(device, |core| core.close_board(board));
     }
 
+    /// The group's boards, once the device has asked relays afresh.
+    #[track_caller]
+    pub fn synced_list(&mut self, device: Dev, group: GroupId) -> Vec<tessellate_device::BoardInfo> {
+        self.act(device, |core| core.sync_list(group));
+        loop {
+            self.run_until("the list is synced", |world| world.device(device).is_list_synced(group));
+            if let (boards, true) = self.act(device, |core| (core.boards(group), core.is_list_synced(group)))
+            {
+                return boards;
+            }
+        }
+    }
+
     /// Asks for a change, without waiting.
     pub fn try_change(
         &mut self,

@@ -52,6 +52,7 @@ mod signing_twice;
 mod slow_repair;
 mod snapshots;
 mod space;
+mod spaces;
 mod stale_relays;
 mod stalls;
 mod stand_ins;

@@ -1,0 +1,95 @@
+//! Making and naming a group's boards. Their titles are edits of the *index*, a board that only the device opens.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tessellate_wire::limits::MAX_BOARDS;
+use tessellate_wire::{BoardId, BoardKey, GroupId, Hash};
+
+use super::Device;
+use crate::document::{Title, TitleWriter};
+use crate::membership::{self, check_title};
+use crate::{Document, EditId, Error, Store};
+
+/// The first byte of the keys that no list shows: the index's, and those of subdocuments.
+const UNLISTED: u8 = BoardKey::INDEX.0[0];
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// `None` if other devices' edits have been merged since they were last read.
+    pub titles: Option<BTreeMap<BoardKey, Title>>,
+    writer: TitleWriter,
+}
+
+/// The board that holds the Yjs subdocument with this guid, for every document in the group.
+pub fn subdocument_board(group: GroupId, guid: &str) -> BoardId {
+    let mut key = *Hash::of("tessellate subdocument", &(group, guid)).0.first_chunk().expect("32 bytes");
+    key[0] = UNLISTED;
+    BoardId { group, key: BoardKey(key) }
+}
+
+pub(super) fn is_listable(key: BoardKey) -> bool {
+    key != BoardKey::FIRST && key.0[0] != UNLISTED
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Keeps the group's [list](Device::boards) current for as long as the device runs. Returns whether the stored
+    /// titles are loaded. If not, they are after a later turn.
+    pub fn follow_list(&mut self, group: GroupId) -> bool {
+        self.watch_space(group);
+        self.spaces.indexes.entry(group).or_default();
+        if !self.core.context.is_backstage(group.index()) {
+            self.open_if_needed(group.index());
+        }
+        self.boards.contains_key(&group.index())
+    }
+
+    /// Makes a board with no commit, so it can be edited at once, even offline. The edit is that of its title.
+    pub fn create_board(&mut self, group: GroupId, title: &str) -> Result<(BoardId, EditId), Error> {
+        self.check_writable(group.index())?;
+        if self.titles(group).map_or(0, |titles| titles.len()) as u64 >= MAX_BOARDS {
+            return Err(invalid(format!("a group may have {MAX_BOARDS} boards at most, besides its first")));
+        }
+        let mut key = BoardKey(self.core.context.rng.random());
+        key.0[0] %= UNLISTED;
+        let id = BoardId { group, key };
+        Ok((id, self.rename_board(id, title)?))
+    }
+
+    /// The first board has the group's title, which takes a change.
+    pub fn rename_board(&mut self, id: BoardId, title: &str) -> Result<EditId, Error> {
+        let group = id.group;
+        self.check_writable(id)?;
+        check_title(title)?;
+        if !is_listable(id.key) {
+            return Err(invalid("this board has no title of its own".into()));
+        }
+        self.titles(group);
+        let state = self.boards.get(&group.index()).and_then(|index| index.state());
+        let (Some(state), Some(Index { titles: Some(titles), writer })) =
+            (state, self.spaces.indexes.get_mut(&group))
+        else {
+            return Err(invalid("the group's titles are not loaded yet".into()));
+        };
+        let (context, entry) = (&mut self.core.context, (id.key, titles.entry(id.key).or_default()));
+        let update = writer.write(state, context.rng.random(), entry, title, context.calendar.best_guess());
+        self.spaces.relisted.insert(group);
+        Ok(self.take_edit(group.index(), update.into(), false))
+    }
+
+    pub(in crate::device) fn is_followed_index(&self, id: BoardId) -> bool {
+        id.key == BoardKey::INDEX && self.spaces.indexes.contains_key(&id.group)
+    }
+
+    /// `None` while the store loads them.
+    pub(super) fn titles(&mut self, group: GroupId) -> Option<&BTreeMap<BoardKey, Title>> {
+        self.follow_list(group);
+        let state = self.boards.get(&group.index())?.state()?;
+        let read = || state.titles().into_iter().filter(|(key, _)| is_listable(*key)).collect();
+        Some(self.spaces.indexes.get_mut(&group)?.titles.get_or_insert_with(read))
+    }
+}
+
+fn invalid(reason: String) -> Error {
+    membership::Error::Invalid(reason).into()
+}

@@ -1,0 +1,170 @@
+//! The lists of boards that an app draws.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId};
+
+use super::Device;
+use super::index::is_listable;
+use crate::board::Board;
+use crate::reading::listed::Listed;
+use crate::reading::news::{boards_with_news, has_news, is_untouched, touched_boards};
+use crate::timers::DATED_WITHIN;
+use crate::{Document, Event, Store};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BoardInfo {
+    pub id: BoardId,
+    /// Written by other users. A first board has its group's. It is empty if the group's index lacks the board.
+    pub title: String,
+    /// When it was last edited, by the word of relays and to within a minute, or else given its title. Zero if unknown.
+    pub updated_unix_s: u64,
+    /// It is closed, and has another device's edit that the app has not seen.
+    pub is_unread: bool,
+    pub is_kept_current: bool,
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// The group's boards as far as the device knows, from the first on in the order of their ids. It
+    /// [follows the list](Device::follow_list) from now on, and [`Event::Listed`] says when that changes.
+    pub fn boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
+        let today = self.core.context.calendar.best_guess();
+        let titles = self.titles(group).into_iter().flatten();
+        let mut titles: BTreeMap<BoardId, (String, u64)> = titles
+            .map(|(key, it)| (BoardId { group, key: *key }, (it.text.clone(), it.given_unix_s.min(today))))
+            .collect();
+        let Some(first) = self.first_board(group) else { return Vec::new() };
+        let rows = &self.core.context.rows;
+        let listed = BTreeMap::from_iter(Listed::of_group(rows, group));
+        let (touched, with_news) = (touched_boards(rows, group), boards_with_news(rows, group));
+        for &id in
+            BTreeSet::from_iter(listed.keys().chain(&touched)).into_iter().filter(|id| is_listable(id.key))
+        {
+            if touched.contains(&id) || listed[&id].is_proven {
+                titles.entry(id).or_default();
+            } else if !titles.contains_key(&id) && self.is_index_synced(group) {
+                self.spaces.checks.prove(id);
+            }
+        }
+        let further = titles.into_iter().map(|(id, (title, titled_unix_s))| {
+            let listed = listed.get(&id).copied().unwrap_or_default();
+            let mut info = self.describe(id, title, listed, with_news.contains(&id), !touched.contains(&id));
+            if info.updated_unix_s == 0 {
+                info.updated_unix_s = titled_unix_s;
+            }
+            info
+        });
+        [first].into_iter().chain(further).collect()
+    }
+
+    /// The first entry of [`Device::boards`], with no need to follow the group's list. From now on the device asks for
+    /// the dates of all groups' first boards, and [`Event::Listed`] says when an entry changes.
+    pub fn first_board(&mut self, group: GroupId) -> Option<BoardInfo> {
+        if !self.spaces.lists.is_space(group) && !std::mem::replace(&mut self.spaces.lists_groups, true) {
+            for group in Vec::from_iter(self.core.membership.groups().map(|info| info.group)) {
+                let (id, rows) = (group.first_board(), &self.core.context.rows);
+                if Listed::load(rows, id).is_none() || has_news(rows, id) {
+                    self.ask_for_date(id);
+                }
+            }
+        }
+        let (id, rows) = (group.first_board(), &self.core.context.rows);
+        let (title, listed) = (self.core.membership.group(group)?.title.clone(), Listed::load(rows, id));
+        let has_news = has_news(rows, id) || self.news.has_told(id);
+        Some(self.describe(id, title, listed.unwrap_or_default(), has_news, is_untouched(rows, id)))
+    }
+
+    /// Asks relays afresh for the group's titles and news.
+    pub fn sync_list(&mut self, group: GroupId) {
+        self.follow_list(group);
+        self.sync_board(group.index());
+        self.ask_for_news(group);
+        self.spaces.lists.ask_others(&mut self.core.context, group);
+    }
+
+    /// Call it after [`Device::boards`], which may find boards that need a closer look.
+    pub fn is_list_synced(&self, group: GroupId) -> bool {
+        self.is_index_synced(group)
+            && !self.spaces.lists.is_asking(group)
+            && self.spaces.checks.are_done_in(group)
+    }
+
+    /// Has the device read a closed board now, and whenever it is edited, also after a restart.
+    /// [`Event::Refreshed`] says when it has.
+    pub fn keep_current(&mut self, id: BoardId, is_kept: bool) {
+        self.watch_space(id.group);
+        Listed::change(&mut self.core.context.rows, id, |listed| {
+            listed.is_kept_current = is_kept;
+            if is_kept {
+                listed.unchecked = RelayId::ALL.into_iter().collect();
+            }
+        });
+        self.core.context.rows.ticket();
+        self.spaces.checks.start_over(id);
+        self.spaces.relisted.insert(id.group);
+    }
+
+    /// The index has merged edits, or a closed board has been found to have news.
+    pub(in crate::device) fn relist(&mut self, id: BoardId) {
+        if id.key == BoardKey::INDEX {
+            self.spaces.indexes.entry(id.group).and_modify(|index| index.titles = None);
+        }
+        self.ask_for_date(id);
+        self.spaces.relisted.insert(id.group);
+    }
+
+    /// A first board's own subscription tells of its edits, and not of their date.
+    pub(in crate::device) fn ask_for_date(&mut self, id: BoardId) {
+        if id.is_first() && self.is_in_a_list(id.group) && self.core.epoch(id.group).is_some() {
+            self.spaces.lists.ask_own(&mut self.core.context, id.group);
+        }
+    }
+
+    /// Call it for an edit that has only just been made. `is_edit` is asked only if a new date is due.
+    pub(in crate::device) fn date_board(&mut self, id: BoardId, is_edit: impl FnOnce() -> bool) {
+        if !self.is_in_a_list(id.group) || id.key == BoardKey::INDEX {
+            return;
+        }
+        let (today, dated) =
+            (self.core.context.calendar.best_guess(), self.spaces.dated.entry(id).or_default());
+        if today.abs_diff(*dated) >= DATED_WITHIN.as_secs() && is_edit() {
+            *dated = today;
+            Listed::change(&mut self.core.context.rows, id, |listed| listed.edited_unix_s = today);
+            self.spaces.relisted.insert(id.group);
+        }
+    }
+
+    pub(in crate::device) fn report_lists(&mut self) {
+        while let Some(group) = self.spaces.relisted.pop_first() {
+            if self.is_in_a_list(group) {
+                self.core.context.emit(Event::Listed { group });
+            }
+        }
+    }
+
+    pub(in crate::device) fn is_in_a_list(&self, group: GroupId) -> bool {
+        self.spaces.lists_groups || self.spaces.watched.contains(&group)
+    }
+
+    fn is_index_synced(&self, group: GroupId) -> bool {
+        self.boards.get(&group.index()).is_some_and(Board::is_synced)
+    }
+
+    fn describe(
+        &self,
+        id: BoardId,
+        title: String,
+        listed: Listed,
+        has_news: bool,
+        is_untouched: bool,
+    ) -> BoardInfo {
+        let is_unread = has_news || is_untouched && !listed.listed_by.is_empty();
+        BoardInfo {
+            id,
+            title,
+            updated_unix_s: listed.edited_unix_s,
+            is_unread: is_unread && self.shown_board(id).is_none(),
+            is_kept_current: listed.is_kept_current,
+        }
+    }
+}
