@@ -120,6 +120,32 @@ pub enum Event {
     Failed(StoreError),
 }
 
+impl Event {
+    pub fn board(&self) -> Option<BoardId> {
+        match *self {
+            Event::Sent { board, .. }
+            | Event::Edits { board, .. }
+            | Event::Merged { board, .. }
+            | Event::Republished { board, .. }
+            | Event::SnapshotMerged { board, .. }
+            | Event::Rebuilt { board, .. }
+            | Event::Synced { board, .. }
+            | Event::Changed { board, .. }
+            | Event::Refreshed { board, .. }
+            | Event::Throttled { board, .. }
+            | Event::Presence { board, .. }
+            | Event::AttachmentSaved { board, .. }
+            | Event::AttachmentRefused { board, .. }
+            | Event::AttachmentReady { board, .. } => Some(board),
+            Event::Connectivity(_)
+            | Event::Membership(_)
+            | Event::Dismissed { .. }
+            | Event::Listed { .. }
+            | Event::Failed(_) => None,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Connectivity {
     Offline,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tessellate_wire::{BlobId, GroupId, Topic, decode};
+use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Topic, decode};
 
 use crate::board::JournalRow;
 use crate::device::needs_upgrade;
@@ -36,14 +36,24 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
 
     /// The groups of which it has a board or unsent work.
     pub fn groups(&self) -> Result<BTreeSet<GroupId>, StoreError> {
-        let tables = [Table::Journal, Table::Former, Table::Outbox, Table::Refused, Table::RefusedUpload];
-        Ok(self.topics(&tables)?.iter().filter_map(Topic::group).collect())
+        Ok(self.boards()?.iter().map(|board| board.group).collect())
     }
 
-    pub fn board(&self, group: GroupId) -> Result<SalvagedBoard, StoreError> {
+    pub fn boards(&self) -> Result<BTreeSet<BoardId>, StoreError> {
+        let tables = [Table::Journal, Table::Former, Table::Outbox, Table::Refused, Table::RefusedUpload];
+        Ok(self
+            .topics(&tables)?
+            .iter()
+            .filter_map(Topic::board)
+            .filter(|id| id.key != BoardKey::INDEX)
+            .collect())
+    }
+
+    pub fn board(&self, board: impl Into<BoardId>) -> Result<SalvagedBoard, StoreError> {
+        let board = board.into();
         let (mut updates, mut is_whole) = (Vec::new(), true);
         for table in [Table::Journal, Table::Former, Table::Outbox, Table::Refused] {
-            for key in self.store.keys(&table.of_board(group.first_board()))? {
+            for key in self.store.keys(&table.of_board(board))? {
                 let found = self.updates_in(table, &key);
                 is_whole &= found.is_some();
                 updates.extend(found.into_iter().flatten().filter(|update| !update.is_empty()));
@@ -56,13 +66,14 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
         Ok(SalvagedBoard { update, is_whole })
     }
 
-    /// The group's attachments that this device added, and that relays may lack.
-    pub fn unsent_attachments(&self, group: GroupId) -> Result<Vec<BlobId>, StoreError> {
+    /// The board's attachments that this device added, and that relays may lack.
+    pub fn unsent_attachments(&self, board: impl Into<BoardId>) -> Result<Vec<BlobId>, StoreError> {
+        let board = board.into();
         let mut blobs = Vec::new();
         for topic in self.topics(&[Table::Outbox, Table::RefusedUpload])? {
             // A snapshot or a large edit has no rows of its own.
             if let Topic::Blob(owner, blob) = topic
-                && owner == group.first_board()
+                && owner == board
                 && !self.store.keys(&Table::Chunk.of_topic(topic))?.is_empty()
             {
                 blobs.push(blob);
@@ -72,8 +83,9 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     }
 
     /// `None` unless all of it is there and sound.
-    pub fn attachment(&self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, StoreError> {
-        let key = Table::Chunk.of_topic(Topic::Blob(group.first_board(), blob));
+    pub fn attachment(&self, board: impl Into<BoardId>, blob: BlobId) -> Result<Option<Vec<u8>>, StoreError> {
+        let board = board.into();
+        let key = Table::Chunk.of_topic(Topic::Blob(board, blob));
         let chunks = self.store.keys(&key)?.into_iter().filter(|key| is_chunk_key(key));
         let chunks: Option<Vec<Bytes>> = chunks.map(|key| self.bytes(&key)).collect();
         let whole =
@@ -82,8 +94,9 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     }
 
     /// Whether the attachment can be read now. See [`Store::is_at_hand`].
-    pub fn is_at_hand(&self, group: GroupId, blob: BlobId) -> bool {
-        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(group.first_board(), blob)))
+    pub fn is_at_hand(&self, board: impl Into<BoardId>, blob: BlobId) -> bool {
+        let board = board.into();
+        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(board, blob)))
     }
 
     fn topics(&self, tables: &[Table]) -> Result<BTreeSet<Topic>, StoreError> {

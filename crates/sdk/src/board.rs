@@ -1,16 +1,16 @@
-//! A group's document, with its presence and attachments.
+//! One of a group's documents, with its presence and attachments.
 
 use std::sync::Arc;
 
 use tessellate_device::{BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, YrsDocument};
-use tessellate_wire::{BoardId, StreamId};
+use tessellate_wire::StreamId;
 use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
 use crate::options::fresh_random;
 use crate::shared::{Core, Shared};
 use crate::view::{Backlog, View};
-use crate::{BlobId, BoardStatus, EditId, EditState, Error, Group, GroupId, Pending, Result};
+use crate::{BlobId, BoardId, BoardKey, BoardStatus, EditId, EditState, Error, Group, Pending, Result};
 
 /// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
 ///
@@ -18,11 +18,22 @@ use crate::{BlobId, BoardStatus, EditId, EditState, Error, Group, GroupId, Pendi
 /// a client fail there. Look shared types up by name in each, since a board can be rebuilt.
 pub struct Board {
     group: Group,
+    id: BoardId,
 }
 
 impl Board {
     pub fn group(&self) -> &Group {
         &self.group
+    }
+
+    pub fn id(&self) -> BoardId {
+        self.id
+    }
+
+    /// Opens the content of the Yjs subdocument with this guid, as a provider with `subdocs: true` syncs it. It is a
+    /// board of the same group that no list shows. Edit it through the result, and not through the parent's `yrs::Doc`.
+    pub fn subdocument(&self, guid: &str) -> Result<Board> {
+        self.group.client.open_board(tessellate_device::subdocument_board(self.id.group, guid))
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
@@ -35,14 +46,14 @@ impl Board {
     pub fn edit(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<Option<EditId>> {
         self.backlog()?.inspect(|backlog| backlog.wait());
         self.shared().act(|state| {
-            state.device.check_writable(self.id().first_board())?;
+            state.device.check_writable(self.id)?;
             let document = self.document(&state.device)?;
             let ((), update) = document.edit(change);
             if document.has_subdocument_edits() {
-                state.device.revert_document(self.id().first_board());
-                return Err(BadUpdate("a board does not carry what is inside a subdocument".into()).into());
+                state.device.revert_document(self.id);
+                return Err(BadUpdate("a board does not carry what is inside a subdocument; edit it through `Board::subdocument`".into()).into());
             }
-            Ok(update.map(|update| state.device.submit_edit(self.id().first_board(), update)).transpose()?)
+            Ok(update.map(|update| state.device.submit_edit(self.id, update)).transpose()?)
         })
     }
 
@@ -50,8 +61,8 @@ impl Board {
     /// It fails if the update builds on one that the board does not have.
     pub fn apply_update(&self, update: Vec<u8>) -> Result<EditId> {
         self.shared().act(|state| {
-            state.device.check_writable(self.id().first_board())?;
-            Ok(state.device.apply_edit(self.id().first_board(), update)?)
+            state.device.check_writable(self.id)?;
+            Ok(state.device.apply_edit(self.id, update)?)
         })
     }
 
@@ -59,25 +70,23 @@ impl Board {
     /// importing twice is harmless, and gives `None`. That shows the content to be saved only if the board is synced.
     /// Deleted content is dropped unless the board keeps history.
     pub fn import(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id().first_board(), update, false)?))
+        self.shared().act(|state| Ok(state.device.import(self.id, update, false)?))
     }
 
     /// Does [`Board::keep_history`] and [`Board::import`], or neither if the update is refused.
     pub fn import_with_history(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id().first_board(), update, true)?))
+        self.shared().act(|state| Ok(state.device.import(self.id, update, true)?))
     }
 
     /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
     /// where the document of [`Board::read`] may show a mended one.
     pub fn export(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| state.device.export(self.id().first_board())?.ok_or(Error::Closed))
+        self.shared().read(|state| state.device.export(self.id)?.ok_or(Error::Closed))
     }
 
     /// Like [`Board::export`], but only what the board has, as other members see it once it is synced.
     pub fn export_without_refused(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| {
-            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.encode())
-        })
+        self.shared().read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.encode()))
     }
 
     /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.
@@ -98,7 +107,7 @@ impl Board {
     ) -> Result<()> {
         let ((), update) = self.copy_with_refused()?.edit(change);
         self.shared().act(|state| {
-            update.into_iter().for_each(|update| keep(&mut state.device, self.id().first_board(), update));
+            update.into_iter().for_each(|update| keep(&mut state.device, self.id, update));
             Ok(())
         })
     }
@@ -106,13 +115,13 @@ impl Board {
     /// Follows this device's edits so far with a marker, which [`Board::find_markers`] finds.
     #[doc(hidden)]
     pub fn mark_edits(&self, marker: StreamId) -> Result<()> {
-        self.shared().act(|state| Ok(state.device.mark_edits(self.id().first_board(), marker)?))
+        self.shared().act(|state| Ok(state.device.mark_edits(self.id, marker)?))
     }
 
     /// Which of these markers a copy of this device had saved, before it lost the right to write.
     #[doc(hidden)]
     pub async fn find_markers(&self, markers: &[StreamId]) -> Result<Vec<StreamId>> {
-        let board = self.id().first_board();
+        let board = self.id;
         self.shared().act(|state| {
             state.device.ask_for_markers(board, markers);
             Ok(())
@@ -129,40 +138,39 @@ impl Board {
     /// `None` while an edit of another's that may yet count is being downloaded.
     #[doc(hidden)]
     pub fn outcome_of(&self, key: MapKey, update: &[u8]) -> Result<Option<KeyOutcome>> {
-        self.shared().act(|state| Ok(state.device.outcome_of(self.id().first_board(), key, update)))
+        self.shared().act(|state| Ok(state.device.outcome_of(self.id, key, update)))
     }
 
     /// Whether a contested edit has lost, and nobody has edited the key since.
     #[doc(hidden)]
     pub fn has_lost(&self, key: MapKey, contest: &Contest) -> Result<bool> {
-        self.shared().read(|state| {
-            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.has_lost(key, contest))
-        })
+        self.shared()
+            .read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.has_lost(key, contest)))
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
     /// That cannot be undone. `None` if it does already, or is not synced, in which case the edit follows once it is.
     pub fn keep_history(&self) -> Result<Option<EditId>> {
         self.shared().act(|state| {
-            state.device.check_writable(self.id().first_board())?;
-            Ok(state.device.keep_history(self.id().first_board())?)
+            state.device.check_writable(self.id)?;
+            Ok(state.device.keep_history(self.id)?)
         })
     }
 
     /// The state of an edit that this device made.
     pub fn edit_state(&self, edit: EditId) -> Result<EditState> {
-        self.shared().read(|state| Ok(state.device.edit_state(self.id().first_board(), edit)?))
+        self.shared().read(|state| Ok(state.device.edit_state(self.id, edit)?))
     }
 
     /// Whether members may have a refused edit, since its receipts were lost or a copy of the device sent it.
     /// Only a sync that lacks the edit rules that out.
     pub fn may_be_saved(&self, edit: EditId) -> Result<bool> {
-        self.shared().read(|state| Ok(state.device.may_be_saved(self.id().first_board(), edit)?))
+        self.shared().read(|state| Ok(state.device.may_be_saved(self.id, edit)?))
     }
 
     /// Waits until two relays have synced the edit and the device has checked their receipts.
     pub async fn saved(&self, edit: EditId) -> Result<()> {
-        let is_saved = |device: &Core| match device.edit_state(self.id().first_board(), edit)? {
+        let is_saved = |device: &Core| match device.edit_state(self.id, edit)? {
             EditState::Local => Ok(None),
             EditState::Saved => Ok(Some(())),
             EditState::Refused => Err(Error::EditRefused),
@@ -174,8 +182,7 @@ impl Board {
     pub async fn sync(&self) -> Result<()> {
         self.group.start_sync()?;
         self.read_afresh(|device| {
-            Ok(self.group.settled_info(device)?.is_some()
-                && device.board_status(self.id().first_board()).is_synced)
+            Ok(self.group.settled_info(device)?.is_some() && device.board_status(self.id).is_synced)
         })
         .await
     }
@@ -184,7 +191,7 @@ impl Board {
     /// until this device's board is [rebuilt](crate::Event::Rebuilt) without them, if it has merged any. Relays then
     /// have a writer compute the snapshot again for the other members.
     pub async fn recover(&self) -> Result<()> {
-        let board = self.id().first_board();
+        let board = self.id;
         self.group.sync().await?;
         self.shared().act(|state| Ok(state.device.recover_board(board)?))?;
         self.shared().wait_for(|state| Ok((!state.device.is_recovering(board)?).then_some(()))).await?;
@@ -194,12 +201,12 @@ impl Board {
     /// Waits until the device has all that the relays in reach held at this call. It needs no majority.
     #[doc(hidden)]
     pub async fn read_relays_in_reach(&self) -> Result<()> {
-        self.read_afresh(|device| Ok(device.board_status(self.id().first_board()).has_all_in_reach)).await
+        self.read_afresh(|device| Ok(device.board_status(self.id).has_all_in_reach)).await
     }
 
     async fn read_afresh(&self, is_read: impl Fn(&Core) -> Result<bool>) -> Result<()> {
         self.shared().act(|state| {
-            state.device.sync_board(self.id().first_board());
+            state.device.sync_board(self.id);
             Ok(())
         })?;
         self.shared().wait_for(|state| Ok(is_read(&state.device)?.then_some(()))).await?;
@@ -212,29 +219,29 @@ impl Board {
     /// Each stream's edits that the board holds. Events tell only of those that are merged while it is open.
     #[doc(hidden)]
     pub fn merged_edits(&self) -> Result<Vec<tessellate_device::Edits>> {
-        self.shared().read(|state| Ok(state.device.merged_edits(self.id().first_board())))
+        self.shared().read(|state| Ok(state.device.merged_edits(self.id)))
     }
 
     pub fn status(&self) -> Result<BoardStatus> {
-        self.group.board_status()
+        self.group.client.board_status(self.id)
     }
 
     /// The Yjs updates of edits that were not saved before the device lost the right to write.
     pub fn refused_edits(&self) -> Result<Vec<(EditId, Vec<u8>)>> {
-        self.shared().read(|state| Ok(state.device.refused_edits(self.id().first_board())?))
+        self.shared().read(|state| Ok(state.device.refused_edits(self.id)?))
     }
 
     /// Shows the board's viewers this device's cursor or selection. It is encrypted and never stored.
     /// Of a large state only what changes is sent. One over 63 KiB is an error, and viewers get an empty one.
     pub fn set_presence(&self, presence: Vec<u8>) -> Result<()> {
-        self.shared().act(|state| Ok(state.device.set_presence(self.id().first_board(), presence)?))
+        self.shared().act(|state| Ok(state.device.set_presence(self.id, presence)?))
     }
 
     /// Stores an attachment on the device and uploads it. Put its id in the document for others to find.
     /// The [`Pending`] fails if the attachment is refused or removed before it is saved.
     pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
         self.shared().act(|state| {
-            let blob = state.device.add_attachment(self.id().first_board(), content)?;
+            let blob = state.device.add_attachment(self.id, content)?;
             let (waiter, saved) = oneshot::channel();
             state.uploads.insert(blob, waiter);
             Ok((blob, Pending(saved)))
@@ -244,13 +251,9 @@ impl Board {
     /// An attachment's content, downloaded first if the device lacks it. Waits while its author is still
     /// uploading, and fails if it has been removed.
     pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
-        match self.shared().act(|state| Ok(state.device.attachment(self.id().first_board(), blob)?))? {
+        match self.shared().act(|state| Ok(state.device.attachment(self.id, blob)?))? {
             Some(content) => Ok(content),
-            None => {
-                self.shared()
-                    .wait_for(|state| Ok(state.device.attachment(self.id().first_board(), blob)?))
-                    .await
-            }
+            None => self.shared().wait_for(|state| Ok(state.device.attachment(self.id, blob)?)).await,
         }
     }
 
@@ -258,42 +261,43 @@ impl Board {
     /// a day after the next snapshot.
     pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
         self.shared().act(|state| {
-            let edit = state.device.remove_attachment(self.id().first_board(), blob)?;
+            let edit = state.device.remove_attachment(self.id, blob)?;
             state.end_upload(blob, Err(tessellate_device::Error::NoSuchAttachment.into()));
             Ok(edit)
         })
     }
 
     /// Calls `load` unless the board has another handle.
-    pub(crate) fn open(group: Group, load: impl FnOnce(&mut Core) -> Result<()>) -> Result<Board> {
+    pub(crate) fn open(
+        group: Group,
+        key: BoardKey,
+        load: impl FnOnce(&mut Core) -> Result<()>,
+    ) -> Result<Board> {
+        let id = BoardId { group: group.id, key };
         group.client.shared.act(|state| {
-            if !state.open_boards.contains_key(&group.id) {
+            if !state.open_boards.contains_key(&id) {
                 load(&mut state.device)?;
             }
-            *state.open_boards.entry(group.id).or_default() += 1;
+            *state.open_boards.entry(id).or_default() += 1;
             Ok(())
         })?;
-        Ok(Board { group })
+        Ok(Board { group, id })
     }
 
     fn copy_with_refused(&self) -> Result<YrsDocument> {
         let (export, mut copy) = (self.export()?, empty_document());
         copy.apply(&self.shared().read(|state| {
-            Ok(state.device.board_state(self.id().first_board()).ok_or(Error::Closed)?.showable_of(export)?)
+            Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.showable_of(export)?)
         })?)?;
         Ok(copy)
     }
 
     fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {
-        device.document(self.id().first_board()).map(View::current).ok_or(Error::Closed)
+        device.document(self.id).map(View::current).ok_or(Error::Closed)
     }
 
     fn backlog(&self) -> Result<Option<Arc<Backlog>>> {
-        self.shared().read(|state| Ok(state.device.document(self.id().first_board()).and_then(View::backlog)))
-    }
-
-    fn id(&self) -> GroupId {
-        self.group.id
+        self.shared().read(|state| Ok(state.device.document(self.id).and_then(View::backlog)))
     }
 
     fn shared(&self) -> &Shared {
@@ -305,11 +309,11 @@ impl Drop for Board {
     fn drop(&mut self) {
         // An error means that the whole client is closed.
         let _ = self.shared().act(|state| {
-            let handles = state.open_boards.get_mut(&self.id()).expect("counted on opening");
+            let handles = state.open_boards.get_mut(&self.id).expect("counted on opening");
             *handles -= 1;
             if *handles == 0 {
-                state.open_boards.remove(&self.id());
-                state.device.close_board(self.id().first_board());
+                state.open_boards.remove(&self.id);
+                state.device.close_board(self.id);
             }
             Ok(())
         });

@@ -108,8 +108,9 @@ impl Client {
 
     /// The groups in which this device holds refused edits or attachments.
     pub fn groups_with_refused_work(&self) -> Result<Vec<GroupId>> {
-        self.shared
-            .read(|state| Ok(state.device.boards_with_refused_work().map(|board| board.group).collect()))
+        let mut groups = Vec::from_iter(self.boards_with_refused_work()?.iter().map(|board| board.group));
+        groups.dedup();
+        Ok(groups)
     }
 
     /// Whether erasing the device would lose an edit, an attachment or a change, or leave a device that it

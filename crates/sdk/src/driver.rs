@@ -158,7 +158,8 @@ impl Driver {
         while let Some(output) = state.device.poll_output() {
             self.carry_out(output, state, cx);
         }
-        while let Some(event) = state.device.poll_event().map(Event::of) {
+        while let Some(event) = state.device.poll_event() {
+            let Some(event) = Event::of(event) else { continue };
             tell_listeners(state, &event);
             self.events.push(event);
         }
@@ -232,7 +233,7 @@ fn tell_listeners(state: &mut State, event: &Event) {
     if let Some(subscribers) = &state.events {
         let _ = subscribers.send(event.clone());
     }
-    match event {
+    match event.inner() {
         Event::Membership(membership::Event::Outcome { change, result, .. }) => {
             if let Some(waiter) = state.outcomes.remove(change) {
                 let _ = waiter.send(result.clone().map_err(|refused| Error::Refused(refused.0)));

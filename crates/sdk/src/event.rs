@@ -4,9 +4,12 @@ use bytes::Bytes;
 use tessellate_device::Event as Core;
 use tessellate_wire::Refusal;
 
-use crate::{BlobId, Connectivity, DeviceId, EditState, Edits, GroupId, MembershipEvent, NodeId, StoreError};
+use crate::{
+    BlobId, BoardId, BoardKey, Connectivity, DeviceId, EditState, Edits, GroupId, MembershipEvent, NodeId,
+    StoreError,
+};
 
-/// A group's id names its first board.
+/// A group's id names its first board. Those of its other boards come inside [`Event::OfBoard`].
 #[derive(Debug, Clone, PartialEq)]
 pub enum Event {
     Connectivity(Connectivity),
@@ -83,12 +86,43 @@ pub enum Event {
         group: GroupId,
         blob: BlobId,
     },
+    /// An event of a board other than its group's first, such as [`Event::Merged`].
+    OfBoard {
+        board: BoardId,
+        event: Box<Event>,
+    },
+    /// The group's list may have changed. See [`Group::boards`](crate::Group::boards).
+    Listed {
+        group: GroupId,
+    },
+    /// A closed board that is [kept current](crate::Group::keep_current) has been read. The Yjs update is all of it,
+    /// and [`document_of`](crate::document_of) shows it.
+    Refreshed {
+        board: BoardId,
+        update: Bytes,
+    },
     /// The client has stopped for good. Opening the storage again resumes from what was durable.
     Failed(StoreError),
 }
 
 impl Event {
-    pub(crate) fn of(event: Core) -> Event {
+    /// The event inside [`Event::OfBoard`], or else this one.
+    pub fn inner(&self) -> &Event {
+        if let Event::OfBoard { event, .. } = self { event } else { self }
+    }
+
+    /// `None` for what is no concern of the app's.
+    pub(crate) fn of(event: Core) -> Option<Event> {
+        match (event.board().filter(|board| !board.is_first()), Event::by_group(event)) {
+            (None, event) | (_, event @ Event::Refreshed { .. }) => Some(event),
+            (Some(BoardId { key: BoardKey::INDEX, .. }), event) => {
+                matches!(event, Event::Throttled { .. }).then_some(event)
+            }
+            (Some(board), event) => Some(Event::OfBoard { board, event: Box::new(event) }),
+        }
+    }
+
+    fn by_group(event: Core) -> Event {
         match event {
             Core::Connectivity(connectivity) => Event::Connectivity(connectivity),
             Core::Membership(event) => Event::Membership(event),
@@ -108,6 +142,8 @@ impl Event {
             Core::AttachmentSaved { board, blob } => Event::AttachmentSaved { group: board.group, blob },
             Core::AttachmentRefused { board, blob } => Event::AttachmentRefused { group: board.group, blob },
             Core::AttachmentReady { board, blob } => Event::AttachmentReady { group: board.group, blob },
+            Core::Listed { group } => Event::Listed { group },
+            Core::Refreshed { board, update } => Event::Refreshed { board, update },
             Core::Failed(error) => Event::Failed(error),
         }
     }

@@ -1,7 +1,6 @@
 //! A group's members, and changes to them.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -10,10 +9,7 @@ use tessellate_device::membership::{self, Change};
 use tokio::sync::oneshot;
 
 use crate::shared::Core;
-use crate::view::View;
-use crate::{
-    Board, BoardStatus, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink,
-};
+use crate::{Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink};
 use crate::{MemberInfo, Result, Role, Status, UserId};
 
 /// Questions are answered from the newest epoch that the device has entered.
@@ -32,26 +28,6 @@ impl Group {
         self.id
     }
 
-    /// Loads what the device has of the board, and follows it live until the last handle is dropped.
-    pub fn open_board(&self) -> Result<Board> {
-        Board::open(self.clone(), |device| {
-            Ok(device.open_board(
-                self.id.first_board(),
-                View::of(crate::board::empty_document(), Arc::downgrade(&self.client.shared.0)),
-            )?)
-        })
-    }
-
-    /// For load generators: the same on the wire, but nothing that arrives is checked, decrypted, merged or
-    /// stored. Write to it with [`Board::apply_update`]. Unless `is_live`, nothing arrives.
-    #[cfg(feature = "light")]
-    pub fn open_light_board(&self, is_live: bool) -> Result<Board> {
-        Board::open(self.clone(), |device| {
-            device.open_light_board(self.id.first_board(), is_live);
-            Ok(())
-        })
-    }
-
     /// Joins the group if invited, and waits until no epoch or change that the device knows of is outstanding.
     /// Fails with [`Error::NotMember`] if the device then turns out not to be in the group.
     pub async fn sync(&self) -> Result<GroupInfo> {
@@ -65,47 +41,6 @@ impl Group {
         let is_member = |info: &&GroupInfo| info.status == Status::Member;
         let joined = |device: &Core| device.membership().group(self.id).filter(is_member).cloned();
         self.client.shared.wait_for(|state| Ok(joined(&state.device))).await
-    }
-
-    /// Waits until all this device's edits to the board are saved, those of earlier runs included. Fails with
-    /// [`Error::EditRefused`] while it holds refused ones that the board lacks. See [`Group::discard_refused`].
-    pub async fn flush(&self) -> Result<()> {
-        let is_flushed = |device: &Core| device.board_status(self.id.first_board()).unsaved == 0;
-        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await?;
-        if self.board_status()?.refused > 0 {
-            self.client.shared.act(|state| {
-                state.device.review_refused(self.id.first_board());
-                Ok(())
-            })?;
-        }
-        if self.board_status()?.refused > 0 { Err(Error::EditRefused) } else { Ok(()) }
-    }
-
-    /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.
-    pub async fn flush_attachments(&self) -> Result<()> {
-        let outcome = |status: BoardStatus| match status.refused_attachments {
-            0 => Ok((status.unsaved_attachments == 0).then_some(())),
-            _ => Err(Error::AttachmentRefused),
-        };
-        self.client.shared.wait_for(|state| outcome(state.device.board_status(self.id.first_board()))).await
-    }
-
-    /// Erases this device's refused edits and attachments. Export them first if they are wanted.
-    pub fn discard_refused(&self) -> Result<()> {
-        self.client.shared.act(|state| {
-            state.device.discard_refused(self.id.first_board());
-            Ok(())
-        })
-    }
-
-    /// It also counts the unsaved and refused work of a board that is not open.
-    pub fn board_status(&self) -> Result<BoardStatus> {
-        self.client.shared.read(|state| Ok(state.device.board_status(self.id.first_board())))
-    }
-
-    /// Whether the board must be open and synced once more, for [`Board::keep_history`] to take effect.
-    pub fn awaits_history(&self) -> Result<bool> {
-        self.client.shared.read(|state| Ok(state.device.awaits_history(self.id.first_board())))
     }
 
     /// `None` if the device has never heard of the group.
@@ -185,11 +120,11 @@ impl Group {
         self.change(Change::Delete)
     }
 
-    /// Erases a group that was left or deleted from this device: its board, attachments, refused edits and keys.
-    /// Drop its [`Board`] first. They leave the store's files moments later, and before the client has closed.
+    /// Erases a group that was left or deleted from this device: its boards, attachments, refused edits and keys.
+    /// Drop each [`Board`](crate::Board) first. They leave the store's files moments later, and before the client has closed.
     pub fn clear(&self) -> Result<()> {
         self.client.shared.act(|state| {
-            if state.open_boards.contains_key(&self.id) {
+            if state.open_boards.keys().any(|id| id.group == self.id) {
                 return Err(membership::Error::Invalid("the group's board is still open".into()).into());
             }
             Ok(state.device.clear_group(self.id)?)

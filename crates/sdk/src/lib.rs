@@ -1,7 +1,7 @@
 //! Tessellate Sync for Rust applications.
 //!
-//! A [`Client`] is one device of one user. It reaches its [`Group`]s, each of which has one [`Board`]:
-//! a [`yrs`] document that every member edits. One background task keeps the connection, and changes relay
+//! A [`Client`] is one device of one user. It reaches its [`Group`]s, each of which has one or more [`Board`]s:
+//! [`yrs`] documents that every member edits. One background task keeps the connection, and changes relay
 //! when it has to.
 //!
 //! Calls that change something never wait for the network. They take effect on the device, survive a
@@ -12,6 +12,7 @@
 //! `examples/notes.rs` is a whole program.
 
 mod board;
+mod boards;
 mod changes;
 mod client;
 mod driver;
@@ -41,13 +42,15 @@ pub use tessellate_device::membership::{
     RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, MAX_IMPORT_BYTES, Salvage,
+    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, MAX_IMPORT_BYTES, Salvage,
     SalvagedBoard, Store, StoreError, check_import,
 };
 #[doc(hidden)]
 pub use tessellate_device::{Contest, KeyOutcome, MapKey};
 pub use tessellate_trust::FederationFile;
-pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};
+pub use tessellate_wire::{
+    BlobId, BoardId, BoardKey, DeviceId, Federation, GroupId, NodeId, RelayId, UserId,
+};
 pub use yrs;
 
 /// Compiles the manual's examples with the tests.

@@ -12,7 +12,7 @@ use std::time::{Instant, SystemTime};
 use futures_util::task::AtomicWaker;
 use tessellate_device::membership::{ChangeId, Committed};
 use tessellate_device::{Connectivity, Device};
-use tessellate_wire::{BlobId, Clock, GroupId, Time};
+use tessellate_wire::{BlobId, BoardId, Clock, Time};
 use tokio::sync::{Notify, broadcast, oneshot};
 
 use crate::event::Event;
@@ -39,7 +39,7 @@ pub(crate) struct State {
     pub was_offline: bool,
     pub is_closing: bool,
     /// How many handles each open board has.
-    pub open_boards: HashMap<GroupId, usize>,
+    pub open_boards: HashMap<BoardId, usize>,
     pub outcomes: HashMap<ChangeId, oneshot::Sender<Result<Committed>>>,
     pub uploads: HashMap<BlobId, oneshot::Sender<Result<()>>>,
     /// Made on first use, since its buffer is the largest part of an idle client.
@@ -53,16 +53,11 @@ impl State {
     fn submit_outside_edits(&mut self) {
         self.is_turn_due = true;
         self.device.set_clock(clock());
-        for group in self.open_boards.keys().copied() {
-            for update in self
-                .device
-                .document(group.first_board())
-                .map(|view| view.outside_edits.take())
-                .unwrap_or_default()
-            {
+        for id in self.open_boards.keys().copied() {
+            for update in self.device.document(id).map(|view| view.outside_edits.take()).unwrap_or_default() {
                 // There is no caller to tell, so it is reported as refused work is.
-                if self.device.submit_edit(group.first_board(), update.clone()).is_err() {
-                    self.device.keep_refused(group.first_board(), update);
+                if self.device.submit_edit(id, update.clone()).is_err() {
+                    self.device.keep_refused(id, update);
                 }
             }
         }

@@ -69,6 +69,13 @@ impl BoardId {
     }
 }
 
+/// For calls that took a group when it had only one board.
+impl From<GroupId> for BoardId {
+    fn from(group: GroupId) -> BoardId {
+        group.first_board()
+    }
+}
+
 impl Hash for BoardId {
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {

@@ -32,11 +32,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.keep_history_of(id, &[])
     }
 
-    /// Whether the board must be open and synced once more, for its history to begin.
-    pub fn awaits_history(&self, id: BoardId) -> bool {
-        !self.core.context.rows.keys(&Table::HistoryWish.of_board(id)).is_empty()
-    }
-
+    /// The group's boards that must be open and synced once more, for their history to begin.
     pub fn boards_awaiting_history(&self, group: GroupId) -> Vec<BoardId> {
         let mut boards = Vec::from_iter(self.core.context.rows.boards_in(Table::HistoryWish, group));
         boards.dedup();

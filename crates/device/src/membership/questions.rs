@@ -20,6 +20,10 @@ impl Membership {
         self.groups.iter().filter(|group| !group.is_cleared() && !group.is_only_invited()).map(Group::info)
     }
 
+    pub(crate) fn is_cleared(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::is_cleared)
+    }
+
     pub fn group(&self, group: GroupId) -> Option<&GroupInfo> {
         self.groups.get(group).map(Group::info)
     }

@@ -257,6 +257,8 @@ impl List {
             });
             boards.push(board);
         }
+        // Its row also shows that a date has been asked for.
+        Listed::change(rows, group.first_board(), |listed| listed.is_proven = true);
         if let Some(marks) = &mut self.marks {
             marks.by_relay[asked.index()] = Some(page.mark);
             rows.put(key_of(group), marks);

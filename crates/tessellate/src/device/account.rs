@@ -245,7 +245,7 @@ impl Service {
             is_of_use = false;
             let is_empty = client.groups()?.iter().all(|info| info.status == Status::Joining)
                 && !client.has_unsaved_work()?
-                && session.postponed.groups()?.is_empty();
+                && session.postponed.boards()?.is_empty();
             ensure!(
                 is_empty,
                 "the device in {} was set up with a key or code that is of no use; recover in a new home",

@@ -7,7 +7,7 @@ use clap::Subcommand;
 use futures_util::FutureExt;
 use serde_json::json;
 use tessellate_sdk::yrs::{Map, WriteTxn};
-use tessellate_sdk::{BlobId, Board, GroupId};
+use tessellate_sdk::{BlobId, Board, BoardId};
 
 use super::board::{entries, save};
 use super::salvage::Wanted;
@@ -19,10 +19,15 @@ const MAP: &str = "attachments";
 #[derive(Subcommand)]
 pub enum Command {
     /// Encrypt and upload a file, and print its id
-    Add { group: GroupId, file: PathBuf },
+    Add {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        file: PathBuf,
+    },
     /// Download an attachment
     Get {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         attachment: BlobId,
         /// [default: standard output]
         #[arg(long, value_name = "FILE")]
@@ -30,48 +35,53 @@ pub enum Command {
     },
     /// Sync, then list the board's attachments
     List {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         #[command(flatten)]
         format: Format,
     },
     /// Take an attachment off the board
-    Remove { group: GroupId, attachment: BlobId },
+    Remove {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        attachment: BlobId,
+    },
 }
 
 impl Command {
     pub fn wanted(&self) -> Option<Wanted> {
-        let Command::Get { group, attachment, output } = self else { return None };
-        Some(Wanted::Attachment(*group, *attachment, output.clone()))
+        let Command::Get { board_id, attachment, output } = self else { return None };
+        Some(Wanted::Attachment(*board_id, *attachment, output.clone()))
     }
 
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Add { group, file } => add(session, group, &file).await,
-            Command::Get { group, attachment, output } => {
-                output::bytes(&get(session, group, attachment).await?, output.as_deref())
+            Command::Add { board_id, file } => add(session, board_id, &file).await,
+            Command::Get { board_id, attachment, output } => {
+                output::bytes(&get(session, board_id, attachment).await?, output.as_deref())
             }
-            Command::List { group, format } => session.report(group, |board| list(board, format)).await,
-            Command::Remove { group, attachment } => remove(session, group, attachment).await,
+            Command::List { board_id, format } => session.report(board_id, |board| list(board, format)).await,
+            Command::Remove { board_id, attachment } => remove(session, board_id, attachment).await,
         }
     }
 }
 
-async fn get(session: &Session, group: GroupId, attachment: BlobId) -> anyhow::Result<Vec<u8>> {
-    match session.prepare_to_read(group).await {
+async fn get(session: &Session, board_id: BoardId, attachment: BlobId) -> anyhow::Result<Vec<u8>> {
+    match session.prepare_to_read(board_id).await {
         Ok(board) => session.confirm(board.attachment(attachment)).await,
         // A refused attachment is nowhere else.
         Err(error) if is_outside(&error) => {
-            let own_copy = session.client.group(group).open_board()?.attachment(attachment).now_or_never();
+            let own_copy = session.client.open_board(board_id)?.attachment(attachment).now_or_never();
             own_copy.and_then(Result::ok).ok_or(error)
         }
         Err(error) => Err(error),
     }
 }
 
-async fn add(session: &Session, group: GroupId, file: &Path) -> anyhow::Result<()> {
+async fn add(session: &Session, board_id: BoardId, file: &Path) -> anyhow::Result<()> {
     let content = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let board = session.prepare_board(group).await?;
+    let board = session.prepare_board(board_id).await?;
     let (id, uploaded) = board.add_attachment(&content)?;
     let saved = async {
         save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).insert(edit, id.to_string(), name))
@@ -87,8 +97,8 @@ fn list(board: &Board, format: Format) -> anyhow::Result<()> {
     format.table(&["attachment", "name"], rows)
 }
 
-async fn remove(session: &Session, group: GroupId, attachment: BlobId) -> anyhow::Result<()> {
-    let (board, id) = (session.prepare_board(group).await?, attachment.to_string());
+async fn remove(session: &Session, board_id: BoardId, attachment: BlobId) -> anyhow::Result<()> {
+    let (board, id) = (session.prepare_board(board_id).await?, attachment.to_string());
     let is_listed = || anyhow::Ok(board.read(|document| entries(document, MAP))??.contains_key(&id));
     // Only a majority shows that there is none.
     if !is_listed()?

@@ -1,4 +1,4 @@
-//! Reading and editing the map called `board` in a group's document.
+//! Reading and editing the map called `board` in a board's document.
 
 use std::path::PathBuf;
 
@@ -7,20 +7,41 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, EditId, Error, Event, GroupId, KeyOutcome, MapKey, MembershipEvent};
+use tessellate_sdk::{Board, BoardId, EditId, Error, Event, GroupId, KeyOutcome, MapKey, MembershipEvent};
 
 use super::salvage::Wanted;
 use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
-use super::transfer;
+use super::{board_list, transfer};
 use crate::output::{self, Format};
 
 const MAP: &str = "board";
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Make a further board in a group, and print its id. A group's own id names its first board
+    Create {
+        group: GroupId,
+        /// Only members can read it
+        #[arg(long, default_value = "", allow_hyphen_values = true)]
+        title: String,
+    },
+    /// Sync the list of a group's boards, then print it
+    List {
+        group: GroupId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Change a board's title
+    Rename {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        #[arg(allow_hyphen_values = true)]
+        title: String,
+    },
     /// Set a key in the board's map, and wait until that is saved
     Set {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         #[arg(allow_hyphen_values = true)]
         key: String,
         #[arg(allow_hyphen_values = true)]
@@ -28,21 +49,27 @@ pub enum Command {
     },
     /// Delete a key from the board's map, and wait until that is saved
     Unset {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         #[arg(allow_hyphen_values = true)]
         key: String,
     },
     /// Sync, then print the map
     Show {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         #[command(flatten)]
         format: Format,
     },
     /// Print the map as a line of JSON whenever it changes, until interrupted
-    Watch { group: GroupId },
+    Watch {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+    },
     /// Print this device's copy of the map as JSON, refused edits included. Works after a removal
     Export {
-        group: GroupId,
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
         /// Sync first, and give the whole document as one Yjs update
         #[arg(long)]
         yjs: bool,
@@ -56,9 +83,15 @@ pub enum Command {
     /// Merge a Yjs update into the document, and wait until that is saved
     Import(transfer::Import),
     /// Object to the snapshots of the last day, and get back any edits that they have lost
-    Recover { group: GroupId },
+    Recover {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+    },
     /// Erase this device's refused edits and attachments
-    Discard { group: GroupId },
+    Discard {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,23 +146,26 @@ impl Edit {
 
 impl Command {
     pub fn wanted(&self) -> Option<Wanted> {
-        let Command::Export { group, yjs, output, .. } = self else { return None };
-        Some(if *yjs { Wanted::Update(*group, output.clone()) } else { Wanted::Map(*group) })
+        let Command::Export { board_id, yjs, output, .. } = self else { return None };
+        Some(if *yjs { Wanted::Update(*board_id, output.clone()) } else { Wanted::Map(*board_id) })
     }
 
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Set { group, key, value } => edit(session, group, Edit::Set { key, value }).await,
-            Command::Unset { group, key } => edit(session, group, Edit::Unset { key }).await,
-            Command::Show { group, format } => session.report(group, |board| show(board, format)).await,
-            Command::Watch { group } => watch(session, group).await,
-            Command::Export { group, yjs: false, .. } => export(session, group),
-            Command::Export { group, output, with_refused, .. } => {
-                transfer::export(session, group, output.as_deref(), with_refused).await
+            Command::Create { group, title } => board_list::create(session, group, &title).await,
+            Command::List { group, format } => board_list::print(session, group, format).await,
+            Command::Rename { board_id, title } => board_list::rename(session, board_id, &title).await,
+            Command::Set { board_id, key, value } => edit(session, board_id, Edit::Set { key, value }).await,
+            Command::Unset { board_id, key } => edit(session, board_id, Edit::Unset { key }).await,
+            Command::Show { board_id, format } => session.report(board_id, |board| show(board, format)).await,
+            Command::Watch { board_id } => watch(session, board_id).await,
+            Command::Export { board_id, yjs: false, .. } => export(session, board_id),
+            Command::Export { board_id, output, with_refused, .. } => {
+                transfer::export(session, board_id, output.as_deref(), with_refused).await
             }
             Command::Import(import) => import.run(session).await,
-            Command::Recover { group } => recover(session, group).await,
-            Command::Discard { group } => Ok(session.client.group(group).discard_refused()?),
+            Command::Recover { board_id } => recover(session, board_id).await,
+            Command::Discard { board_id } => Ok(session.client.discard_refused(board_id)?),
         }
     }
 }
@@ -168,13 +204,14 @@ pub fn entries_after(
     Ok(entries)
 }
 
-async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
-    let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone(), None).and(Err(cause));
+async fn edit(session: &Session, board_id: BoardId, edit: Edit) -> anyhow::Result<()> {
+    let postpone =
+        |cause: anyhow::Error| session.postponed.push(board_id, edit.clone(), None).and(Err(cause));
     // Kept for later, a deletion could take a value that someone saves meanwhile.
     let cannot_tell = |cause: anyhow::Error| {
         anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
     };
-    let (board, is_read) = match session.read_board(group).await.map_err(as_unconfirmed) {
+    let (board, is_read) = match session.read_board(board_id).await.map_err(as_unconfirmed) {
         Ok(Some(read)) => read,
         Ok(None) => return postpone(session.not_confirmed()?.into()),
         Err(error) if error.is::<NotConfirmed>() && matches!(edit, Edit::Unset { .. }) => {
@@ -208,13 +245,13 @@ async fn outrank_unread(session: &Session, board: &Board, edit: Edit, update: &[
         outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
     }
     let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
-    session.postponed.push(board.group().id(), edit, Some(contest))?;
+    session.postponed.push(board.id(), edit, Some(contest))?;
     let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
     Err(NotConfirmed(cause.into()).into())
 }
 
-async fn recover(session: &Session, group: GroupId) -> anyhow::Result<()> {
-    let board = session.prepare_board(group).await?;
+async fn recover(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
+    let board = session.prepare_board(board_id).await?;
     session.confirm(board.recover()).await
 }
 
@@ -226,17 +263,17 @@ fn show(board: &Board, format: Format) -> anyhow::Result<()> {
     output::lines(entries.iter().map(|(key, value)| output::printable(key) + "\t" + &output::cell(value)))
 }
 
-async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
+async fn watch(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     tokio::select! {
         interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
         shut_out = session.shut_out_later() => Err(shut_out.into()),
-        ended = print_changes(session, group) => ended,
+        ended = print_changes(session, board_id) => ended,
     }
 }
 
-async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> {
+async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let mut events = session.client.events();
-    let board = session.prepare_to_read(group).await?;
+    let board = session.prepare_to_read(board_id).await?;
     let mut shown = None;
     loop {
         let current = Value::Object(board.read(|document| entries(document, MAP))??);
@@ -248,7 +285,7 @@ async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> 
         let next = events.recv().await.ok();
         // One line covers all the events that have piled up.
         for event in next.into_iter().chain(std::iter::from_fn(|| events.try_recv().ok())) {
-            if matches!(event, Event::Membership(MembershipEvent::Removed { group: left, .. }) if left == group)
+            if matches!(event, Event::Membership(MembershipEvent::Removed { group, .. }) if group == board_id.group)
             {
                 return Err(Error::NotMember.into());
             }
@@ -256,9 +293,9 @@ async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> 
     }
 }
 
-fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
-    let board = session.client.group(group).open_board()?;
-    let postponed = session.postponed.edits(group)?;
+fn export(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
+    let board = session.client.open_board(board_id)?;
+    let postponed = session.postponed.edits(board_id)?;
     let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
     if entries.is_empty() && board.status()?.refused > 0 {
         output::note("note: refused edits may show only once `sync` has read the board");

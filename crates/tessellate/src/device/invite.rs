@@ -75,14 +75,14 @@ impl Command {
                 };
                 let columns = ["invite", "role", "expires"];
                 session
-                    .report(group, |board| {
+                    .report(group.first_board(), |board| {
                         format.table(&columns, board.group().invites()?.into_iter().map(row))
                     })
                     .await
             }
             Command::Show { group, invite } => {
                 session
-                    .report(group, |board| {
+                    .report(group.first_board(), |board| {
                         let link = board.group().invite_link(invite)?;
                         output::line(link.context("this link has ended, or another device made it")?)
                     })

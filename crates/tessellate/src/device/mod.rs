@@ -3,6 +3,7 @@
 mod account;
 mod attachment;
 mod board;
+mod board_list;
 mod changes;
 mod group;
 mod invite;

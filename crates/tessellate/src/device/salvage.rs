@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 use tessellate_sdk::yrs::Transact;
-use tessellate_sdk::{BlobId, Error, GroupId, Salvage, SqliteStorage, document_of};
+use tessellate_sdk::{BlobId, BoardId, Error, Salvage, SqliteStorage, document_of};
 
 use super::board;
 use super::session::{Postponed, Session, SessionArguments, open_storage_for};
@@ -15,9 +15,9 @@ const DAMAGED: &str = "some of this board was damaged, and may be missing";
 
 /// What a command was asked to hand out.
 pub enum Wanted {
-    Map(GroupId),
-    Update(GroupId, Option<PathBuf>),
-    Attachment(GroupId, BlobId, Option<PathBuf>),
+    Map(BoardId),
+    Update(BoardId, Option<PathBuf>),
+    Attachment(BoardId, BlobId, Option<PathBuf>),
 }
 
 /// Runs `work` as the device in `home`. If the store fails first, it hands out what is left of `wanted`.
@@ -50,15 +50,18 @@ fn is_store_failure(error: &anyhow::Error) -> bool {
 
 impl Wanted {
     fn hand_out(self, home: &Path, salvage: &Salvage<SqliteStorage>) -> anyhow::Result<()> {
-        let (Wanted::Map(group) | Wanted::Update(group, _) | Wanted::Attachment(group, ..)) = self;
+        let (Wanted::Map(board_id) | Wanted::Update(board_id, _) | Wanted::Attachment(board_id, ..)) = self;
         if let Wanted::Attachment(_, blob, file) = self {
             let content =
-                salvage.attachment(group, blob)?.context("it has no sound copy of that attachment")?;
+                salvage.attachment(board_id, blob)?.context("it has no sound copy of that attachment")?;
             return output::bytes(&content, file.as_deref());
         }
-        let postponed = Postponed::in_home(home, None).edits(group)?;
-        ensure!(salvage.groups()?.contains(&group) || !postponed.is_empty(), "it has nothing of that board");
-        let salvaged = salvage.board(group)?;
+        let postponed = Postponed::in_home(home, None).edits(board_id)?;
+        ensure!(
+            salvage.boards()?.contains(&board_id) || !postponed.is_empty(),
+            "it has nothing of that board"
+        );
+        let salvaged = salvage.board(board_id)?;
         if let Wanted::Update(_, file) = self {
             let is_taken = file.as_deref().is_some_and(Path::is_file);
             ensure!(

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tessellate_sdk::yrs::Update;
-use tessellate_sdk::{GroupId, MAX_IMPORT_BYTES, check_import};
+use tessellate_sdk::{BoardId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
 use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
@@ -14,7 +14,8 @@ use crate::output;
 
 #[derive(clap::Args)]
 pub struct Import {
-    group: GroupId,
+    #[arg(value_name = "BOARD")]
+    board_id: BoardId,
     /// What `Y.encodeStateAsUpdate` returns, or `-` for standard input
     file: PathBuf,
     /// Keep deleted content, as a document with `gc: false` does. The board does so from then on
@@ -26,7 +27,7 @@ impl Import {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let failure = || format!("cannot import {}", self.file.display());
         let update = read_update(&self.file).with_context(failure)?;
-        let board = session.prepare_board(self.group).await?;
+        let board = session.prepare_board(self.board_id).await?;
         let import = || {
             let edit =
                 if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
@@ -34,7 +35,7 @@ impl Import {
         };
         let (is_synced, edit) = (board.status()?.is_synced, import()?);
         confirm_saved(session, &board, edit).await?;
-        if is_synced || edit.is_some() && !board.group().awaits_history()? {
+        if is_synced || edit.is_some() && !board.group().boards_awaiting_history()?.contains(&board.id()) {
             return Ok(());
         }
         // What the board had of it may be another's unsaved edit, and only a synced board begins a history.
@@ -46,7 +47,7 @@ impl Import {
 /// Syncs first, since a device that has never read the board would export it empty.
 pub async fn export(
     session: &Session,
-    group: GroupId,
+    board_id: BoardId,
     file: Option<&Path>,
     with_refused: bool,
 ) -> anyhow::Result<()> {
@@ -54,7 +55,7 @@ pub async fn export(
         file.is_some() || !std::io::stdout().is_terminal(),
         "a Yjs update is not text; use --output FILE"
     );
-    let board = session.client.group(group).open_board()?;
+    let board = session.client.open_board(board_id)?;
     let mut synced = session.sync_board(&board).await;
     if synced.is_err() && file.is_some_and(output::has_content) {
         output::note("note: this device's copy may be incomplete, so the file that is there was left alone");

@@ -32,6 +32,7 @@ mod secrecy;
 mod single_commands;
 mod slow_links;
 mod snapshots;
+mod spaces;
 mod tokens;
 mod trimming;
 mod unsaved_work;

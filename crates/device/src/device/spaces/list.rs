@@ -28,12 +28,13 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The group's boards as far as the device knows, from the first on in the order of their ids. It
     /// [follows the list](Device::follow_list) from now on, and [`Event::Listed`] says when that changes.
     pub fn boards(&mut self, group: GroupId) -> Vec<BoardInfo> {
+        self.follow_list(group);
+        let Some(first) = self.first_board(group) else { return Vec::new() };
         let today = self.core.context.calendar.best_guess();
         let titles = self.titles(group).into_iter().flatten();
         let mut titles: BTreeMap<BoardId, (String, u64)> = titles
             .map(|(key, it)| (BoardId { group, key: *key }, (it.text.clone(), it.given_unix_s.min(today))))
             .collect();
-        let Some(first) = self.first_board(group) else { return Vec::new() };
         let rows = &self.core.context.rows;
         let listed = BTreeMap::from_iter(Listed::of_group(rows, group));
         let (touched, with_news) = (touched_boards(rows, group), boards_with_news(rows, group));
@@ -69,7 +70,8 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         }
         let (id, rows) = (group.first_board(), &self.core.context.rows);
-        let (title, listed) = (self.core.membership.group(group)?.title.clone(), Listed::load(rows, id));
+        let info = self.core.membership.group(group).filter(|_| !self.core.membership.is_cleared(group))?;
+        let (title, listed) = (info.title.clone(), Listed::load(rows, id));
         let has_news = has_news(rows, id) || self.news.has_told(id);
         Some(self.describe(id, title, listed.unwrap_or_default(), has_news, is_untouched(rows, id)))
     }

@@ -115,12 +115,12 @@ impl Session {
             Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
             _ => {}
         }
-        for group in self.client.groups_with_refused_work().unwrap_or_default() {
+        for id in self.client.boards_with_refused_work().unwrap_or_default() {
             output::note(format!(
-                "note: some of this device's edits or attachments were refused; `board export {group}` still \
+                "note: some of this device's edits or attachments were refused; `board export {id}` still \
                  shows the edits, and `board discard` erases them"
             ));
-            if self.client.group(group).board_status().is_ok_and(|status| status.may_be_saved > 0) {
+            if self.client.board_status(id).is_ok_and(|status| status.may_be_saved > 0) {
                 output::note(
                     "note: this device cannot tell whether relays had saved some of those edits before",
                 );

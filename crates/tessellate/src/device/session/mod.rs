@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
-use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status};
+use tessellate_sdk::{
+    Board, BoardId, Client, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status,
+};
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tokio::sync::watch;
@@ -70,10 +72,17 @@ impl Session {
         Ok(group)
     }
 
+    /// Like [`Session::prepare`], and reads the titles of the group's boards.
+    pub async fn prepare_list(&self, group: GroupId) -> anyhow::Result<Group> {
+        let group = self.prepare(group).await?;
+        self.wait_until(self.halfway(), group.sync_boards()).await?;
+        Ok(group)
+    }
+
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
     /// Also says whether that has ended. `None` if the device cannot tell by the deadline whether it is in the group.
-    pub async fn read_board(&self, group: GroupId) -> anyhow::Result<Option<(Board, bool)>> {
-        let board = self.open_board(group)?;
+    pub async fn read_board(&self, id: BoardId) -> anyhow::Result<Option<(Board, bool)>> {
+        let board = self.open_board(id)?;
         if !self.knows_standing(board.group()).await? {
             return Ok(None);
         }
@@ -82,13 +91,13 @@ impl Session {
     }
 
     /// [`Session::read_board`] for a change that cannot be postponed.
-    pub async fn prepare_board(&self, group: GroupId) -> anyhow::Result<Board> {
-        Ok(self.read_board(group).await?.ok_or_else(|| self.cannot_tell())?.0)
+    pub async fn prepare_board(&self, id: BoardId) -> anyhow::Result<Board> {
+        Ok(self.read_board(id).await?.ok_or_else(|| self.cannot_tell())?.0)
     }
 
     /// [`Session::read_board`] for a command that changes nothing.
-    pub async fn prepare_to_read(&self, group: GroupId) -> anyhow::Result<Board> {
-        match self.read_board(group).await? {
+    pub async fn prepare_to_read(&self, id: BoardId) -> anyhow::Result<Board> {
+        match self.read_board(id).await? {
             Some((board, _)) => Ok(board),
             None => Err(self.not_confirmed()?.into()),
         }
@@ -136,15 +145,15 @@ impl Session {
     /// Syncs the board, then calls `print` with whatever the device has, even if the deadline has passed.
     pub async fn report(
         &self,
-        group: GroupId,
+        id: BoardId,
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let board = self.open_board(group)?;
+        let board = self.open_board(id)?;
         print_unless_failed(self.sync_board(&board).await, || print(&board))
     }
 
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
-        self.confirm_postponed(board.group().id()).await?;
+        self.confirm_postponed_in(board.group().id()).await?;
         self.confirm(board.sync()).await?;
         if let Some(relay) = board.status()?.claimed_by {
             output::note(format!(
@@ -166,8 +175,8 @@ impl Session {
     }
 
     pub async fn sync_everything(&self) -> anyhow::Result<()> {
-        for group in self.postponed.groups()? {
-            self.confirm_postponed(group).await?;
+        for id in self.postponed.boards()? {
+            self.confirm_postponed(id).await?;
         }
         self.confirm(sync_and_flush_all(&self.client)).await
     }
@@ -176,8 +185,9 @@ impl Session {
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await?;
         for info in self.client.groups()? {
-            if info.status == Status::Member && self.client.group(info.group).awaits_history()? {
-                self.sync_board(&self.open_board(info.group)?).await?;
+            let awaiting = self.client.group(info.group).boards_awaiting_history()?;
+            for id in awaiting.into_iter().filter(|_| info.status == Status::Member) {
+                self.sync_board(&self.open_board(id)?).await?;
             }
             let flushed = async {
                 match self.client.group(info.group).flush_attachments().await {
@@ -188,18 +198,17 @@ impl Session {
             self.confirm(flushed).await?;
         }
         // An earlier release may have erased what refused edits build on, and the export needs that.
-        for group in self.client.groups_with_refused_work()? {
-            let board = self.open_board(group)?;
+        for id in self.client.boards_with_refused_work()? {
+            let board = self.open_board(id)?;
             _ = self.wait_until(self.deadline, board.sync()).await;
         }
         ensure!(self.client.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
     }
 
-    fn open_board(&self, group: GroupId) -> Result<Board, Error> {
-        let group = self.client.group(group);
-        self.boards.lock().expect("nothing panics under it").push(group.open_board()?);
-        group.open_board()
+    fn open_board(&self, id: BoardId) -> Result<Board, Error> {
+        self.boards.lock().expect("nothing panics under it").push(self.client.open_board(id)?);
+        self.client.open_board(id)
     }
 
     /// `None` at the deadline.
@@ -222,8 +231,10 @@ impl Session {
     /// A device that has yet to find its Welcome must not report that it is no member, even if it was once
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
-        if !self.send_postponed(group.id(), false).await? {
-            return Ok(false);
+        for id in self.postponed.boards()?.into_iter().filter(|id| id.group == group.id()) {
+            if !self.send_postponed(id, false).await? {
+                return Ok(false);
+            }
         }
         let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
         Ok(group.info()?.is_some_and(|info| !is_outside(info.status))
@@ -305,8 +316,7 @@ pub fn print_unless_failed(
 fn count_waiting(client: &Client) -> Result<usize, Error> {
     let mut count = client.changes()?.iter().filter(|change| change.outcome.is_none()).count();
     for info in client.groups()? {
-        let status = client.group(info.group).board_status()?;
-        count += status.unsaved + status.unsaved_attachments;
+        count += client.group(info.group).count_unsaved()?;
     }
     Ok(count)
 }

@@ -19,7 +19,7 @@ pub struct Notices {
 impl Notices {
     /// Returns whether anything changed.
     pub fn note(&mut self, event: &Event) -> bool {
-        match event {
+        match event.inner() {
             Event::Dismissed { node, refusal } => {
                 if matches!(
                     refusal,

@@ -12,7 +12,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, Connectivity, Contest, DeviceId, Error, GroupId, KeyOutcome};
+use tessellate_sdk::{Board, BoardId, Connectivity, Contest, DeviceId, Error, GroupId, KeyOutcome};
 use tessellate_wire::{Hash, StreamId};
 use tokio::time::Instant;
 
@@ -33,7 +33,8 @@ pub struct Postponed {
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
-    group: GroupId,
+    #[serde(rename = "group")]
+    board_id: BoardId,
     edit: Edit,
     /// Those of the requests that it has replaced, and last its own.
     #[serde(default)]
@@ -77,41 +78,42 @@ impl Postponed {
         Postponed { path: home.join(FILE), device }
     }
 
-    pub fn groups(&self) -> anyhow::Result<Vec<GroupId>> {
-        Ok(self.load()?.into_iter().map(|entry| entry.group).collect())
+    pub fn boards(&self) -> anyhow::Result<Vec<BoardId>> {
+        Ok(self.load()?.into_iter().map(|entry| entry.board_id).collect())
     }
 
     /// Those that have yet to be made, oldest first.
-    pub fn edits(&self, group: GroupId) -> anyhow::Result<Vec<Edit>> {
-        let unmade = self.entries(group)?.into_iter().filter(|entry| entry.contest.is_none());
+    pub fn edits(&self, board_id: BoardId) -> anyhow::Result<Vec<Edit>> {
+        let unmade = self.entries(board_id)?.into_iter().filter(|entry| entry.contest.is_none());
         Ok(unmade.map(|entry| entry.edit).collect())
     }
 
     /// It replaces any earlier request for its key.
-    pub fn push(&self, group: GroupId, edit: Edit, contest: Option<Contest>) -> anyhow::Result<()> {
+    pub fn push(&self, board_id: BoardId, edit: Edit, contest: Option<Contest>) -> anyhow::Result<()> {
         let mut entries = self.load()?;
-        let replaced = entries.extract_if(.., |entry| (entry.group, entry.edit.key()) == (group, edit.key()));
+        let replaced =
+            entries.extract_if(.., |entry| (entry.board_id, entry.edit.key()) == (board_id, edit.key()));
         let ids =
             replaced.flat_map(|entry| entry.ids).chain([format!("{:016x}", rand::random::<u64>())]).collect();
-        self.store(entries.into_iter().chain([Entry { group, edit, ids, contest }]).collect())
+        self.store(entries.into_iter().chain([Entry { board_id, edit, ids, contest }]).collect())
     }
 
     /// The edit has been made directly, and takes the place of any request for its key.
     pub fn give_way_to(&self, board: &Board, edit: &Edit) -> anyhow::Result<()> {
-        let group = board.group().id();
-        for entry in self.entries(group)?.iter().filter(|entry| entry.edit.key() == edit.key()) {
+        let board_id = board.id();
+        for entry in self.entries(board_id)?.iter().filter(|entry| entry.edit.key() == edit.key()) {
             board.edit(|change| entry.mark_as_made(change))?;
             entry.send_markers(board)?;
         }
-        self.forget(group, &[edit.key()])
+        self.forget(board_id, &[edit.key()])
     }
 
-    fn entries(&self, group: GroupId) -> anyhow::Result<Vec<Entry>> {
-        Ok(self.load()?.into_iter().filter(|entry| entry.group == group).collect())
+    fn entries(&self, board_id: BoardId) -> anyhow::Result<Vec<Entry>> {
+        Ok(self.load()?.into_iter().filter(|entry| entry.board_id == board_id).collect())
     }
 
-    fn forget(&self, group: GroupId, keys: &[&str]) -> anyhow::Result<()> {
-        let is_named = |entry: &Entry| entry.group == group && keys.contains(&entry.edit.key());
+    fn forget(&self, board_id: BoardId, keys: &[&str]) -> anyhow::Result<()> {
+        let is_named = |entry: &Entry| entry.board_id == board_id && keys.contains(&entry.edit.key());
         let (named, others): (Vec<_>, _) = self.load()?.into_iter().partition(is_named);
         if named.is_empty() { Ok(()) } else { self.store(others) }
     }
@@ -140,15 +142,19 @@ impl Postponed {
 }
 
 impl Session {
-    /// Moves the group's postponed edits to the outbox, or keeps them as refused if the device may not write.
+    /// Moves the board's postponed edits to the outbox, or keeps them as refused if the device may not write.
     /// Returns whether it could. Without a majority, a deletion of a key that the device has not seen stays postponed,
     /// and so does an edit of a key that is contested.
-    pub(super) async fn send_postponed(&self, group: GroupId, needs_majority: bool) -> anyhow::Result<bool> {
-        let mut entries = self.postponed.entries(group)?;
+    pub(super) async fn send_postponed(
+        &self,
+        board_id: BoardId,
+        needs_majority: bool,
+    ) -> anyhow::Result<bool> {
+        let mut entries = self.postponed.entries(board_id)?;
         if entries.is_empty() {
             return Ok(true);
         }
-        let board = self.client.group(group).open_board()?;
+        let board = self.client.open_board(board_id)?;
         let is_unmade_set = |entry: &Entry| matches!(entry.edit, Edit::Set { .. }) && entry.contest.is_none();
         let made = async {
             // A relay is also cut off for a moment as the others return, and may lack what they hold.
@@ -193,7 +199,7 @@ impl Session {
             // Until then the file is the only copy that would outlast a crash.
             self.client.stored().await?;
             self.postponed
-                .forget(group, &entries.iter().map(|entry| entry.edit.key()).collect::<Vec<_>>())?;
+                .forget(board_id, &entries.iter().map(|entry| entry.edit.key()).collect::<Vec<_>>())?;
         }
         Ok(is_done)
     }
@@ -217,8 +223,15 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn confirm_postponed(&self, group: GroupId) -> anyhow::Result<()> {
-        if self.send_postponed(group, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
+    pub async fn confirm_postponed_in(&self, group: GroupId) -> anyhow::Result<()> {
+        for board_id in self.postponed.boards()?.into_iter().filter(|id| id.group == group) {
+            self.confirm_postponed(board_id).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn confirm_postponed(&self, board_id: BoardId) -> anyhow::Result<()> {
+        if self.send_postponed(board_id, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
     }
 
     async fn needs_no_majority(
