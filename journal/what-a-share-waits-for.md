@@ -21,11 +21,17 @@ One that does not is *stale*. `Coverage` lists them in a row for each board, whi
 | Only confirmed snapshots count. | Not built. In seed 95073657 the founder confirms the rival 9 ms after it has read its own renewal's confirmation. |
 | Proposals count too, and writers decline stale ones. | Built. The script leaked in 10 of 10 runs before, and in none of 30 now. |
 | A writer that declines makes a new snapshot at once. | Not built. Each relay asks a writer, so up to five would race again. |
-| Relays keep the rival from the newcomer. | Not built, and the only way to close what remains. The newcomer needs the rival's other records, so relays could neither hide nor trim by it, and they cannot tell which of the two lacks a deletion. |
+| Relays keep the rival from the newcomer. | Not built. The newcomer needs the rival's other records, so relays could neither hide nor trim by it, and they cannot tell which of the two lacks a deletion. |
 
 The first version took a notice's heads for all that its snapshot covers. Seed 95073657 still failed: a notice has only a mark for the logs that it retires, so the rival seemed to cover nothing and to be included.
 Each entry now has two bounds. It covers at least what it and its bases name, and at most what the device had read when the notice came. With retiring in the script, 1 of 10 runs still leaked,
 until a writer also remembered the full heads of the snapshot that it had just confirmed.
+
+That left a gap. The sharer may finish before it hears of the rival, while the rival's confirmer has not heard of the renewal. With both of those writers at a lagging relay, 13 of 40 runs leaked.
+We first thought that only relays could close it. But witnesses can: the sharer and every confirmer wait until three relays hold the notices that they have read. Some relay is among both threes,
+and the later of its two answers has both notices. The script then leaked in none of 20 runs. It costs a share with a renewal one more round of witnesses. A confirmer's round runs beside its download.
+That round pushed one run's second renewal past the 3 s in which a share tried to fold, so that time now starts again with each renewal. The limit of 10 s in all stays.
+A round takes 2.5 s while a liar claims records that it does not hand over, and in one script a confirmation came 5.6 s after its proposal. One or two writers with a device each sign every snapshot, so they skip the round.
 
 A proposal with made-up heads would be stale for ever. A writer forgets one that its own fold does not include after 20 s.
 

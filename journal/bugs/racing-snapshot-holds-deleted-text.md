@@ -11,4 +11,4 @@ Traces do not show what a notice covers. That is inferred from those heads, and 
 
 **Fix.** Devices [keep account of every snapshot](../what-a-share-waits-for.md) that no confirmed one includes. The three seeds then passed. The script is `a_snapshot_that_races_the_renewal_gives_a_guest_no_deleted_text`, and the planted bug is `stale-snapshot-is-no-residue`.
 
-**Still open** is a snapshot of which the sharing device hears too late, and whose confirmer has not heard of the renewal's confirmation: `nor_does_one_that_is_confirmed_at_a_relay_which_has_not_heard_of_the_renewal`.
+A second script has the rival confirmed behind a lagging relay: `nor_does_one_that_is_confirmed_at_a_relay_which_has_not_heard_of_the_renewal`.

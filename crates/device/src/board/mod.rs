@@ -170,7 +170,9 @@ impl<D: Document> Board<D> {
         // The own relay may have yet to hear of a deletion.
         let has_read_all = self.has_all_in_reach();
         let Some(full) = &mut self.full else { return true };
-        has_read_all && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
+        has_read_all
+            && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
+            && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
     }
 
     pub fn end_share(&mut self) {

@@ -83,6 +83,8 @@ impl Renewing {
             Some(Stage::Exposed) => residue.is_proposed(),
         };
         if is_proposed {
+            // A further renewal, for a snapshot that has raced this one, gets its own time.
+            share.attempts = None;
             // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
             let wait =
                 context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);

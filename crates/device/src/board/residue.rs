@@ -15,12 +15,13 @@ use tessellate_wire::{BlobId, BoardId, Hash, Topic};
 use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
 use super::snapshot::{Stance, parse_notice};
-use super::timers::{LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S};
+use super::timers::{LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
 use crate::context::{Context, Core};
 use crate::document::outline;
-use crate::membership::Authority;
+use crate::membership::{Authority, Role};
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor, Place};
+use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
 use crate::sealing::{edits_of, parse_authored};
 use crate::{EditId, Store};
@@ -57,6 +58,9 @@ pub(super) struct Residue {
     /// Merging has deleted content, which may lie in any record that has been read or in any own edit.
     has_loser: bool,
     has_ended: bool,
+    /// Where snapshots' notices lie, without those that repeat the last one.
+    notices: Places,
+    last_notice: Option<(Stance, BlobId)>,
     pub last_own: Option<EditId>,
 }
 
@@ -90,6 +94,13 @@ impl Schedule {
 /// Whether an edit with this update adds to the residue. One without an update removes an attachment.
 pub(super) fn leaves_residue(update: &[u8], keeps_history: bool) -> bool {
     update.is_empty() || (!keeps_history && outline::deletes(update))
+}
+
+/// Whether every device that may write signs each confirmed snapshot, and so has heard of it.
+fn all_writers_sign<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
+    let mut writers = core.membership.members(&mut core.context, board.group);
+    writers.retain(|member| member.role != Role::Viewer);
+    writers.len() <= 2 && writers.iter().all(|writer| writer.devices.len() <= 1)
 }
 
 /// Call it for each own edit of a board that is closed.
@@ -145,6 +156,8 @@ impl Residue {
             is_unplaced,
             has_loser: false,
             has_ended: false,
+            notices: Places::default(),
+            last_notice: None,
             last_own: None,
         }
     }
@@ -215,7 +228,30 @@ impl Residue {
             (header.kind == Kind::Snapshot).then(|| parse_notice(self.board, &arrival.record))??;
         let stance =
             if header.sequence == Stance::Confirms as u64 { Stance::Confirms } else { Stance::Proposes };
-        (core.authority(self.board.group, &header) != Authority::Never).then_some((stance, notice))
+        if core.authority(self.board.group, &header) == Authority::Never {
+            return None;
+        } else if self.last_notice.replace((stance, notice.blob)) != self.last_notice {
+            self.notices.extend([arrival.place]);
+        }
+        Some((stance, notice))
+    }
+
+    /// Returns whether a majority holds the notices that have been read, and asks if not. A share waits for this, and so
+    /// does a confirmation. Majorities overlap, so the sharer hears of a stale snapshot or its confirmer of the renewal.
+    pub fn witness_notices<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        cursor: &Cursor,
+        witnesses: &mut Witnesses,
+    ) -> bool {
+        let are_held = self.notices.iter().all(|place| cursor.is_confirmed(place) || !cursor.has_read(place));
+        let must_wait = !are_held && !all_writers_sign(core, self.board);
+        if must_wait && !witnesses.is_asking() {
+            let soon = core.context.now() + SOON / 10;
+            witnesses.ask_by(soon);
+            core.context.agenda.wake(Topic::Board(self.board), soon);
+        }
+        !must_wait
     }
 
     /// `reach` is what the snapshot covers, with the retired logs if they are known.

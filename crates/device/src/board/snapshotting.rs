@@ -254,6 +254,8 @@ impl Snapshotting {
         if would_expose(content, feed, folding) {
             return Outcome::Stale;
         }
+        let is_informed =
+            folding.notice.is_none() || content.residue.witness_notices(core, &feed.cursor, witnesses);
         if let Some(notice) = folding.notice.as_ref().filter(|_| self.proposed.is_none()) {
             if notice.inputs.is_none() {
                 return Outcome::Overtaken;
@@ -294,6 +296,7 @@ impl Snapshotting {
         if content.state.may_have_rivals()
             || content.state.history_wish().is_some()
             || witnesses.wants_everyone
+            || !is_informed
         {
             return Outcome::Pending;
         }
