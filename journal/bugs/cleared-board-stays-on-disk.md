@@ -12,8 +12,8 @@ The same held for SQLite's log while a Rust client stayed open, and for Chromium
 | Store | Shredding |
 |---|---|
 | SQLite | `secure_delete` was on already. The log is now copied to the database and truncated, also at every start. |
-| LevelDB | Two compactions of everything, since older versions of the rows lie under keys that are long gone. Reads wait meanwhile, because an open iterator keeps what it can see. A store of an earlier release gets this once. |
-| IndexedDB | See below. |
+| LevelDB | Two compactions of everything, since older versions of the rows lie under keys that are long gone. An open iterator keeps what it can see, so it waits for earlier reads, and ends with an empty compaction that deletes the tables which later reads have held. A store of an earlier release gets this once. |
+| IndexedDB | The rows are [copied to a new database](../shredding-in-a-browser.md). |
 
 ## What a page can do to Chromium's files
 
@@ -29,11 +29,10 @@ Chromium 156 keeps all of a site's databases in one LevelDB. We wrote marked val
 | The same, and deleted the database itself | **0** | | **0** |
 
 The first four rows had under 1 KB stored. Our reading is that a deleted database has its range compacted, and that the first such compaction only moves the log into a table, as in Node.js. Later ones reach that table only if their keys are in it, so the scratch databases must exist beforehand.
-Signing out does the last row, unless a frozen tab still has a connection: the deletion would wait for that, and every `open` behind it. Clearing does the row before.
+Signing out does the last row, unless a frozen tab still has a connection: the deletion would wait for that, and every `open` behind it. Clearing first did only the row before, which left parts of a cleared board in any store of more than a few megabytes.
 
-**What is left.** In a browser store of more than a few megabytes, parts of a cleared board stay until Chromium compacts them or the user signs out. Copying the live rows to a new database would end that,
-and needs twice the quota and a second name for the fence against frozen hosts. Encrypting each board under a key in a file of its own would too. Neither was built. Firefox and Safari were not examined.
+**What is left.** Firefox's and Safari's files were not examined.
 Everywhere, the file system may keep freed blocks.
 
-**Tests.** `web/tests/browser-files.test.ts`, of which the clearing of a large store is expected to fail. "no file holds a board once it is cleared" and "shredding that a kill has cut short" in `web/tests/node-store.test.ts`.
+**Tests.** `web/tests/browser-files.test.ts`. "no file holds a board once it is cleared" and "shredding that a kill has cut short" in `web/tests/node-store.test.ts`.
 `a_cleared_group_leaves_the_files_of_a_client_that_stays_open` and `what_a_killed_process_had_deleted_is_in_no_file_after_the_next_start`.

@@ -10,6 +10,7 @@ import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
+import { measureStore } from './store.js';
 
 const SECTIONS = {
   size: measureSize,
@@ -20,6 +21,7 @@ const SECTIONS = {
   narrow: measureSlowLinks,
   attachments: measureAttachments,
   history: measureLongHistory,
+  store: measureStore,
 };
 
 const chosen = process.argv.slice(2);

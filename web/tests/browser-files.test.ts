@@ -2,36 +2,25 @@
 
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
-import { readFileSync, readdirSync } from 'node:fs';
-import { join } from 'node:path';
 import { after, test } from 'node:test';
 
-import { buildHarness, createBoard, save } from './support/harness.js';
-import { World, openTab } from './support/world.js';
+import type { Page } from 'playwright-core';
+
+import { filesWith, leavesFiles } from './support/files.js';
+import { buildHarness, createBoard, resume, save } from './support/harness.js';
+import { World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
 after(() => world.stop());
 
-function filesWith(secret: string): string[] {
-  const holds = (file: string) => {
-    try {
-      return readFileSync(join(world.folder, file)).includes(secret);
-    } catch {
-      // It is a folder, or has just gone.
-      return false;
-    }
-  };
-  const files = readdirSync(world.folder, { recursive: true, encoding: 'utf8' });
-  return files.filter((file) => file.startsWith('profile-') && holds(file));
-}
-
 /** A device with a secret on a deleted board, amid this many megabytes. */
-async function deviceWithSecret(megabytes: number) {
+async function deviceWithSecret(megabytes: number, addMore?: (page: Page, secret: string) => Promise<void>) {
   const visitor = await world.visitor(root, { isOnDisk: true });
   const [page, secret] = [await openTab(visitor), randomBytes(12).toString('base64')];
-  await createBoard({ ...visitor, page, id: await page.evaluate(() => lib.start()) });
+  const board = await createBoard({ ...visitor, page, id: await page.evaluate(() => lib.start()) });
   await save(page, 'first', secret);
+  await addMore?.(page, secret);
   await page.evaluate(
     async ({ megabytes, secret }) => {
       const other = new lib.TessellateProvider(client, await client.createBoard(), new lib.Y.Doc());
@@ -45,21 +34,116 @@ async function deviceWithSecret(megabytes: number) {
     },
     { megabytes, secret },
   );
-  assert.notDeepEqual(filesWith(secret), []);
-  return { page, secret };
+  assert.notDeepEqual(filesWith(world, secret), []);
+  return { ...visitor, page, secret, board };
 }
 
 for (const megabytes of [0, 8]) {
   test(`no file holds a device of ${megabytes} MB once it has signed out`, async () => {
     const { page, secret } = await deviceWithSecret(megabytes);
     await page.evaluate(() => client.signOut({ discardUnsaved: true }));
-    assert.deepEqual(filesWith(secret), []);
+    assert.deepEqual(filesWith(world, secret), []);
   });
 
-  const todo = megabytes > 0 && 'a known issue: a page cannot have all of a live database compacted';
-  test(`no file of a device of ${megabytes} MB holds a board once it is cleared`, { todo }, async () => {
+  test(`no file of a device of ${megabytes} MB holds a board once it is cleared`, async () => {
     const { page, secret } = await deviceWithSecret(megabytes);
     await page.evaluate(() => provider.board.clear());
-    assert.deepEqual(filesWith(secret), []);
+    assert.deepEqual(filesWith(world, secret), []);
   });
 }
+
+test('nor does one hold a large value or an attachment that the device had read back', async () => {
+  const { page, secret, board } = await deviceWithSecret(0, async (page, secret) => {
+    await save(page, 'large', secret + randomBytes(200_000).toString('base64'));
+    await page.evaluate(async () => {
+      map.set('file', await provider.board.addAttachment(new Blob([map.get('large') as string])));
+      await provider.whenSaved();
+    });
+  });
+  await page.evaluate(() => client.close());
+  await becomes(await resume(page, board), () => map.has('file'), true);
+  await page.evaluate(async () => {
+    await provider.board.attachment(map.get('file') as string);
+    await provider.board.clear();
+  });
+  await leavesFiles(world, secret);
+});
+
+test('a tab that ends at any step of shredding loses nothing, and the next start finishes it', async () => {
+  const visitor = await world.visitor(root, { isOnDisk: true });
+  const page = await openTab(visitor);
+  const kept = await createBoard({ ...visitor, page, id: await page.evaluate(() => lib.start()) });
+  for (let step = 1; ; step++) {
+    const secret = randomBytes(12).toString('base64');
+    const doomed = await page.evaluate(async (secret) => {
+      const { id } = client.board(await client.createBoard(secret));
+      await client.board(id).delete();
+      return id;
+    }, secret);
+    visitor.line.cut();
+    // The worker stops just before its nth opening or deletion of one of the two databases, or change between them.
+    const worker = page.workers().at(-1);
+    assert.ok(worker);
+    const stopped = new Promise<false>((resolve) => worker.once('close', () => resolve(false)));
+    await worker.evaluate('globalThis.__name = (value) => value');
+    await worker.evaluate((left) => {
+      const hook = (owner: object, name: string, counts: (...args: unknown[]) => boolean) => {
+        const real = Reflect.get(owner, name) as (...args: unknown[]) => unknown;
+        Reflect.set(owner, name, function (this: unknown, ...args: unknown[]): unknown {
+          if (counts(...args)) left--;
+          if (left > 0) return real.apply(this, args);
+          Object.assign(globalThis, { postMessage: () => undefined });
+          close();
+          throw new Error('stopped');
+        });
+      };
+      for (const name of ['open', 'deleteDatabase'])
+        hook(IDBFactory.prototype, name, (database) => !String(database).includes('scratch'));
+      hook(
+        IDBDatabase.prototype,
+        'transaction',
+        (stores, mode) => mode === 'readwrite' && /^hosts(,late)?$/.test(String(stores)),
+      );
+    }, step);
+    const clearing = page.evaluate(
+      async ({ doomed, step }) => {
+        map.set(String(step), 'unsent');
+        await client.board(doomed).clear();
+        return true;
+      },
+      { doomed, step },
+    );
+    const isDone = await Promise.race([clearing, stopped]);
+    await page.reload();
+    await becomes(await resume(page, kept), () => map.size, step);
+    await leavesFiles(world, secret);
+    // It takes its turn behind the shredding that the start has begun.
+    await page.evaluate(() => client.confirmRecoveryKeyKept());
+    await becomes(page, async () => (await indexedDB.databases()).map(({ name }) => name), ['tessellate']);
+    visitor.line.mend();
+    if (isDone) return assert.ok(step > 8);
+  }
+});
+
+test('edits that are made during shredding are kept', async () => {
+  const { page, line, board } = await deviceWithSecret(2);
+  line.cut();
+  const { kept, count } = await page.evaluate(async (board) => {
+    lib.open(await client.createBoard());
+    const state = { isDone: false };
+    const clearing = client
+      .board(board)
+      .clear()
+      .finally(() => (state.isDone = true));
+    while (!state.isDone) {
+      map.set(String(map.size), await provider.board.addAttachment(new Uint8Array(5000)));
+    }
+    await clearing.then(() => client.close());
+    return { kept: provider.board.id, count: map.size };
+  }, board);
+  await becomes(await resume(page, kept), () => map.size, count);
+  const sizes = await page.evaluate(() =>
+    Promise.all([...map.values()].map(async (id) => (await provider.board.attachment(id as string)).length)),
+  );
+  assert.deepEqual(new Set(sizes), new Set([5000]));
+});

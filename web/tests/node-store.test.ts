@@ -276,7 +276,7 @@ test("on macOS an edit is stored only once the drive's cache has been flushed", 
     const { LevelDb } = await import(new URL('worker/level-db.js', import.meta.resolve('tessellate-sync')));
     const [store, file] = [await LevelDb.claim('mac'), await openFile('mac/store/last-commit')];
     Object.defineProperty(process, 'platform', { value: 'darwin' });
-    Object.getPrototypeOf(file).sync = async () => console.log('flushed', (await store.readKeys()).length);
+    Object.getPrototypeOf(file).sync = async () => console.log('flushed', (await store.readKeys([Uint8Array.of(0), Uint8Array.of(255)])).length);
     await store.commit([[Uint8Array.of(1), Uint8Array.of(2)]]);
     console.log('stored');
     await Promise.all([store.close(), file.close()]);`);

@@ -24,7 +24,7 @@ use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::reading::holdings::{Holdings, Question};
 use crate::reading::lists::Lists;
-use crate::rows::{Rows, Ticket};
+use crate::rows::{Rows, Table, Ticket};
 use crate::sealing::parse_authored;
 use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
 use crate::{Config, Event, Store, learned_charter};
@@ -47,7 +47,7 @@ pub struct Context<S> {
     /// Blobs that no relay would supply.
     pub(crate) absent_blobs: Map<Topic, Absence>,
     pub(crate) cache: AttachmentCache,
-    /// Topics that wait for the store to load chunks.
+    /// Topics that wait for the store to load rows.
     pub(crate) awaiting_rows: Set<Topic>,
     /// Each group's boards with an unsaved edit or attachment, and whether a change waits for those.
     pub(crate) sending: Map<GroupId, (Set<BoardId>, bool)>,
@@ -119,6 +119,13 @@ impl<S: Store> Context<S> {
                 if self.is_backstage(board) => {}
             event => self.events.push_back(event),
         }
+    }
+
+    /// Whether the board's rows in these tables can be read now. If not, it is attended to once they can.
+    pub(crate) fn has_rows(&mut self, board: BoardId, tables: &[Table]) -> bool {
+        let lacking = tables.iter().filter(|table| !self.rows.is_at_hand(&table.of_board(board))).count();
+        self.awaiting_rows.extend((lacking > 0).then_some(Topic::Board(board)));
+        lacking == 0
     }
 
     pub(crate) fn is_backstage(&self, board: BoardId) -> bool {

@@ -18,6 +18,8 @@ pub enum Error {
     AlreadySetUp,
     #[error("the store holds no device")]
     NotSetUp,
+    #[error("the store is encrypted, and the storage key is missing or wrong")]
+    WrongStorageKey,
     #[error("this device belongs to another federation than the one in this federation file")]
     OtherFederation,
     #[error("the store has format {found}, and this release reads format {supported}")]

@@ -17,11 +17,13 @@ mod config;
 mod context;
 mod device;
 mod document;
+mod encrypted;
 mod error;
 mod event;
 mod learned_charter;
 mod link;
 pub mod membership;
+mod mirror;
 mod outbox;
 mod reading;
 mod refusals;
@@ -38,14 +40,17 @@ pub use config::Config;
 pub use context::Context;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::spaces::{BoardInfo, subdocument_board};
-pub use device::{Device, needs_upgrade};
+pub use device::{Device, prepare_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 pub use document::{
     Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, merge_updates,
 };
+pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
+pub use mirror::{Change, KeyRange, Mirror};
+pub use rows::is_content_key;
 pub use salvage::{Salvage, SalvagedBoard};
 pub use sealing::unseal;
 pub use store::{Batch, MemoryStore, Pair, Store, StoreError};

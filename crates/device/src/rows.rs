@@ -156,6 +156,9 @@ impl Table {
         Table::Tainted,
     ];
 
+    /// What grows with a board. Ask [`Rows::is_at_hand`] before reading these. The census must cover none of them.
+    pub const CONTENT: [Table; 4] = [Table::Journal, Table::Kept, Table::Overlaps, Table::Waiting];
+
     /// The first bytes of the keys that the census covers.
     pub fn counted() -> impl Iterator<Item = u8> {
         (b'A'..=b'z').filter(|table| Table::is_counted(*table))
@@ -195,6 +198,11 @@ impl Table {
     pub fn numbered(self, topic: Topic, number: u64) -> Vec<u8> {
         [&[self as u8][..], &topic.key(), &number.to_be_bytes()].concat()
     }
+}
+
+/// Whether the rows with this key or prefix hold a board's *content*, which is read only on demand.
+pub fn is_content_key(key: &[u8]) -> bool {
+    Table::CONTENT.iter().any(|table| key.first() == Some(&(*table as u8)))
 }
 
 /// The topic and number in a key made by [`Table::numbered`].
@@ -264,7 +272,7 @@ impl<S: Store + ?Sized> Rows<S> {
         keys
     }
 
-    /// Ask before reading a blob's chunks. See [`Store::is_at_hand`].
+    /// Ask before reading a blob's chunks or a board's content. See [`Store::is_at_hand`].
     pub(crate) fn is_at_hand(&self, prefix: &[u8]) -> bool {
         self.store.is_at_hand(prefix)
     }
@@ -339,9 +347,7 @@ impl<S: Store + ?Sized> Rows<S> {
 
     /// Stops the device, since something that cannot be had again is damaged.
     pub(crate) fn report_damage(&self) {
-        self.failure.get_or_init(|| {
-            StoreError("a row is damaged; export what is unsent, and set this device up again".into())
-        });
+        self.failure.get_or_init(damage);
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
@@ -391,6 +397,10 @@ impl<S: Store + ?Sized> Rows<S> {
     }
 
     pub fn delete_all(&mut self, prefix: &[u8]) {
+        if self.store.delete_unread(prefix) {
+            // So that the turn has a batch.
+            self.delete(prefix.to_vec());
+        }
         for key in self.keys(prefix) {
             self.delete(key);
         }
@@ -449,6 +459,10 @@ impl<S: Store + ?Sized> Rows<S> {
     fn latch<T>(&self, result: Result<T, StoreError>) -> Option<T> {
         result.map_err(|error| self.failure.get_or_init(|| error)).ok()
     }
+}
+
+pub(crate) fn damage() -> StoreError {
+    StoreError("a row is damaged; export what is unsent, and set this device up again".into())
 }
 
 /// `None` if the row is damaged.

@@ -16,10 +16,16 @@ pub trait Store {
     }
 
     /// Whether the values under `prefix` can be read now. A store that reads from memory may leave
-    /// [chunks](crate::is_chunk_key) on the disk. It then answers `false`, loads them, and keeps them at hand for the
-    /// turn that follows [`Device::handle_loaded`](crate::Device::handle_loaded).
+    /// [chunks](crate::is_chunk_key) and [content](crate::is_content_key) on the disk. It then answers `false`, loads
+    /// them, and keeps them at hand for the turn that follows [`Device::handle_loaded`](crate::Device::handle_loaded).
     fn is_at_hand(&self, _prefix: &[u8]) -> bool {
         true
+    }
+
+    /// All rows under `prefix` are about to be deleted. A store that would have to load their keys returns `true`.
+    /// It then deletes them itself, just before the next batch and atomically with it, and reads find none meanwhile.
+    fn delete_unread(&mut self, _prefix: &[u8]) -> bool {
+        false
     }
 
     /// Applies the batch atomically. It need not wait for the disk; see [`Output::Sync`](crate::Output::Sync).

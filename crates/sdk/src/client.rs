@@ -42,8 +42,8 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn create(storage: impl Storage, options: Options, enrolment: Enrolment) -> Result<Client> {
-        let device =
-            Device::create(options.seeded_config(), AnyStorage(Box::new(storage)), enrolment, clock())?;
+        let storage = AnyStorage::new(storage, options.storage_key.as_ref())?;
+        let device = Device::create(options.seeded_config(), storage, enrolment, clock())?;
         Ok(Client::start(device, options))
     }
 
@@ -52,7 +52,8 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn open(storage: impl Storage, options: Options) -> Result<Client> {
-        let device = Device::open(options.seeded_config(), AnyStorage(Box::new(storage)), clock())?;
+        let storage = AnyStorage::new(storage, options.storage_key.as_ref())?;
+        let device = Device::open(options.seeded_config(), storage, clock())?;
         Ok(Client::start(device, options))
     }
 

@@ -32,6 +32,8 @@ pub enum Error {
     Federation(String),
     #[error("the device in {} is open elsewhere", .0.display())]
     InUse(PathBuf),
+    #[error("{}", tessellate_device::Error::WrongStorageKey)]
+    WrongStorageKey,
     #[error(transparent)]
     Device(tessellate_device::Error),
     #[error("a client cannot be called from the closure of `edit` or `read`")]
@@ -54,6 +56,7 @@ impl From<tessellate_device::Error> for Error {
         use tessellate_device::Error as Core;
         match error {
             Core::NotMember | Core::Membership(membership::Error::NotMember) => Error::NotMember,
+            Core::WrongStorageKey => Error::WrongStorageKey,
             Core::ReadOnly => Error::ReadOnly,
             Core::BadUpdate(bad) => Error::BadUpdate(bad),
             other => Error::Device(other),

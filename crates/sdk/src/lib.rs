@@ -35,15 +35,15 @@ pub use event::Event;
 pub use group::{Group, Pending};
 pub use link::{Dialer, Socket};
 pub use options::Options;
-pub use storage::{MemoryStorage, SqliteStorage, Storage};
+pub use storage::{MemoryStorage, SqliteStorage, Storage, unlock};
 pub use tessellate_device::membership::{
     Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, DeviceStanding, DeviceState, Enrolment,
     Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode, LinkTerms, MemberInfo,
     RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, MAX_IMPORT_BYTES, Salvage,
-    SalvagedBoard, Store, StoreError, check_import,
+    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Encrypted,
+    MAX_IMPORT_BYTES, Salvage, SalvagedBoard, StorageKey, Store, StoreError, check_import,
 };
 #[doc(hidden)]
 pub use tessellate_device::{Contest, KeyOutcome, MapKey};

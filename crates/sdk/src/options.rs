@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{FutureExt, TryFutureExt};
-use tessellate_device::Config;
+use tessellate_device::{Config, StorageKey};
 use tessellate_trust::FederationFile;
 use tessellate_wire::{Federation, UserId};
 
@@ -22,12 +22,19 @@ pub struct Options {
     pub(crate) dialer: Option<Dialer>,
     pub(crate) observer: Option<Observer>,
     pub(crate) tokens: Option<Tokens>,
+    pub(crate) storage_key: Option<StorageKey>,
 }
 
 impl Options {
     /// Without a [`Config::charter`], the device does not follow changes to the federation.
     pub fn new(federation: Arc<Federation>) -> Options {
-        Options { config: Config::new(federation, [0; 32]), dialer: None, observer: None, tokens: None }
+        Options {
+            config: Config::new(federation, [0; 32]),
+            dialer: None,
+            observer: None,
+            tokens: None,
+            storage_key: None,
+        }
     }
 
     /// Reads a federation file, and takes the admission token from it if it has one.
@@ -35,6 +42,13 @@ impl Options {
         FederationFile::load(path.as_ref())
             .map(Options::from)
             .map_err(|error| Error::Federation(error.to_string()))
+    }
+
+    /// Encrypts the storage with these 32 random bytes. One that is not encrypted yet is rewritten as the client opens.
+    /// From then on any other key, or none, gives [`Error::WrongStorageKey`].
+    #[must_use]
+    pub fn storage_key(self, key: StorageKey) -> Options {
+        Options { storage_key: Some(key), ..self }
     }
 
     /// Replaces TCP as the transport under TLS, for a proxy or an emulated link.

@@ -34,9 +34,20 @@ export const check = {
     'a finite number of at least 1',
     (value) => Number.isFinite(value) && (value as number) >= 1,
   ),
+  url: checker('a string or a URL', (value) => isText(value) || value instanceof URL),
   options: checker('an object', isObject),
   token: checker('a string or a function', (value) => isText(value) || typeof value === 'function'),
   // Not by their classes, since an app may have two copies of Yjs.
   doc: checker('a Y.Doc', (value) => isObject(value) && 'clientID' in value && 'store' in value),
   awareness: checker('an Awareness', (value) => isObject(value) && 'setLocalState' in value),
 };
+
+/** Checks the storage key and copies it, since the app may wipe its own while later workers still need one. */
+export function withOwnKey<T extends { storageKey?: Uint8Array }>(options: T): T {
+  const { storageKey: key } = options;
+  checker('32 bytes', (value) => ArrayBuffer.isView(value) && value.byteLength === 32)(
+    {},
+    { storageKey: key },
+  );
+  return { ...options, storageKey: key ? new Uint8Array(key.buffer, key.byteOffset, 32).slice() : undefined };
+}

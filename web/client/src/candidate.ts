@@ -1,7 +1,7 @@
 // A tab's offer to run the device. It has a worker ready while it waits for the host's lock, and runs it while it holds that.
 
 import { type Failure, failureOf } from './errors.js';
-import { type DeviceWorker, platform, whenAborted } from './platform/index.js';
+import { type DeviceWorker, type Launcher, platform, whenAborted } from './platform/index.js';
 import type { FromHost, Start } from './protocol.js';
 
 const RESTART_AFTER_MS = 1000;
@@ -17,7 +17,6 @@ export class Candidate {
   worker: DeviceWorker | undefined;
   /** Resolves once the tab could take over without the network. */
   readonly prepared: Promise<void>;
-  private readonly launcher = platform.newLauncher();
   private tenure = new AbortController();
   private isWithdrawn = false;
   private ended: Promise<void>;
@@ -25,6 +24,7 @@ export class Candidate {
 
   constructor(
     private readonly device: string,
+    private readonly launcher: Launcher,
     private readonly listener: Listener,
   ) {
     this.prepared = this.launcher.prepare();

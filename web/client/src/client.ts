@@ -1,6 +1,6 @@
 import { ObservableV2 } from 'lib0/observable';
 
-import { check } from './arguments.js';
+import { check, withOwnKey } from './arguments.js';
 import { Board } from './board.js';
 import { erase } from './erase.js';
 import { TessellateError, errorOf, messageOf } from './errors.js';
@@ -18,8 +18,10 @@ import type {
   Options,
   Recovery,
   Revoking,
+  SalvageOptions,
   SalvagedBoard,
   Standing,
+  StoreOptions,
   UserId,
 } from './types.js';
 
@@ -86,12 +88,14 @@ export class Tessellate extends ObservableV2<ClientEvents> {
           void tab.close().then(() => reject(errorOf(news)));
         }
       };
-      const tab = new Tab(options, receive, (error) => (client ? client.stop(error) : reject(error)));
+      const tab = new Tab(withOwnKey(options), receive, (error) =>
+        client ? client.stop(error) : reject(error),
+      );
     });
   }
 
   /** Erases a device, with whatever it has not saved, and stops it in every tab. It need not open. */
-  static async erase(options: Pick<Options, 'name'> = {}): Promise<void> {
+  static async erase(options: StoreOptions = {}): Promise<void> {
     await erase(locate(options));
   }
 
@@ -99,8 +103,12 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    * Reads what is left of the boards and unsent attachments of a device that does not open, as when its store is
    * damaged. It needs no relay and changes nothing. Close the device's clients first.
    */
-  static async salvage(options: Pick<Options, 'name'> = {}): Promise<SalvagedBoard[]> {
-    return (await runJob(platform, 'salvage', locate(options))).salvaged ?? [];
+  static async salvage(options: SalvageOptions = {}): Promise<SalvagedBoard[]> {
+    const [location, { storageKey, after, limit }] = [locate(options), withOwnKey(options)];
+    check.text({}, { after });
+    check.id({}, { limit });
+    const job = { job: 'salvage', options: { storageKey, after, limit } } as const;
+    return (await runJob(platform, job, location)).salvaged ?? [];
   }
 
   private constructor(

@@ -4,9 +4,11 @@
  * - `signed-out`: the device was erased, from this tab or another.
  * - `storage-cleared`: the browser or the user cleared the device's storage while it was open.
  * - `in-use`: in Node.js, another process or thread has the folder open.
+ * - `wrong-key`: the store is encrypted with another `storageKey` than was given, or none was.
  * - `closed`: the client was closed.
  */
-export type ErrorCode = 'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'in-use' | 'closed';
+export type ErrorCode =
+  'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'in-use' | 'wrong-key' | 'closed';
 
 /** A failure that an app is expected to handle. Others are plain errors. */
 export class TessellateError extends Error {
@@ -40,4 +42,10 @@ export function messageOf(error: unknown): string {
 
 export function storageCleared(): TessellateError {
   return new TessellateError('storage-cleared', 'the storage that held this device has been cleared');
+}
+
+export function wrongKey(
+  reason = 'the store is encrypted, and the storage key is missing or wrong',
+): TessellateError {
+  return new TessellateError('wrong-key', reason);
 }

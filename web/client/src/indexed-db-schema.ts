@@ -2,6 +2,7 @@
 
 import { type DBSchema, type IDBPDatabase, deleteDB, openDB } from 'idb';
 
+import { takeLock } from './locks.js';
 import type { Location } from './platform/index.js';
 import { OTHER_RELEASE, type Term, names } from './protocol.js';
 import type { LateEdit } from './worker/disk.js';
@@ -9,16 +10,16 @@ import type { LateEdit } from './worker/disk.js';
 const VERSION = 2;
 /** How long the tabs of an erased device get to let go of its database. Only a frozen one takes longer. */
 const LEAVE_WITHIN_MS = 1000;
-export const [CURRENT, COMMITS, ERASED] = ['current', 'commits', 'erased'] as const;
+export const [CURRENT, COMMITS, ERASED, IN_USE] = ['current', 'commits', 'erased', 'in-use'] as const;
 
 interface Schema extends DBSchema {
   rows: { key: BufferSource; value: Uint8Array | Blob };
   late: { key: number; value: LateEdit };
   /**
    * The current host's term, a row for each earlier term, which fences that host out, the number of commits, and
-   * that of the last commit for which shredding is owed.
+   * that of the last commit for which shredding is owed. The spare database is marked while it is in use.
    */
-  hosts: { key: Term | typeof CURRENT | typeof COMMITS | typeof ERASED; value: number };
+  hosts: { key: Term | typeof CURRENT | typeof COMMITS | typeof ERASED | typeof IN_USE; value: number };
 }
 
 export type Connection = IDBPDatabase<Schema>;
@@ -44,6 +45,15 @@ export function connect(store: string, onLost?: () => void): Promise<Connection>
   });
 }
 
+/** The name of the database that has the rows, and that of the other. Hold the lock `names.connected` first. */
+export async function findDatabases(store: string): Promise<{ inUse: string; other?: string }> {
+  const [spare, all] = [names.spare(store), await indexedDB.databases()];
+  if (!all.some(({ name }) => name === spare)) return { inUse: store };
+  const database = await connect(spare);
+  const isInUse = await database.get('hosts', IN_USE).finally(() => database.close());
+  return isInUse ? { inUse: spare, other: store } : { inUse: store, other: spare };
+}
+
 /** It only deletes, which is all that a browser allows once it is out of room. */
 export async function empty(database: Connection): Promise<void> {
   const transaction = database.transaction(['rows', 'late'], 'readwrite', { durability: 'strict' });
@@ -53,7 +63,23 @@ export async function empty(database: Connection): Promise<void> {
 }
 
 export async function erase({ store, device }: Location): Promise<void> {
-  const database = await connect(store);
+  const release = await takeLock(names.connected(store), { mode: 'shared' });
+  const { inUse, other } = await emptyBoth(store).finally(release);
+  // A deletion would wait for a frozen tab's connection, and every later `open` for the deletion.
+  const signal = AbortSignal.timeout(LEAVE_WITHIN_MS);
+  const leavings = (await tabLocks(device)).map((name) =>
+    navigator.locks.request(name, { signal }, () => true),
+  );
+  const haveLeft = await Promise.all(leavings).catch(() => undefined);
+  // The device is erased, whatever comes of this.
+  await compact(store, async () => {
+    if (haveLeft) for (const name of [other, inUse]) if (name !== undefined) await remove(name);
+  }).catch(() => undefined);
+}
+
+async function emptyBoth(store: string): ReturnType<typeof findDatabases> {
+  const { inUse, other } = await findDatabases(store);
+  const database = await connect(inUse);
   try {
     const last = (await database.get('hosts', CURRENT)) ?? 0;
     // Without room for its fence, a frozen host that wakes finds the rows gone, and empties the store again.
@@ -62,21 +88,22 @@ export async function erase({ store, device }: Location): Promise<void> {
   } finally {
     database.close();
   }
-  // A deletion would wait for a frozen tab's connection, and every later `open` for the deletion.
-  const signal = AbortSignal.timeout(LEAVE_WITHIN_MS);
-  const leavings = (await tabLocks(device)).map((name) =>
-    navigator.locks.request(name, { signal }, () => true),
-  );
-  const haveLeft = await Promise.all(leavings).catch(() => undefined);
-  // The device is erased, whatever comes of this.
-  await compact(store, haveLeft && store).catch(() => undefined);
+  if (other !== undefined) {
+    // It does not open while its deletion waits, and may be in use again by the time that it does.
+    const opening = connect(other).catch(() => undefined);
+    const patience = new Promise<undefined>((resolve) => setTimeout(resolve, LEAVE_WITHIN_MS));
+    const copy = await Promise.race([opening, patience]);
+    if (copy) await empty(copy).finally(() => copy.close());
+    else void opening.then((late) => late?.close());
+  }
+  return { inUse, other };
 }
 
 /**
  * Chromium keeps a site's databases in one LevelDB, which it compacts only over a database that has been deleted.
  * Each such compaction takes in the newest tables, if they reach as far. So scratch databases are made and deleted.
  */
-export async function compact(store: string, doomed?: string): Promise<void> {
+export async function compact(store: string, deleteDatabases?: () => Promise<void>): Promise<void> {
   const scratches = [0, 1, 2, 3].map((number) => names.scratch(store, number));
   const scribble = async (name: string) => {
     const scratch = await openDB(name, 1, {
@@ -87,7 +114,7 @@ export async function compact(store: string, doomed?: string): Promise<void> {
   };
   // A browser that is out of room still allows the deletion.
   for (const name of scratches) await scribble(name).catch(ignoreIfFull);
-  if (doomed) await remove(doomed);
+  await deleteDatabases?.();
   for (const name of scratches) {
     await scribble(name).catch(ignoreIfFull);
     await remove(name);

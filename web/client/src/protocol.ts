@@ -1,5 +1,8 @@
 // What tabs and the host say to each other. The host is the one worker that runs the device.
 
+import { toHexString } from 'lib0/buffer';
+import { digest } from 'lib0/hash/sha256';
+
 import type { Failure } from './errors.js';
 import type {
   BoardId,
@@ -8,6 +11,7 @@ import type {
   Connectivity,
   DeviceId,
   Options,
+  SalvageOptions,
   SalvagedBoard,
   SaveState,
   UserId,
@@ -26,6 +30,12 @@ export const names = {
   tab: (device: string, tab: string) => `tessellate/${device}/tab/${tab}`,
   /** A key of `localStorage`. */
   commits: (store: string) => `tessellate/${store}/commits`,
+  /** The database that holds the rows while the store's own is made anew. */
+  spare: (store: string) => `tessellate/${store}/spare`,
+  /** Shared by all who have either database open. The rows change databases only under it alone. */
+  connected: (store: string) => `tessellate/${store}/connected`,
+  /** Held by whoever may fill or delete the database that is not in use. */
+  shredding: (store: string) => `tessellate/${store}/shredding`,
   /** A database that is only made to be deleted. */
   scratch: (store: string, number: number) => `tessellate/${store}/scratch/${String(number)}`,
   /** Where Node.js, which has no locks that a worker can wait for, says that one has come free. */
@@ -41,6 +51,12 @@ export interface WorkerFiles {
   wasm: Blob;
 }
 
+/** Where the app serves those files, if it has said so. They are absolute. */
+export interface Urls {
+  worker: string | undefined;
+  wasm: string | undefined;
+}
+
 /** What a tab's worker is started with. */
 export type Start = {
   store: string;
@@ -50,6 +66,8 @@ export type Start = {
   knownCommits?: number;
   /** In Node.js, the locks that are held. */
   locks?: string[];
+  /** In Node.js too. A browser's worker has loaded before it is started. */
+  urls?: Urls;
 } & (
   | {
       job: 'host';
@@ -57,8 +75,10 @@ export type Start = {
       /** The device that the tab has open already. The worker must find it, and may not set one up. */
       expected: DeviceId | undefined;
     }
-  | { job: 'erase' | 'salvage' }
+  | Job
 );
+
+export type Job = { job: 'erase' } | { job: 'salvage'; options: SalvageOptions };
 
 /** What a page's document holds, as far as the host may lack it. */
 export interface Contents {
@@ -122,6 +142,12 @@ export interface Hello {
   version: number;
   /** The link code or recovery key of a tab that is still opening. */
   secret: string | undefined;
+  keyDigest: string | undefined;
+}
+
+/** Tabs compare their storage keys by this, so that no key is broadcast. */
+export function digestOf(storageKey: Uint8Array | undefined): string | undefined {
+  return storageKey && toHexString(digest(storageKey));
 }
 
 /** A request names its host, so that none meant for a host that died reaches the next. */

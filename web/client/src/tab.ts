@@ -4,18 +4,22 @@ import { check } from './arguments.js';
 import { Candidate } from './candidate.js';
 import { type Failure, TessellateError, errorOf, failureOf, storageCleared } from './errors.js';
 import { type Location, platform, whenAborted } from './platform/index.js';
-import { PROTOCOL_VERSION, names } from './protocol.js';
+import { PROTOCOL_VERSION, digestOf, names } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
-import type { AttachmentId, BoardId, DeviceId, Options } from './types.js';
+import type { AttachmentId, BoardId, DeviceId, Options, StoreOptions } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 const DEFAULT_NAME = 'tessellate';
 
 /** A name that is passed in the place of the options must not stand for the default device, which could be erased. */
-export function locate(options: Pick<Options, 'name'>): Location {
+export function locate(options: StoreOptions): Location {
   check.options({ options });
   check.text({}, { name: options.name });
-  return platform.locate(options.name ?? DEFAULT_NAME);
+  check.url({}, { workerUrl: options.workerUrl, wasmUrl: options.wasmUrl });
+  const [worker, wasm] = [options.workerUrl, options.wasmUrl].map((url) =>
+    url ? platform.resolve(url) : undefined,
+  );
+  return { ...platform.locate(options.name ?? DEFAULT_NAME), urls: { worker, wasm } };
 }
 
 /** These hand the device work for the board that they name first. */
@@ -69,14 +73,15 @@ export class Tab {
     private readonly onNews: (news: News) => void,
     private readonly onStop: (error: TessellateError) => void,
   ) {
-    const { store, device } = (this.location = locate(options));
+    const { store, device, urls } = (this.location = locate(options));
     this.toHost = new BroadcastChannel(names.host(device));
     this.inbox = new BroadcastChannel(names.tab(device, this.id));
     this.everyone = new BroadcastChannel(names.everyone(device));
     this.inbox.onmessage = ({ data }: MessageEvent<FromHost>) => this.receive(data, this.toHost);
-    // A function cannot be posted. The client calls it.
-    const posted = { ...options, token: typeof options.token === 'function' ? undefined : options.token };
-    this.candidate = new Candidate(device, {
+    // A function cannot be posted, and nor can a URL. The client calls the function.
+    const token = typeof options.token === 'function' ? undefined : options.token;
+    const posted = { ...options, token, workerUrl: undefined, wasmUrl: undefined };
+    this.candidate = new Candidate(device, platform.newLauncher(urls), {
       start: () => ({ job: 'host', store, device, tab: this.id, options: posted, expected: this.device }),
       receive: (message) => this.receive(message, this.candidate.worker),
       handleEnd: (failure) => failure && this.handleWorkerFailure(failure),
@@ -194,7 +199,8 @@ export class Tab {
   private greet(): void {
     // Plain JavaScript may give `null`, as from `localStorage`.
     const secret = (!this.device && (this.options.linkCode ?? this.options.recoveryKey)) || undefined;
-    const hello: ToHost = { type: 'hello', tab: this.id, version: PROTOCOL_VERSION, secret };
+    const keyDigest = digestOf(this.options.storageKey);
+    const hello: ToHost = { type: 'hello', tab: this.id, version: PROTOCOL_VERSION, secret, keyDigest };
     this.toHost.postMessage(hello);
   }
 

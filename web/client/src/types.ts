@@ -43,6 +43,26 @@ export interface Options {
   linkCode?: string;
   /** Makes a new device part of an existing user who has lost the others. */
   recoveryKey?: string;
+  /**
+   * 32 random bytes that encrypt the store. One that is not encrypted yet is rewritten before `open` resolves.
+   * From then on `open` rejects with `wrong-key` for any other key or none, and changes nothing.
+   */
+  storageKey?: Uint8Array;
+  /** Where `tessellate-sync/worker` is served, if the app's bundler does not see to that. In Node.js, its file. */
+  workerUrl?: string | URL;
+  /** The same for `tessellate-sync/core.wasm`. */
+  wasmUrl?: string | URL;
+}
+
+/** What it takes to reach a device's store. */
+export type StoreOptions = Pick<Options, 'name' | 'workerUrl' | 'wasmUrl'>;
+
+/** Boards come in the order of their ids, so a store that does not fit in memory can be read in parts. */
+export interface SalvageOptions extends StoreOptions, Pick<Options, 'storageKey'> {
+  /** The last board of the part before. */
+  after?: BoardId;
+  /** The most boards to return. */
+  limit?: number;
 }
 
 /** What is left of a board in a device's store. */

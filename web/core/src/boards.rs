@@ -12,6 +12,13 @@ use crate::{Core, Result, to_js, views};
 
 #[wasm_bindgen]
 impl Core {
+    /// Whether the board can be opened now. If not, its rows are wanted.
+    #[wasm_bindgen(js_name = prepareBoard)]
+    pub fn prepare_board(&mut self, board: &str) -> bool {
+        // Opening it will say what is wrong with the id.
+        parse_board(board).map_or(true, |board| self.device.prepare_board(board))
+    }
+
     /// `forward` gets every update that goes into the board, and must not call the core.
     #[wasm_bindgen(js_name = openBoard)]
     pub fn open_board(

@@ -19,7 +19,7 @@ use tessellate_wire::{Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
-use crate::store::MirroredStore;
+use crate::store::{MirroredStore, Rows};
 
 type Result<T> = std::result::Result<T, JsError>;
 
@@ -59,9 +59,9 @@ extern "C" {
 
 #[wasm_bindgen]
 impl Core {
-    /// Resumes the device that the rows hold, or sets one up if there are none.
+    /// Resumes the device that the rows hold, or sets one up if the database is empty.
     #[wasm_bindgen(constructor)]
-    pub fn new(options: JsValue, store: MirroredStore) -> Result<Core> {
+    pub fn new(options: JsValue, rows: Rows, is_empty: bool) -> Result<Core> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         tessellate_wire::hashing::seed_maps(*seed().first_chunk().expect("32 bytes"));
         let options: Options = serde_wasm_bindgen::from_value(options)?;
@@ -70,7 +70,8 @@ impl Core {
         config.charter = Some(Arc::new(file.charter));
         config.token = options.token.as_deref().map(parse_token).transpose()?.or(file.token);
 
-        if !store.is_empty() {
+        let Rows(store) = rows;
+        if !is_empty {
             return Ok(Core::of(Device::open(config, store, clock())?));
         }
         let (enrolment, name, note) = match (options.link_code, options.recovery_key) {
@@ -171,16 +172,17 @@ impl Core {
     #[wasm_bindgen(js_name = handleLoaded)]
     pub fn handle_loaded(
         &mut self,
-        #[wasm_bindgen(unchecked_param_type = "[Uint8Array, Uint8Array][]")] rows: JsValue,
+        #[wasm_bindgen(unchecked_param_type = "Write[]")] rows: JsValue,
     ) -> Result<()> {
         self.device.handle_loaded();
-        self.device.store_mut().fill(rows)
+        store::fill(self.device.store_mut(), rows)
     }
 
-    /// The ranges of rows to read, once all that has been written is in the database.
-    #[wasm_bindgen(js_name = takeWanted, unchecked_return_type = "[Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>][]")]
+    /// The ranges of rows to read. Call it after all else in a turn, since it drops what was loaded for that.
+    #[wasm_bindgen(js_name = takeWanted, unchecked_return_type = "KeyRange[]")]
     pub fn take_wanted(&mut self) -> Result<JsValue> {
-        to_js(&self.device.store_mut().take_wanted())
+        self.device.store_mut().store.end_turn();
+        store::take_wanted(self.device.store_mut())
     }
 
     #[wasm_bindgen(js_name = reconnectNow)]

@@ -9,14 +9,14 @@ use tessellate_device::membership::{
 use tessellate_wire::{BoardId, DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
 
 use crate::pages::Pages;
-use crate::store::MirroredStore;
+use crate::store::{MirroredStore, Write, take_writes};
 
 type Core = device::Device<MirroredStore, Pages>;
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Turn {
-    writes: Vec<(ByteBuf, Option<ByteBuf>)>,
+    writes: Vec<Write>,
     shreds: bool,
     outputs: Vec<Output>,
     events: Vec<Event>,
@@ -151,8 +151,8 @@ pub struct Device {
 impl Turn {
     pub fn drain(core: &mut Core, wants_token: bool) -> Turn {
         let mut turn = Turn {
-            writes: core.store_mut().take_writes(),
-            shreds: core.store_mut().take_shredding(),
+            writes: take_writes(core.store_mut()),
+            shreds: core.store_mut().store.take_shredding(),
             outputs: Vec::new(),
             events: Vec::from_iter(wants_token.then_some(Event::TokenWanted)),
             deadline_ms: core.deadline().map(|deadline| deadline.0 as f64 / 1e3),

@@ -51,7 +51,7 @@ use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
-use crate::rows::Rows;
+use crate::rows::Table;
 use crate::timers::{ABSENT_FOR, FIRST_RETRY};
 use crate::{BoardState, Document, Edits, Event, Store, blob};
 
@@ -81,8 +81,13 @@ pub(crate) struct Board<D> {
 }
 
 /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
-pub(crate) fn stored_kept<S: Store>(rows: &Rows<S>, id: BoardId, heads: &Heads) -> Vec<Bytes> {
-    Kept::stored(rows, id, heads)
+/// `None` while the store loads them.
+pub(crate) fn stored_kept<S: Store>(
+    context: &mut Context<S>,
+    id: BoardId,
+    heads: &Heads,
+) -> Option<Vec<Bytes>> {
+    context.has_rows(id, &[Table::Kept]).then(|| Kept::stored(&context.rows, id, heads))
 }
 
 impl<D: Document> Board<D> {

@@ -47,6 +47,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Only an open board can find out that relays hold what its edits build on, condense edits that a quota keeps out,
     /// or tell what a snapshot stands for.
     pub(super) fn open_if_needed(&mut self, id: BoardId) {
+        if self.core.context.is_backstage(id) {
+            return self.load_backstage(id);
+        }
         if self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id) {
             self.open_backstage_or_retry(id);
         }
@@ -90,6 +93,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.outbox.light.contains(&id) {
             return false;
         }
+        if self.core.context.is_backstage(id) {
+            return true;
+        }
         if !self.is_followed_index(id) && self.free_places() == 0 {
             self.awaiting_backstage.insert(id);
             return false;
@@ -97,12 +103,20 @@ impl<S: Store, D: Document> Device<S, D> {
         let (context, wish) = (&mut self.core.context, self.snapshot_wishes.remove(&id));
         let until = context.now() + LONGEST_BACKSTAGE;
         context.backstage.insert(id, Backstage { wish, until, busy_at: Time(0), seen: 0, is_read: false });
-        let document = D::empty(context.rng.random());
+        self.load_backstage(id);
+        true
+    }
+
+    /// A board keeps its place while the store loads it, so only a few are loaded at a time.
+    fn load_backstage(&mut self, id: BoardId) {
+        if !self.prepare_board(id) {
+            return;
+        }
+        let document = D::empty(self.core.context.rng.random());
         let board = Board::open(&mut self.core, &self.outbox, id, document);
         let seen = count_foreign(&board, self.core.id);
         self.core.context.backstage.entry(id).and_modify(|backstage| backstage.seen = seen);
         self.follow_live(id, board);
-        true
     }
 
     /// Checks the snapshot once the board is read, and closes the board after that.

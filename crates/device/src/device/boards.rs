@@ -17,6 +17,11 @@ use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Err
 const SMALL_GROUP_DEVICES: usize = 512;
 
 impl<S: Store, D: Document> Device<S, D> {
+    /// Whether the board can be opened now. If not, ask again after [`Device::handle_loaded`].
+    pub fn prepare_board(&mut self, id: BoardId) -> bool {
+        self.core.context.has_rows(id, &Table::CONTENT)
+    }
+
     /// Loads what the device has of the board into an empty `document`, and follows it live.
     /// A board may be opened before the device has joined its group.
     pub fn open_board(&mut self, id: BoardId, document: D) -> Result<(), Error> {
@@ -24,6 +29,9 @@ impl<S: Store, D: Document> Device<S, D> {
             return Err(
                 crate::membership::Error::Invalid("this id is reserved for a group's titles".into()).into()
             );
+        }
+        if !self.prepare_board(id) {
+            return Err(crate::StoreError("a board was opened before it was loaded".into()).into());
         }
         self.core.context.backstage.remove(&id);
         self.boards.get_mut(&id).into_iter().for_each(|board| board.close(&mut self.core, &mut self.outbox));
@@ -329,7 +337,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn hold_back_unchecked(&mut self, id: BoardId, edit: EditId) {
         if !self.outbox.light.contains(&id)
             && self.outbox.held_back(id).is_none()
-            && !board::stored_kept(&self.core.context.rows, id, &Vec::new()).is_empty()
+            && board::stored_kept(&mut self.core.context, id, &Vec::new()).is_none_or(|it| !it.is_empty())
         {
             self.outbox.hold_back(&mut self.core.context, id, Some(edit));
         }

@@ -179,9 +179,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
             ToDevice::Page { topic: Topic::Board(id), runs, more } if !self.boards.contains_key(&id) => {
                 self.look_for_proof(id, &runs);
-                if self.news.handle_page(&mut self.core.context, self.core.id, id, &runs, more) {
-                    self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
-                }
+                self.handle_peeked(id, &runs, more)
             }
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
@@ -253,6 +251,13 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Reachable(_)
             | ToDevice::Unheard
             | ToDevice::Restart => {}
+        }
+    }
+
+    /// Takes a page of a closed board.
+    pub(super) fn handle_peeked(&mut self, id: tessellate_wire::BoardId, runs: &[Run], has_more: bool) {
+        if self.news.handle_page(&mut self.core.context, self.core.id, id, runs, has_more) {
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
     }
 

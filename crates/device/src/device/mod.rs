@@ -41,19 +41,34 @@ use crate::reading::mailbox::Mailbox;
 use crate::reading::news::News;
 use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
-use crate::{Config, Connectivity, Document, Error, Store, learned_charter};
+use crate::{Config, Connectivity, Document, Error, Store, StoreError, encrypted, learned_charter};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
 const STORE_VERSION: u32 = 5;
 /// The first version whose rows have checksums.
 const CHECKSUMMED: u32 = 3;
 
-/// Whether opening the store will rewrite all of it, for which every value must be at hand.
-pub fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
-    let version = store.get(&Table::Version.key()).ok().flatten();
-    version
-        .and_then(|version| tessellate_wire::decode(&version).ok())
-        .is_some_and(|found: u32| found < CHECKSUMMED)
+fn stored_version(store: &(impl Store + ?Sized)) -> Result<Option<u32>, StoreError> {
+    Ok(store.get(&Table::Version.key())?.and_then(|version| tessellate_wire::decode(&version).ok()))
+}
+
+/// Whether its rows have no checksums yet.
+pub(crate) fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
+    matches!(stored_version(store), Ok(Some(..CHECKSUMMED)))
+}
+
+pub(crate) fn check_version(store: &impl Store) -> Result<(), Error> {
+    let later = stored_version(store)?.filter(|found| *found > STORE_VERSION);
+    later.map_or(Ok(()), |found| Err(Error::StoreVersion { found, supported: STORE_VERSION }))
+}
+
+/// Asks for the rows that opening a store of an old format will read. See [`Store::is_at_hand`].
+pub fn prepare_upgrade(store: &impl Store) {
+    match stored_version(store) {
+        Ok(Some(..CHECKSUMMED)) => _ = store.is_at_hand(&[]),
+        Ok(Some(CHECKSUMMED)) => Table::CONTENT.iter().for_each(|table| _ = store.is_at_hand(&table.key())),
+        _ => {}
+    }
 }
 
 pub struct Device<S, D> {
@@ -195,6 +210,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn start(config: Config, store: S, clock: Clock) -> Result<(Context<S>, Option<u32>), Error> {
+        if store.get(encrypted::MARK)?.is_some() {
+            return Err(Error::WrongStorageKey);
+        }
         let rows = Rows::new(store);
         let version = rows.version();
         rows.check()?;

@@ -282,6 +282,7 @@ impl<S: Store, D: Document> Device<S, D> {
             if !id.is_first() && self.core.epoch(id.group).is_none() {
                 self.news.stop(&mut self.core.context, id);
             }
+            self.news.take_page(id).into_iter().for_each(|(runs, more)| self.handle_peeked(id, &runs, more));
             self.news.advance(&mut self.core.context, id);
             return self.open_if_needed(id);
         };
@@ -330,7 +331,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 missing
             }),
             None if self.outbox.has_entries(topic) => {
-                Some(stored_kept(&self.core.context.rows, id, &self.outbox.held(topic)))
+                stored_kept(&mut self.core.context, id, &self.outbox.held(topic))
             }
             None => None,
         };

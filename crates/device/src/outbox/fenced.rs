@@ -17,6 +17,7 @@ use crate::agenda::doubled;
 use crate::board::stored_kept;
 use crate::context::{Context, Core, Standing};
 use crate::membership::{Authority, Host};
+use crate::rows::Table;
 use crate::sealing::{PLAINTEXT_BYTES, edits_of, parse_authored};
 use crate::{EditId, Edits, Store};
 
@@ -27,6 +28,8 @@ const QUESTIONS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Inquiry {
     answer: Option<Box<Fenced>>,
+    /// Refused edits have yet to be compared with the answer.
+    is_unread: bool,
     times_asked: u32,
     ask_at: Option<Time>,
 }
@@ -90,7 +93,24 @@ impl Outbox {
     }
 
     pub fn handle_fenced<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, fenced: Box<Fenced>) {
-        self.inquiries.entry(board).and_modify(|inquiry| inquiry.answer = Some(fenced));
+        let has_doubts = self.has_doubts(core, board);
+        self.inquiries.entry(board).and_modify(|it| (it.answer, it.is_unread) = (Some(fenced), has_doubts));
+        self.read_answer(core, board);
+    }
+
+    /// Whether the store is loading what it takes to judge an answer. The board is attended to after that.
+    pub(super) fn awaits_premises<S: Store>(&self, context: &mut Context<S>, board: BoardId) -> bool {
+        self.inquiries.get(&board).is_some_and(|it| it.answer.is_some())
+            && !context.has_rows(board, &[Table::Kept])
+    }
+
+    fn read_answer<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        if !self.inquiries.get(&board).is_some_and(|it| it.is_unread)
+            || self.awaits_premises(&mut core.context, board)
+        {
+            return;
+        }
+        self.inquiries.entry(board).and_modify(|it| it.is_unread = false);
         if self.has_doubts(core, board)
             && let Some(counted) = self.counted(core, board)
         {
@@ -125,6 +145,7 @@ impl Outbox {
     }
 
     pub(super) fn ask_about_refused<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        self.read_answer(core, board);
         if !self.has_doubts(core, board) || core.context.relay().is_none() {
             return;
         }
@@ -182,9 +203,9 @@ impl Outbox {
             }
         }
         fenced.values_mut().for_each(|edits| edits.sort_by_key(|edits| (edits.first.sequence, edits.count)));
-        let premises = || stored_kept(&core.context.rows, board, &Vec::new());
-        let has_premises =
-            !fenced.is_empty() && premises().iter().all(|record| epochs.precedes(record, u64::MAX));
+        let has_premises = !fenced.is_empty()
+            && stored_kept(&mut core.context, board, &Vec::new())
+                .is_some_and(|premises| premises.iter().all(|record| epochs.precedes(record, u64::MAX)));
         Some(Counted { fenced, tallied: counts.into_iter().collect(), has_premises })
     }
 }

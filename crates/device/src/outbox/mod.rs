@@ -368,6 +368,9 @@ impl Outbox {
             && (matches!(core.standing(board.group), Standing::Reader | Standing::Out)
                 || core.membership.group(board.group).is_some_and(|info| info.status == Status::Forked))
         {
+            if topic == Topic::Board(board) && self.awaits_premises(&mut core.context, board) {
+                return;
+            }
             self.give_up_writing(core, topic, board);
         }
         if let Topic::Blob(..) = topic

@@ -51,6 +51,7 @@ pub(crate) struct News {
 }
 
 struct Peek {
+    unread: Option<(Vec<Run>, bool)>,
     cursor: Cursor,
     /// What relays have named.
     target: Heads,
@@ -151,6 +152,10 @@ impl News {
         let Some(peek) = self.peeks.get_mut(&board).filter(|peek| peek.fetch.is_asked()) else {
             return false;
         };
+        if !runs.is_empty() && !context.has_rows(board, &[Table::Journal]) {
+            peek.unread = Some((runs.to_vec(), has_more));
+            return false;
+        }
         let (mut arrivals, named) = (Vec::new(), peek.cursor.heads().len());
         // If not, what the device lacks has been trimmed, or lies in another story.
         let do_all_fit =
@@ -179,6 +184,11 @@ impl News {
             News::note_read(&mut context.rows, board, Some(peek.cursor.heads()));
         }
         self.stop(context, board) && !has_news(&context.rows, board)
+    }
+
+    /// A page that has waited for the board's rows, to be handled again.
+    pub fn take_page(&mut self, board: BoardId) -> Option<(Vec<Run>, bool)> {
+        self.peeks.get_mut(&board)?.unread.take()
     }
 
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, refusal: &Refusal) {
@@ -226,7 +236,15 @@ impl News {
 impl Peek {
     fn new(cursor: Cursor) -> Peek {
         let (target, must_subscribe, is_page_stale, pages) = Default::default();
-        Peek { cursor, target, must_subscribe, is_page_stale, pages, fetch: Exchange::for_page() }
+        Peek {
+            cursor,
+            target,
+            must_subscribe,
+            is_page_stale,
+            pages,
+            unread: None,
+            fetch: Exchange::for_page(),
+        }
     }
 }
 

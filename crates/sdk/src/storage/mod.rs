@@ -6,7 +6,9 @@ mod stray_log;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use sqlite::SqliteStorage;
-use tessellate_device::{Batch, MemoryStore, Store, StoreError};
+use tessellate_device::{Batch, Encrypted, MemoryStore, StorageKey, Store, StoreError};
+
+use crate::options::fresh_random;
 
 /// A [`Store`] that can make its writes durable while it takes more.
 pub trait Storage: Store + Send + 'static {
@@ -23,8 +25,33 @@ impl Storage for MemoryStore {
     }
 }
 
+impl<S: Storage> Storage for Encrypted<S> {
+    fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
+        self.store.sync()
+    }
+}
+
+/// An encrypted store as [`Salvage`](crate::Salvage) can read it. This checks the key, and writes nothing.
+pub fn unlock<S: Store>(store: S, key: &StorageKey) -> crate::Result<Encrypted<S>> {
+    let mut store = Encrypted::new(store, fresh_random());
+    store.unlock(Some(key))?;
+    Ok(store)
+}
+
 /// Keeps the storage's type out of [`Client`](crate::Client)'s.
 pub(crate) struct AnyStorage(pub Box<dyn Storage>);
+
+impl AnyStorage {
+    /// With a key, it first encrypts whatever is still plain.
+    pub fn new(storage: impl Storage, key: Option<&StorageKey>) -> crate::Result<AnyStorage> {
+        let Some(key) = key else { return Ok(AnyStorage(Box::new(storage))) };
+        let mut storage = unlock(storage, key)?;
+        while storage.has_plain_rows() {
+            storage.encrypt_more()?;
+        }
+        Ok(AnyStorage(Box::new(storage)))
+    }
+}
 
 impl Store for AnyStorage {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

@@ -122,7 +122,13 @@ impl World {
         let board = board.id();
         if self.handsets[device.0].boards.insert(board) {
             let document = YrsDocument::new(self.rng.random());
-            self.feed_device(device, |core| core.open_board(board, document).expect("a board opens"));
+            self.feed_device(device, |core| {
+                if !core.prepare_board(board) {
+                    core.store_mut().finish_load();
+                    core.handle_loaded();
+                }
+                core.open_board(board, document).expect("a board opens")
+            });
         }
     }
 

@@ -1,7 +1,11 @@
 //! A device's store, which can lose unsynced batches and can fail.
+//!
+//! Like the npm package's, it fails a read of a board's content that the device has not asked for first.
+
+use std::cell::RefCell;
 
 use rand::RngExt;
-use tessellate_device::{Batch, MemoryStore, Store, StoreError};
+use tessellate_device::{Batch, MemoryStore, Store, StoreError, is_content_key};
 use tessellate_wire::Rng;
 
 #[derive(Clone, Default)]
@@ -14,11 +18,31 @@ pub struct DeviceDisk {
     pub(super) writes_until_failure: Option<u32>,
     /// Every value that was ever written.
     pub(super) history: Vec<u8>,
+    /// Whether content takes time to load. Otherwise it is at hand as soon as it is asked for.
+    pub(super) loads_slowly: bool,
+    /// Prefixes of content.
+    wanted: RefCell<Vec<Vec<u8>>>,
+    at_hand: RefCell<Vec<Vec<u8>>>,
 }
 
 impl DeviceDisk {
     pub fn has_unsynced_writes(&self) -> bool {
         !self.undo.is_empty()
+    }
+
+    /// Returns whether there is something to load.
+    pub(super) fn end_turn(&mut self) -> bool {
+        let is_loading = !self.wanted.get_mut().is_empty();
+        self.at_hand.get_mut().retain(|_| is_loading);
+        is_loading
+    }
+
+    pub(super) fn finish_load(&mut self) {
+        self.at_hand.get_mut().append(self.wanted.get_mut());
+    }
+
+    fn can_read(&self, prefix: &[u8]) -> bool {
+        !is_content_key(prefix) || self.at_hand.borrow().iter().any(|asked| prefix.starts_with(asked))
     }
 
     pub(super) fn begin_sync(&mut self) {
@@ -41,11 +65,25 @@ impl DeviceDisk {
 
 impl Store for DeviceDisk {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        assert!(self.can_read(key), "a row was read before it was loaded");
         self.current.get(key)
     }
 
     fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+        assert!(self.can_read(prefix), "rows were read before they were loaded");
         self.current.scan(prefix)
+    }
+
+    fn is_at_hand(&self, prefix: &[u8]) -> bool {
+        if !self.can_read(prefix) {
+            if self.loads_slowly { &self.wanted } else { &self.at_hand }.borrow_mut().push(prefix.to_vec());
+        }
+        self.can_read(prefix)
+    }
+
+    fn delete_unread(&mut self, prefix: &[u8]) -> bool {
+        self.at_hand.get_mut().extend(is_content_key(prefix).then(|| prefix.to_vec()));
+        false
     }
 
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {

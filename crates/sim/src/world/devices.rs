@@ -68,6 +68,7 @@ impl World {
         self.handsets[device.0].id = (core.user(), core.id());
         // An app does not report a new device before its keys are on disk.
         core.end_turn();
+        core.store_mut().loads_slowly = self.stores_load_slowly;
         core.store_mut().begin_sync();
         core.store_mut().finish_sync();
         self.handsets[device.0].core = Some(Box::new(core));
@@ -165,6 +166,8 @@ impl World {
         let handset = &mut self.handsets[device.0];
         let mut disk = std::mem::take(&mut handset.disk);
         disk.writes_until_failure = None;
+        tessellate_device::prepare_upgrade(&disk);
+        disk.finish_load();
         let core = Device::open(config, disk, clock).expect("a device reopens its store");
         self.checks.see_device_start(device, handset.core.insert(Box::new(core)));
         std::mem::take(&mut handset.boards).into_iter().for_each(|board| self.open(device, board));
@@ -182,6 +185,9 @@ impl World {
         let events: Vec<_> = std::iter::from_fn(|| core.poll_event()).collect();
         let withheld: Vec<_> = core.withheld_events().cloned().map(Event::Membership).collect();
         self.checks.see_turn(device, core);
+        if core.store_mut().end_turn() {
+            self.schedule_in(1_000..20_000, Step::DeviceLoad { device, life });
+        }
         let mut is_dying = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for output in outputs {
             if self.is_fuse_spent(place) {
@@ -217,6 +223,13 @@ impl World {
         self.feed_device(device, |core| {
             core.store_mut().finish_sync();
             core.handle_synced();
+        });
+    }
+
+    pub(super) fn finish_load(&mut self, device: Dev) {
+        self.feed_device(device, |core| {
+            core.store_mut().finish_load();
+            core.handle_loaded();
         });
     }
 

@@ -49,6 +49,8 @@ pub struct World {
     founds_alone: bool,
     /// Whether `group_of` makes a group whose first epoch is under rules version 3.
     pub founds_under_old_rules: bool,
+    /// Whether new devices' stores take time to load a board, as the npm package's does.
+    pub stores_load_slowly: bool,
     pub(crate) rng: Rng,
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
@@ -99,6 +101,7 @@ enum Step {
     Flush { node: NodeId, life: u64 },
     Job { node: NodeId, life: u64, job: Box<Job> },
     DeviceSync { device: Dev, life: u64 },
+    DeviceLoad { device: Dev, life: u64 },
 }
 
 /// What nodes and devices have in common.
@@ -210,6 +213,7 @@ impl World {
             is_tracing: setup.is_tracing,
             founds_alone: setup.founds_alone,
             founds_under_old_rules: false,
+            stores_load_slowly: false,
             history: DefaultHasher::new(),
         };
         world.nodes().into_iter().for_each(|node| world.start_node(node));
@@ -292,7 +296,7 @@ impl World {
             | Step::Flush { node, .. }
             | Step::Job { node, .. } => Place::Node(*node),
             Step::Socket { socket, direction } => self.sockets[*socket].ends(*direction).1,
-            Step::DeviceSync { device, .. } => Place::Device(*device),
+            Step::DeviceSync { device, .. } | Step::DeviceLoad { device, .. } => Place::Device(*device),
         };
         let host = self.host(place);
         if let Some(held) = &mut host.held {
@@ -319,6 +323,7 @@ impl World {
                 self.feed_node(node, |core| core.handle_job_done(job.run()));
             }
             Step::DeviceSync { device, life } if life == current => self.finish_sync(device),
+            Step::DeviceLoad { device, life } if life == current => self.finish_load(device),
             _ => {}
         }
     }

@@ -50,6 +50,7 @@ mod returning_relays;
 mod short_visits;
 mod signing_twice;
 mod slow_repair;
+mod slow_stores;
 mod snapshots;
 mod space;
 mod spaces;

@@ -33,6 +33,7 @@ mod single_commands;
 mod slow_links;
 mod snapshots;
 mod spaces;
+mod storage_key;
 mod tokens;
 mod trimming;
 mod unsaved_work;

@@ -4,16 +4,22 @@
 // They come from the server only if that fails, as under a content security policy or with a script in several files.
 
 import { failureOf } from '../errors.js';
-import type { FromWorker, Start, WorkerFiles } from '../protocol.js';
+import type { FromWorker, Start, Urls, WorkerFiles } from '../protocol.js';
 import type { DeviceWorker, Launcher } from './index.js';
 
 type Said = FromWorker | { type: 'loaded'; files: WorkerFiles };
+
+const MODULE: WorkerOptions = { type: 'module' };
+const NOT_LOADED = 'the worker could not be loaded; `workerUrl` can say where it is';
 
 export class BrowserLauncher implements Launcher {
   private files: WorkerFiles | undefined;
   private next: { loaded: Promise<Worker>; life: AbortController } | undefined;
 
-  constructor(private readonly knownCommits: (store: string) => number) {}
+  constructor(
+    private readonly urls: Urls,
+    private readonly knownCommits: (store: string) => number,
+  ) {}
 
   async prepare(): Promise<void> {
     await this.loadNext().loaded;
@@ -53,20 +59,35 @@ export class BrowserLauncher implements Launcher {
 
   private async fromMemory(until: AbortSignal): Promise<Worker> {
     if (!this.files?.script) throw new Error('the page has no copy of the worker');
-    const url = URL.createObjectURL(this.files.script);
+    return this.fromBlob(this.files.script, MODULE, until);
+  }
+
+  private async fromServer(until: AbortSignal): Promise<Worker> {
+    until.throwIfAborted();
+    const [url, options] = this.urls.worker ? [this.urls.worker, MODULE] : bundledWorker();
+    const urls = { ...this.urls, worker: url };
+    if (new URL(url).origin === location.origin) return this.load(new Worker(url, options), until, urls);
+    // A worker must come from the page's origin, but may import from another.
+    const stub =
+      options.type === 'module' ? `import ${JSON.stringify(url)}` : `importScripts(${JSON.stringify(url)})`;
+    return this.fromBlob(new Blob([stub], { type: 'text/javascript' }), options, until, urls);
+  }
+
+  private async fromBlob(
+    script: Blob,
+    options: WorkerOptions,
+    until: AbortSignal,
+    urls?: Urls,
+  ): Promise<Worker> {
+    const url = URL.createObjectURL(script);
     try {
-      return await this.load(new Worker(url, { type: 'module' }), until);
+      return await this.load(new Worker(url, options), until, urls);
     } finally {
       URL.revokeObjectURL(url);
     }
   }
 
-  private fromServer(until: AbortSignal): Promise<Worker> {
-    until.throwIfAborted();
-    return this.load(new Worker(new URL('../worker/browser.js', import.meta.url), { type: 'module' }), until);
-  }
-
-  private load(worker: Worker, until: AbortSignal): Promise<Worker> {
+  private load(worker: Worker, until: AbortSignal, urls?: Urls): Promise<Worker> {
     return new Promise((resolve, reject) => {
       const end = (reason?: string) => {
         worker.terminate();
@@ -78,13 +99,28 @@ export class BrowserLauncher implements Launcher {
         if (message.type === 'loaded' && !until.aborted) this.files = message.files;
         resolve(worker);
       });
-      worker.postMessage(this.files);
+      worker.postMessage(this.files ?? urls);
     });
+  }
+}
+
+/**
+ * Where the app's bundler has put the worker. Bundlers follow only this very expression, and a browser refuses it for
+ * another origin. So it is run with a stand-in for `Worker`, which only returns its arguments.
+ */
+function bundledWorker(): [string, WorkerOptions] {
+  const real = globalThis.Worker;
+  Reflect.set(globalThis, 'Worker', function (url: URL, options: WorkerOptions = {}) {
+    return [new URL(url, location.href).href, options];
+  });
+  try {
+    return new Worker(new URL('../worker/browser.js', import.meta.url), { type: 'module' }) as never;
+  } finally {
+    globalThis.Worker = real;
   }
 }
 
 function listen(worker: Worker, receive: (message: Said) => void): void {
   worker.onmessage = ({ data }: MessageEvent<Said>) => receive(data);
-  worker.onerror = ({ message }) =>
-    receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
+  worker.onerror = ({ message }) => receive({ type: 'ended', failure: { reason: message || NOT_LOADED } });
 }

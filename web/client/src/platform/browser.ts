@@ -1,4 +1,5 @@
 import { erase } from '../indexed-db-schema.js';
+import { takeLock } from '../locks.js';
 import { names } from '../protocol.js';
 import { answerProbes, watchHost } from '../pulse.js';
 import { BrowserLauncher } from './browser-launcher.js';
@@ -12,15 +13,17 @@ export const platform: Platform = {
     return { store: name, device: name };
   },
 
-  lock: (name, signal) => request(name, { signal }),
+  resolve: (url) => new URL(url, typeof document === 'undefined' ? location.href : document.baseURI).href,
+
+  lock: (name, signal) => takeLock(name, { signal }),
 
   async lockAsHost(device, tenure) {
     const [waiting, lose] = [new AbortController(), () => tenure.abort()];
     const signal = AbortSignal.any([tenure.signal, waiting.signal]);
     watchHost(device, signal, () => waiting.abort());
-    const release = await request(names.host(device), { signal }, lose).catch((error: unknown) => {
+    const release = await takeLock(names.host(device), { signal }, lose).catch((error: unknown) => {
       if (!waiting.signal.aborted) throw error;
-      return request(names.host(device), { steal: true }, lose);
+      return takeLock(names.host(device), { steal: true }, lose);
     });
     waiting.abort();
     answerProbes(device, tenure.signal);
@@ -29,7 +32,7 @@ export const platform: Platform = {
     return release;
   },
 
-  newLauncher: () => new BrowserLauncher(knownCommits),
+  newLauncher: (urls) => new BrowserLauncher(urls, knownCommits),
 
   // Not in a worker, whose script may have left the server since this page was loaded.
   erase,
@@ -63,15 +66,4 @@ function knownCommits(store: string): number {
     // A worker has no such storage, and a page may be denied it.
     return 0;
   }
-}
-
-function request(name: string, options: LockOptions, onStolen?: () => void): Promise<() => void> {
-  return new Promise((resolve, reject) => {
-    let onError: ((error: unknown) => void) | undefined = reject;
-    const hold = () => {
-      onError = onStolen;
-      return new Promise<void>((release) => resolve(release));
-    };
-    navigator.locks.request(name, options, hold).catch((error: unknown) => onError?.(error));
-  });
 }

@@ -1,25 +1,28 @@
 // What a tab needs from its surroundings.
 
-import type { FromWorker, Start, ToHost } from '../protocol.js';
+import type { FromWorker, Start, ToHost, Urls } from '../protocol.js';
 
 // `package.json` picks the file, so that a bundle for browsers never sees Node's modules.
 export { platform } from '#platform';
 
-/** Where a device is stored, and what its channels and locks are called. */
+/** Where a device is stored, what its channels and locks are called, and where its worker's files are. */
 export interface Location {
   store: string;
   device: string;
+  urls: Urls;
 }
 
 export interface Platform {
   /** Whether a `BroadcastChannel` takes a `Blob`. */
   broadcastsBlobs: boolean;
-  locate(name: string): Location;
+  locate(name: string): Omit<Location, 'urls'>;
+  /** Makes an absolute URL. */
+  resolve(url: string | URL): string;
   /** Waits for the lock, and returns the call that releases it. */
   lock(name: string, signal: AbortSignal): Promise<() => void>;
   /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */
   lockAsHost(device: string, tenure: AbortController): Promise<() => void>;
-  newLauncher(): Launcher;
+  newLauncher(urls: Urls): Launcher;
   /** The caller holds the host's lock. */
   erase(location: Location): Promise<void>;
   /** Keeps the number of the store's commits outside it, so that the next start notices if the last are lost. */

@@ -2,7 +2,7 @@
 
 import { mkdirSync, realpathSync } from 'node:fs';
 import { dirname, join } from 'node:path';
-import { fileURLToPath } from 'node:url';
+import { fileURLToPath, pathToFileURL } from 'node:url';
 import threads from 'node:worker_threads';
 
 import { failureOf } from '../errors.js';
@@ -24,14 +24,20 @@ export const platform: Platform = {
     return { store, device: `${scope}/${store}` };
   },
 
+  resolve: (url) => (String(url).startsWith('file:') ? String(url) : pathToFileURL(String(url)).href),
+
   lock,
 
   lockAsHost: (device, tenure) => lock(names.host(device), tenure.signal),
 
-  newLauncher: () => ({ prepare: () => Promise.resolve(), start: startWorker, close: () => undefined }),
+  newLauncher: (urls) => ({
+    prepare: () => Promise.resolve(),
+    start: (start, receive) => startWorker({ ...start, urls }, receive),
+    close: () => undefined,
+  }),
 
   async erase(location) {
-    await runJob(platform, 'erase', location);
+    await runJob(platform, { job: 'erase' }, location);
   },
 
   persist: () => Promise.resolve(true),
@@ -41,7 +47,9 @@ export const platform: Platform = {
 
 function startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker {
   // Spelled so that a bundler for servers does not take the worker and its native module for its own.
-  const file = join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
+  const file = start.urls?.worker
+    ? fileURLToPath(start.urls.worker)
+    : join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
   const workerData: Start = { ...start, locks: [...queues.keys()] };
   const worker = Reflect.construct(threads.Worker, [file, { workerData, execArgv: [] }]);
   let listener: typeof receive | undefined = receive;

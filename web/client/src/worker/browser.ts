@@ -2,13 +2,13 @@
 
 import { failureOf } from '../errors.js';
 import { heldLocks } from '../indexed-db-schema.js';
-import type { FromWorker, Start, ToHost, WorkerFiles } from '../protocol.js';
+import type { FromWorker, Start, ToHost, Urls, WorkerFiles } from '../protocol.js';
 import { answerProbes } from '../pulse.js';
 import { loadCore } from './core.js';
 import { Superseded } from './disk.js';
 import { Host, type Surroundings } from './host.js';
 import { IndexedDb } from './indexed-db.js';
-import { salvage } from './salvage.js';
+import { buffersOf, salvage } from './salvage.js';
 
 let isEnding = false;
 
@@ -39,28 +39,33 @@ const surroundings: Surroundings = {
   onOnline: (listener) => addEventListener('online', listener),
 };
 
-onmessage = async ({ data: kept }: MessageEvent<WorkerFiles | undefined>) => {
-  const files = await load(kept);
+onmessage = async ({ data }: MessageEvent<WorkerFiles | Urls>) => {
+  const files = await ('script' in data ? load(data) : download(data));
   onmessage = ({ data }: MessageEvent<Start>) => run(data);
   postMessage({ type: 'loaded', files });
 };
 
-async function load(kept: WorkerFiles | undefined): Promise<WorkerFiles> {
-  if (kept) return loadCore({ module_or_path: new Response(kept.wasm) }).then(() => kept);
-  const script = fetch(location.href, { cache: 'force-cache' })
+async function load(kept: WorkerFiles): Promise<WorkerFiles> {
+  await loadCore({ module_or_path: new Response(kept.wasm) });
+  return kept;
+}
+
+async function download(urls: Urls): Promise<WorkerFiles> {
+  const script = fetch(urls.worker ?? location.href, { cache: 'force-cache' })
     .then((response) => response.blob())
     .catch(() => undefined);
-  const response = await fetch(new URL('../../wasm/core_bg.wasm', import.meta.url));
+  const response = await fetch(urls.wasm ?? new URL('../../wasm/core_bg.wasm', import.meta.url));
+  if (!response.ok) throw new Error(`${response.url} could not be loaded; \`wasmUrl\` can say where it is`);
   const [wasm] = await Promise.all([response.clone().blob(), loadCore({ module_or_path: response })]);
   return { script: await script, wasm };
 }
 
 async function run(start: Start): Promise<void> {
-  if (start.job !== 'host')
-    return postMessage({
-      type: 'ended',
-      salvaged: await salvage(await IndexedDb.read(start)),
-    } satisfies FromWorker);
+  if (start.job === 'salvage') {
+    const salvaged = await salvage(await IndexedDb.read(start), start.options);
+    postMessage({ type: 'ended', salvaged } satisfies FromWorker, { transfer: buffersOf(salvaged) });
+  }
+  if (start.job !== 'host') return;
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
   await Host.start(start, await IndexedDb.claim(start, () => end()), surroundings);

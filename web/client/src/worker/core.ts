@@ -1,16 +1,10 @@
 // The shapes that cross into and out of the WebAssembly core. `core/src/views.rs` is their other half.
 
+import type { KeyRange, Write } from '../../wasm/core.js';
 import type { BoardId, Role, UserId } from '../types.js';
 
 export { Core, Rows, default as loadCore } from '../../wasm/core.js';
-
-/** A row's key and its new value. `undefined` deletes it. */
-export type Write = [Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer> | undefined];
-
-/** The first key and the last. */
-export type KeyRange = [Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>];
-
-export type Row = [key: Uint8Array, value: Uint8Array];
+export type { KeyRange, Write };
 
 export interface Turn {
   writes: Write[];

@@ -3,7 +3,8 @@
 import { isFull } from '../indexed-db-schema.js';
 import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
-import { type KeyRange, type Row, Rows, type Write } from './core.js';
+import { type KeyRange, Rows, type Write } from './core.js';
+import { overlap, rangeOf } from './keys.js';
 
 const RETRY_AFTER_MS = 1000;
 
@@ -13,14 +14,18 @@ export interface LateEdit {
   update: Uint8Array;
 }
 
+export interface Readable {
+  readKeys(range: KeyRange, limit?: number): Promise<Uint8Array[]>;
+  /** Each row as the write that would make it. */
+  readRows(ranges: KeyRange[]): Promise<Write[]>;
+  readLateEdits(): Promise<LateEdit[]>;
+}
+
 /** A store that this worker has claimed. No earlier host can write to it any more. */
-export interface Database {
+export interface Database extends Readable {
   readonly term: Term;
   /** How many are durable, if the store needs the tabs to remember that. */
   readonly commits?: number;
-  readKeys(): Promise<Uint8Array[]>;
-  readRows(ranges: KeyRange[]): Promise<Row[]>;
-  readLateEdits(): Promise<LateEdit[]>;
   /** Writes all or nothing, and resolves once that is durable. With `shreds`, the store remembers that it owes that. */
   commit(writes: Write[], shreds?: boolean): Promise<void>;
   /** If it is owed, rids the store's files of all that has been deleted or replaced, as far as that can be done. */
@@ -33,6 +38,10 @@ export interface Database {
 /** A later host has claimed the store. */
 export class Superseded extends Error {}
 
+export function notShredded(reason: string): Error {
+  return new Error(`it is erased, but may stay in the store's files until a later start: ${reason}`);
+}
+
 export interface Owner {
   /** The rows of the attachments that relays can supply again. */
   cachedAttachments(): Uint8Array<ArrayBuffer>[];
@@ -43,6 +52,9 @@ export class Disk {
   /** Set while writes wait for room. The device goes on meanwhile, since only sending its work can free any. */
   lackOfRoom: Error | undefined;
   private writes: Write[] = [];
+  private committing: Write[] = [];
+  /** For each read that is under way, the writes that it may miss. */
+  private readonly reads = new Set<Write[]>();
   private last: Promise<void> = Promise.resolve();
   private shreds = false;
   private isNextPlanned = false;
@@ -54,16 +66,19 @@ export class Disk {
   ) {}
 
   write(writes: Write[], shreds: boolean): void {
-    for (const write of writes) this.writes.push(write);
+    for (const list of [this.writes, ...this.reads]) for (const write of writes) list.push(write);
     this.shreds ||= shreds;
     if (writes.length > 0 || shreds) this.plan();
   }
 
-  /** Sees every chunk that has been written so far. */
-  async read(ranges: KeyRange[]): Promise<Row[]> {
-    await this.syncedOrFull();
-    if (this.lackOfRoom && this.writes.some(storesChunk)) await this.last;
-    return this.database.readRows(ranges);
+  /** The stored rows, and then all later writes to them. So it need not wait for a commit, or for room. */
+  async read(ranges: KeyRange[]): Promise<Write[]> {
+    const later = [...this.committing, ...this.writes];
+    this.reads.add(later);
+    const rows = await this.database.readRows(ranges);
+    this.reads.delete(later);
+    const isWithin = (changed: KeyRange) => ranges.some((range) => overlap(range, changed));
+    return [...rows, ...later.filter((write) => isWithin(rangeOf(write)))];
   }
 
   /** Resolves once everything written so far is durable. After one failure nothing more is written. */
@@ -92,8 +107,10 @@ export class Disk {
     for (;;) {
       const [writes, { shreds }] = [this.writes.splice(0), this];
       this.shreds = false;
+      this.committing = writes;
       try {
         await this.database.commit(writes, shreds);
+        this.committing = [];
         this.lackOfRoom = undefined;
         return;
       } catch (error) {
@@ -122,5 +139,6 @@ function storesChunk([key, value]: Write): boolean {
 }
 
 function latestOf(writes: Write[]): Write[] {
-  return [...new Map(writes.map((write) => [write[0].join(), write])).values()];
+  const latest = new Set(new Map(writes.map((write) => [[write[0], write[2]].join(), write])).values());
+  return writes.filter((write) => latest.has(write));
 }

@@ -2,7 +2,7 @@
 
 import { messageOf } from '../errors.js';
 import type { Connectivity } from '../types.js';
-import type { Core, CoreEvent, Outcome, Turn } from './core.js';
+import type { Core, CoreEvent, Outcome, Turn, Write } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';
 import { Links } from './links.js';
@@ -28,6 +28,7 @@ export class Driver {
     readonly core: Core,
     readonly disk: Disk,
     private readonly onTurn: (events: CoreEvent[]) => void,
+    private readonly onLoaded: () => void,
   ) {
     this.turns.port1.onmessage = () => this.takeTurn();
   }
@@ -101,8 +102,12 @@ export class Driver {
     for (const event of events) if (event.type === 'outcome') this.outcomes.set(event.change, event);
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);
     const wanted = this.core.takeWanted();
-    if (wanted.length > 0)
-      void this.disk.read(wanted).then((rows) => this.act((core) => core.handleLoaded(rows)));
+    if (wanted.length > 0) void this.disk.read(wanted).then((rows) => this.handleLoaded(rows));
+  }
+
+  private handleLoaded(rows: Write[]): void {
+    this.act((core) => core.handleLoaded(rows));
+    this.onLoaded();
   }
 
   /** Only ever brings the timer forward. Deadlines move with every message, and a spare turn costs less. */

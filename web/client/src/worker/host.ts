@@ -1,14 +1,17 @@
 // Runs the device for every tab.
 
-import { failureOf, messageOf, storageCleared } from '../errors.js';
-import { OTHER_RELEASE, PROTOCOL_VERSION, names } from '../protocol.js';
+import { failureOf, messageOf, storageCleared, wrongKey } from '../errors.js';
+import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names } from '../protocol.js';
 import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { makeCalls } from './calls.js';
-import { Core, type CoreEvent, Rows, rethrowTrap } from './core.js';
+import { Core, type CoreEvent, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
+import { Inbox } from './inbox.js';
+import { EVERY_KEY } from './keys.js';
 import { OpenBoard } from './open-board.js';
+import { loadDevice } from './rows.js';
 import { StartedCalls } from './started-calls.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
@@ -38,6 +41,7 @@ export class Host {
   private readonly term: Term;
   private readonly driver: Driver;
   private readonly calls: ReturnType<typeof makeCalls>;
+  private readonly inbox: Inbox;
   private readonly started: StartedCalls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
@@ -50,14 +54,13 @@ export class Host {
     worker: Surroundings,
   ): Promise<void> {
     const [keys, late, locks] = await Promise.all([
-      database.readKeys(),
+      database.readKeys(EVERY_KEY, 1),
       database.readLateEdits(),
       worker.heldLocks(),
     ]);
     if (start.expected && keys.length === 0) throw storageCleared();
-    const rows = new Rows(keys);
-    for (let wanted; (wanted = rows.wanted()).length > 0;) rows.fill(await database.readRows(wanted));
-    const core = new Core(start.options, rows);
+    const rows = await loadDevice(database, start.options.storageKey);
+    const core = new Core(start.options, rows, keys.length === 0);
     for (const { board, update } of late) core.keepRefused(board, update);
     const host = new Host(start, worker, database, core, locks);
     const lackOfRoom = await host.driver.durableOrFull();
@@ -78,7 +81,7 @@ export class Host {
   }
 
   private constructor(
-    private readonly start: Start,
+    private readonly start: Start & { job: 'host' },
     private readonly worker: Surroundings,
     database: Database,
     private readonly core: Core,
@@ -90,7 +93,13 @@ export class Host {
       handleFull: () => this.tabs.forEach((tab) => this.tellIfFull(tab)),
     });
     this.storedChange = this.newestChange();
-    this.driver = new Driver(core, disk, (events) => this.endTurn(events));
+    this.driver = new Driver(
+      core,
+      disk,
+      (events) => this.endTurn(events),
+      () => this.inbox.advance(),
+    );
+    this.inbox = new Inbox(this.driver, (id) => !!this.boards.get(id)?.isLoaded);
     this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));
     this.calls = makeCalls(
       this.driver,
@@ -105,6 +114,11 @@ export class Host {
     if (message.type === 'hello') return this.welcome(message.tab, message);
     const tab = this.tabs.get(message.tab);
     if (!tab || message.host !== this.term) return;
+    const viewed = 'view' in message ? tab.views.get(message.view)?.id : undefined;
+    this.inbox.add({ request: message, handle: () => this.handle(tab, message) }, viewed);
+  }
+
+  private handle(tab: Guest, message: Exclude<ToHost, Hello>): void {
     if (message.type === 'call') return void this.answer(tab, message);
     if (message.type === 'answered') return this.started.forget(message.tab, message.id);
     try {
@@ -116,10 +130,15 @@ export class Host {
     }
   }
 
-  private welcome(id: string, { version, secret }: Hello): void {
+  private welcome(id: string, { version, secret, keyDigest }: Hello): void {
     const tab = this.tabs.get(id) ?? this.addTab(id);
     if (version !== PROTOCOL_VERSION) {
       return tab.tell({ type: 'failed', reason: OTHER_RELEASE });
+    }
+    const { storageKey } = this.start.options;
+    if (keyDigest !== digestOf(storageKey)) {
+      const reason = 'another tab has the device open without a storage key; close that tab first';
+      return tab.tell({ type: 'failed', ...failureOf(wrongKey(storageKey ? undefined : reason)) });
     }
     if (secret !== undefined && !this.core.standsOn(secret)) {
       const reason = 'there is a device here already; sign it out before using a link code or recovery key';
@@ -156,15 +175,16 @@ export class Host {
       life: new AbortController(),
     };
     this.tabs.set(id, tab);
+    const forget = () => {
+      for (const view of tab.views.keys()) this.closeView(tab, view);
+      this.tabs.delete(id);
+      tab.life.abort();
+      this.started.forgetTab(id);
+      channel?.close();
+    };
     // The lock comes free when the tab has gone. Its last messages may still be on their way.
     this.worker.onLockFree(name, () => {
-      setTimeout(() => {
-        for (const view of tab.views.keys()) this.closeView(tab, view);
-        this.tabs.delete(id);
-        tab.life.abort();
-        this.started.forgetTab(id);
-        channel?.close();
-      }, LINGER_MS);
+      setTimeout(() => this.inbox.add({ request: undefined, handle: forget }), LINGER_MS);
     });
     return tab;
   }

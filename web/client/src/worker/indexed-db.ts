@@ -1,6 +1,6 @@
 // The device's store in a browser.
 
-import { unwrap } from 'idb';
+import { deleteDB, unwrap } from 'idb';
 
 import { storageCleared } from '../errors.js';
 import {
@@ -11,18 +11,30 @@ import {
   compact,
   connect,
   empty,
+  findDatabases,
   ignoreIfFull,
   isFull,
   tabLocks,
 } from '../indexed-db-schema.js';
-import type { Start, Term } from '../protocol.js';
-import { type KeyRange, type Row, Rows, type Write } from './core.js';
-import { type Database, type LateEdit, Superseded } from './disk.js';
+import { takeLock } from '../locks.js';
+import { type Start, type Term, names } from '../protocol.js';
+import { type KeyRange, Rows, type Write } from './core.js';
+import { type Database, type LateEdit, Superseded, notShredded } from './disk.js';
+import { collectGarbage } from './garbage.js';
+import { Copy } from './indexed-db-copy.js';
+import { rangeOf } from './keys.js';
+import { Turns } from './turns.js';
 
 /** A smaller chunk would not fill the file that it took. */
 const LEAST_FILE_BYTES = 4 << 10;
+/** A worker that was told to end has let go of its locks by then. */
+const FROZEN_AFTER_MS = 5000;
 
 export class IndexedDb implements Database {
+  /** Of commits and the steps of a copy. */
+  private readonly turns = new Turns();
+  private readonly shreddings = new Turns();
+  private copy: Copy | undefined;
   private hasRows = false;
   /** Safari's private windows are reported not to store one. */
   private takesBlobs = true;
@@ -31,7 +43,7 @@ export class IndexedDb implements Database {
 
   /** `onLost` is called if the database is closed from outside, as when the site's data is cleared. */
   static async claim({ store, device, knownCommits = 0 }: Start, onLost: () => void): Promise<IndexedDb> {
-    const database = await connect(store, onLost);
+    const [database, disconnect] = await connectToRows(store, onLost);
     const look = async () => {
       const transaction = database.transaction(['hosts', 'rows'], 'readwrite');
       const hosts = transaction.objectStore('hosts');
@@ -45,7 +57,7 @@ export class IndexedDb implements Database {
     const [tabs, found] = [(await tabLocks(device)).length, await look()];
     // The clock keeps terms rising when the database is deleted.
     const [term, commits] = [Math.max(found.last + 1, Date.now()), Math.max(found.stored, knownCommits)];
-    const claimed = new IndexedDb(database, term, commits);
+    const claimed = new IndexedDb(store, database, disconnect, term, commits, onLost);
     const fence = async ({ hosts, done, last }: typeof found, isAlone: boolean) => {
       // With no other tab, no earlier host can wake up.
       const clearing = isAlone && hosts.delete(IDBKeyRange.upperBound(Infinity));
@@ -74,13 +86,16 @@ export class IndexedDb implements Database {
 
   /** Leaves any host as it is. */
   static async read({ store }: Start): Promise<IndexedDb> {
-    return new IndexedDb(await connect(store), 0, 0);
+    return new IndexedDb(store, ...(await connectToRows(store)), 0, 0);
   }
 
   private constructor(
-    private readonly database: Connection,
+    private readonly store: string,
+    private database: Connection,
+    private disconnect: () => void,
     readonly term: Term,
     public commits: number,
+    private readonly onLost?: () => void,
   ) {}
 
   /**
@@ -88,52 +103,86 @@ export class IndexedDb implements Database {
    * A browser that is out of room allows nothing but deletions.
    */
   async makeRoom(cached: Uint8Array<ArrayBuffer>[]): Promise<boolean> {
-    const keys = (await this.database.getAllKeys('rows')).map((key) => new Uint8Array(key as ArrayBuffer));
-    const doomed = [...new Rows(keys).unfinishedDownloads(), ...cached];
-    const { store: rows, done } = this.database.transaction('rows', 'readwrite');
-    await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
+    const keys = await this.readKeys(Rows.downloadRange());
+    const doomed = [...Rows.ofKeys(keys).unfinishedDownloads(), ...cached];
+    await this.turns.take(async () => {
+      this.copy?.giveUp();
+      const { store: rows, done } = this.database.transaction('rows', 'readwrite');
+      await Promise.all([...doomed.map((key) => rows.delete(key)), done]);
+    });
     return doomed.length > 0;
   }
 
-  async readKeys(): Promise<Uint8Array[]> {
-    const keys = await this.database.getAllKeys('rows');
-    this.hasRows = keys.length > 0;
+  async readKeys(range: KeyRange, limit?: number): Promise<Uint8Array[]> {
+    const keys = await this.database.getAllKeys('rows', bounds(range), limit);
+    this.hasRows ||= keys.length > 0;
     return keys.map((key) => new Uint8Array(key as ArrayBuffer));
   }
 
-  async readRows(ranges: KeyRange[]): Promise<Row[]> {
-    const { store } = this.database.transaction('rows');
-    const read = async (range: IDBKeyRange) => {
-      const [keys, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
-      return Promise.all(values.map((value, index) => rowOf(keys[index] as ArrayBuffer, value)));
-    };
-    const rows = await Promise.all(ranges.map(([first, last]) => read(IDBKeyRange.bound(first, last))));
-    return rows.flat().filter((row) => row !== undefined);
+  async readRows(ranges: KeyRange[]): Promise<Write[]> {
+    return (await this.read(ranges)).filter(([, value]) => value);
   }
 
   readLateEdits(): Promise<LateEdit[]> {
     return this.database.getAll('late');
   }
 
-  async commit(writes: Write[], shreds = false): Promise<void> {
-    const inFiles = new Set(this.takesBlobs ? writes.filter(belongsInFile) : []);
+  commit(writes: Write[], shreds = false): Promise<void> {
+    return this.turns.take(async () => {
+      await this.commitNow(writes, shreds);
+      await this.copy?.write((rows) => this.apply(writes, rows));
+    });
+  }
+
+  /** A browser rids its files only of a database that is deleted. So the rows go to a spare one, and back. */
+  shred(): Promise<void> {
+    return this.shreddings.take(async () => {
+      const [erased, spare] = [await this.database.get('hosts', ERASED), names.spare(this.store)];
+      // A copy may have outlived its device, if the app has deleted the database.
+      if (erased === undefined && (await findDatabases(this.store)).other === undefined) return;
+      let release: (() => void) | undefined;
+      try {
+        release = await takeLock(names.shredding(this.store), {
+          signal: AbortSignal.timeout(FROZEN_AFTER_MS),
+        });
+        if (this.database.name !== spare) await this.moveTo(spare);
+        await this.moveTo(this.store);
+      } catch (error) {
+        // This is enough for a small store.
+        await compact(this.store);
+        if (isFull(error)) throw notShredded('the browser has too little room');
+        throw (error as Error).name === 'TimeoutError' ? notShredded('another tab is frozen') : error;
+      } finally {
+        release?.();
+        await collectGarbage().catch(() => undefined);
+      }
+      // If a later commit has asked meanwhile, that stays owed.
+      await this.turns.take(async () => {
+        if ((await this.database.get('hosts', ERASED)) === erased)
+          await this.transact((rows) => rows.transaction.objectStore('hosts').delete(ERASED));
+      });
+    });
+  }
+
+  async dropLateEdits(): Promise<void> {
+    await this.turns.take(() => this.transact((_rows, late) => late.clear()));
+  }
+
+  private async commitNow(writes: Write[], shreds: boolean): Promise<void> {
     let anyRow: IDBRequest;
     try {
       anyRow = await this.transact((rows) => {
         const anyRow = rows.getKey(everyKey());
-        for (const write of writes) {
-          const [key, value] = write;
-          if (value) rows.put(inFiles.has(write) ? new Blob([value]) : value, key);
-          else rows.delete(key);
-        }
+        this.apply(writes, rows);
         rows.transaction.objectStore('hosts').put(this.commits + 1, COMMITS);
         if (shreds) rows.transaction.objectStore('hosts').put(this.commits + 1, ERASED);
         return anyRow;
       });
     } catch (error) {
-      if (inFiles.size === 0 || !(error instanceof DOMException) || isFull(error)) throw error;
+      const hadBlobs = this.takesBlobs && writes.some(belongsInFile);
+      if (!hadBlobs || !(error instanceof DOMException) || isFull(error)) throw error;
       this.takesBlobs = false;
-      return this.commit(writes, shreds);
+      return this.commitNow(writes, shreds);
     }
     this.commits++;
     // Emptying an object store, unlike deleting the database, raises no event.
@@ -144,17 +193,62 @@ export class IndexedDb implements Database {
     this.hasRows = true;
   }
 
-  async shred(): Promise<void> {
-    const erased = await this.database.get('hosts', ERASED);
-    if (erased === undefined) return;
-    await compact(this.database.name);
-    // If a later commit has asked meanwhile, that stays owed.
-    const { store: hosts, done } = this.database.transaction('hosts', 'readwrite');
-    await Promise.all([(await hosts.get(ERASED)) === erased && hosts.delete(ERASED), done]);
+  private apply(writes: Write[], rows: IDBObjectStore): void {
+    for (const write of writes) {
+      const [key, value, isPrefix] = write;
+      if (value) rows.put(this.takesBlobs && belongsInFile(write) ? new Blob([value]) : value, key);
+      else rows.delete(isPrefix ? bounds(rangeOf(write)) : key);
+    }
   }
 
-  async dropLateEdits(): Promise<void> {
-    await this.transact((_rows, late) => late.clear());
+  /** Copies the rows to a new database, and deletes the old one. Commits go to both between the steps. */
+  private async moveTo(name: string): Promise<void> {
+    await deleteDB(name);
+    const [old, copy] = [this.database, new Copy(await connect(name, this.onLost))];
+    try {
+      await this.turns.take(() => Promise.resolve((this.copy = copy)));
+      while (!copy.isWhole)
+        await this.turns.take(async () => {
+          const step = await this.read([copy.rest], copy.stepRows);
+          await copy.write((rows) => this.apply(step, rows));
+          copy.endStep(step);
+        });
+      await this.turns.take(() => this.changeTo(copy));
+    } finally {
+      this.copy = undefined;
+      const unused = this.database === old ? copy.database : old;
+      unused.close();
+      await compact(this.store, () => deleteDB(unused.name));
+    }
+  }
+
+  /** Nobody else is connected meanwhile, so nobody can claim the old database or hold up its deletion. */
+  private async changeTo(copy: Copy): Promise<void> {
+    const lock = names.connected(this.store);
+    const alone = takeLock(lock, { signal: AbortSignal.timeout(FROZEN_AFTER_MS) });
+    const sharedAgain = takeLock(lock, { mode: 'shared' });
+    this.disconnect();
+    const release = await alone.finally(() => (this.disconnect = () => void sharedAgain.then((it) => it())));
+    try {
+      await this.commitNow([], false);
+      await copy.takeOver(this.database, names.spare(this.store));
+      [this.database, this.copy] = [copy.database, undefined];
+    } finally {
+      release();
+    }
+  }
+
+  /** Like a write, it leaves no transaction open if the tab freezes. */
+  private async read(ranges: KeyRange[], limit?: number): Promise<Write[]> {
+    const transaction = this.database.transaction('rows');
+    const { store, done } = transaction;
+    const reads = ranges.map(bounds).map(async (range) => {
+      const [keys, values] = await Promise.all([store.getAllKeys(range, limit), store.getAll(range, limit)]);
+      return Promise.all(values.map((value, index) => rowOf(keys[index] as ArrayBuffer, value)));
+    });
+    transaction.commit();
+    const [rows] = await Promise.all([Promise.all(reads), done]);
+    return rows.flat();
   }
 
   /**
@@ -185,6 +279,16 @@ export class IndexedDb implements Database {
   }
 }
 
+/** With the call that gives up this worker's share of the lock. */
+async function connectToRows(store: string, onLost?: () => void): Promise<[Connection, () => void]> {
+  const release = await takeLock(names.connected(store), { mode: 'shared' });
+  return [await connect((await findDatabases(store)).inUse, onLost), release];
+}
+
+function bounds([start, end]: KeyRange): IDBKeyRange {
+  return IDBKeyRange.bound(start, end, false, true);
+}
+
 function everyKey(): IDBKeyRange {
   return IDBKeyRange.lowerBound(new Uint8Array());
 }
@@ -194,9 +298,9 @@ function belongsInFile([key, value]: Write): boolean {
   return value !== undefined && value.length >= LEAST_FILE_BYTES && Rows.isChunk(key);
 }
 
-/** `undefined` if the browser has lost the value's file, which the core treats as it does any damage. */
-async function rowOf(key: ArrayBuffer, value: Uint8Array | Blob): Promise<Row | undefined> {
-  if (!(value instanceof Blob)) return [new Uint8Array(key), value];
+/** It has no value if the browser has lost the value's file, which the core treats as it does any damage. */
+async function rowOf(key: ArrayBuffer, value: Uint8Array | Blob): Promise<Write> {
+  if (!(value instanceof Blob)) return [new Uint8Array(key), value as Write[1], false];
   const bytes = await value.arrayBuffer().catch(() => undefined);
-  return bytes && [new Uint8Array(key), new Uint8Array(bytes)];
+  return [new Uint8Array(key), bytes && new Uint8Array(bytes), false];
 }

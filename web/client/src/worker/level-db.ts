@@ -16,8 +16,10 @@ import { join } from 'node:path';
 import { type BatchOperation, ClassicLevel } from 'classic-level';
 
 import { TessellateError, messageOf, storageCleared } from '../errors.js';
-import type { KeyRange, Row, Write } from './core.js';
-import type { Database, LateEdit } from './disk.js';
+import type { KeyRange, Write } from './core.js';
+import { type Database, type LateEdit, notShredded } from './disk.js';
+import { overlap, rangeOf } from './keys.js';
+import { Turns } from './turns.js';
 
 type Level = ClassicLevel<Uint8Array, Uint8Array>;
 type Operation = BatchOperation<Level, Uint8Array, Uint8Array>;
@@ -31,16 +33,17 @@ const IS_CLEAN = keyOf(SHREDDED, Uint8Array.of(1));
 const ENDS = [keyOf(ROW), keyOf(0xff)] as const;
 /** A file in the store's folder with the number of a commit that was synced. */
 const LAST_COMMIT = 'last-commit';
-const NO_ROOM =
-  "it is erased, but stays in the store's files until a later start: the disk has too little room";
 /** For what the device writes during a compaction. */
 const SPARE_BYTES = 8 << 20;
+/** The least that LevelDB allows. It maps each open table into memory. */
+const OPEN_FILES = 74;
 
 export class LevelDb implements Database {
   /** Terms are only compared within one process. */
   readonly term = Number(process.hrtime.bigint() / 1000n);
-  /** Reads and shredding take turns, since LevelDB keeps whatever a read that is under way could see. */
-  private lastTurn: Promise<unknown> = Promise.resolve();
+  /** LevelDB keeps whatever a read that is under way could see, so shredding must be able to wait for those. */
+  private readonly reads = new Turns();
+  private readonly shreddings = new Turns();
 
   /** Fails if the store is damaged, unless it is only to be read. */
   static async claim(folder: string, isForReading = false): Promise<LevelDb> {
@@ -85,15 +88,14 @@ export class LevelDb implements Database {
     private count: number,
   ) {}
 
-  async readKeys(): Promise<Uint8Array[]> {
-    return (await this.level.keys(range(ROW)).all()).map((key) => key.subarray(1));
+  async readKeys(range: KeyRange, limit = Infinity): Promise<Uint8Array[]> {
+    const keys = await this.reads.take(() => this.level.keys({ ...rowsIn(range), limit }).all());
+    return keys.map((key) => key.subarray(1));
   }
 
-  async readRows(ranges: KeyRange[]): Promise<Row[]> {
-    const read = ([first, last]: KeyRange) => this.read({ gte: keyOf(ROW, first), lte: keyOf(ROW, last) });
-    return (await this.inTurn(() => Promise.all(ranges.map(read))))
-      .flat()
-      .map(([key, value]) => [key.subarray(1), value]);
+  async readRows(ranges: KeyRange[]): Promise<Write[]> {
+    const rows = await Promise.all(ranges.map((range) => this.read(rowsIn(range))));
+    return rows.flat().map(([key, value]) => [key.subarray(1), value, false] as Write);
   }
 
   async readLateEdits(): Promise<LateEdit[]> {
@@ -102,12 +104,15 @@ export class LevelDb implements Database {
   }
 
   async commit(writes: Write[], shreds = false): Promise<void> {
-    const operations = writes.map(([row, value]): Operation => {
-      const key = keyOf(ROW, row);
-      return value ? { type: 'put', key, value } : { type: 'del', key };
-    });
+    const operations: Operation[] = [];
+    for (const [index, write] of writes.entries()) {
+      const [row, value, isPrefix] = write;
+      const rows = isPrefix ? await this.keysAfter(writes.slice(0, index), rangeOf(write)) : [row];
+      for (const key of rows.map((row) => keyOf(ROW, row)))
+        operations.push(value ? { type: 'put', key, value } : { type: 'del', key });
+    }
     // Otherwise a shredding that is under way could mark these deletions as done.
-    if (shreds) await this.inTurn(() => this.write([...operations, { type: 'del', key: IS_CLEAN }]));
+    if (shreds) await this.shreddings.take(() => this.write([...operations, { type: 'del', key: IS_CLEAN }]));
     else await this.write(operations);
   }
 
@@ -117,33 +122,35 @@ export class LevelDb implements Database {
 
   /** A deletion is only appended. Its value goes once a compaction has brought the two together. */
   shred(): Promise<void> {
-    return this.inTurn(async () => {
-      if (await this.level.has(IS_CLEAN)) return;
+    return this.shreddings.take(async () => {
+      if (await this.reads.take(() => this.level.has(IS_CLEAN))) return;
       // A compaction that runs out of room leaves the disk full, and LevelDB then neither writes nor opens.
-      if (!(await hasRoomForCopy(this.level.location))) throw new Error(NO_ROOM);
+      if (!(await hasRoomForCopy(this.level.location))) throw notShredded('the disk has too little room');
       // The first round may only move the log into a table. In the second, the new deletions pull that table in.
       for (let round = 0; round < 2; round++) {
         await this.level.batch(ENDS.map((key) => ({ type: 'del', key })));
         await this.level.compactRange(...ENDS);
       }
+      // Reads that began meanwhile have held on to old tables. Even a compaction of nothing deletes those.
+      await this.reads.take(() => this.level.compactRange(ENDS[1], ENDS[1]));
       await this.level.put(IS_CLEAN, number(0));
     });
   }
 
   async close(): Promise<void> {
-    await this.inTurn(() => this.level.close());
+    await this.shreddings.take(() => this.reads.take(() => this.level.close()));
     await this.lastCommit.close();
     await this.gate.close();
   }
 
-  private inTurn<T>(work: () => Promise<T>): Promise<T> {
-    const result = this.lastTurn.then(work);
-    this.lastTurn = result.catch(() => undefined);
-    return result;
+  /** Every key that the range may hold once the writes are made. */
+  private async keysAfter(writes: Write[], range: KeyRange): Promise<Uint8Array[]> {
+    const fresh = writes.filter((write) => write[1] && overlap(range, rangeOf(write)));
+    return [...(await this.readKeys(range)), ...fresh.map(([key]) => key)];
   }
 
-  private read(range: { gte: Uint8Array; lte?: Uint8Array }): Promise<Row[]> {
-    return this.level.iterator({ ...range, highWaterMarkBytes: 4 << 20 }).all();
+  private read(range: { gte: Uint8Array }): Promise<[Uint8Array, Uint8Array][]> {
+    return this.reads.take(() => this.level.iterator({ ...range, highWaterMarkBytes: 4 << 20 }).all());
   }
 
   private async deletions(range: { gte?: Uint8Array }): Promise<Operation[]> {
@@ -213,7 +220,11 @@ async function countCommits(level: Level, file: FileHandle): Promise<number> {
 
 async function open(folder: string, name: string): Promise<Level> {
   await mkdir(join(folder, name), { recursive: true, mode: 0o700 });
-  const level: Level = new ClassicLevel(join(folder, name), { keyEncoding: 'view', valueEncoding: 'view' });
+  const level: Level = new ClassicLevel(join(folder, name), {
+    keyEncoding: 'view',
+    valueEncoding: 'view',
+    maxOpenFiles: OPEN_FILES,
+  });
   await level.open().catch((error: unknown) => {
     const { cause = error } = error as Error;
     if ((cause as { code?: string }).code === 'LEVEL_LOCKED')
@@ -225,6 +236,10 @@ async function open(folder: string, name: string): Promise<Level> {
 
 function keyOf(kind: number, ...parts: Uint8Array[]): Uint8Array {
   return Buffer.concat([Uint8Array.of(kind), ...parts]);
+}
+
+function rowsIn([start, end]: KeyRange) {
+  return { gte: keyOf(ROW, start), lt: keyOf(ROW, end) };
 }
 
 function range(kind: number) {

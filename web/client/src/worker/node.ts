@@ -10,7 +10,7 @@ import { type FromWorker, type Start, type ToHost, names } from '../protocol.js'
 import { loadCore } from './core.js';
 import { Host, type Surroundings } from './host.js';
 import { LevelDb } from './level-db.js';
-import { salvage } from './salvage.js';
+import { buffersOf, salvage } from './salvage.js';
 
 /** Node.js 20 has no WebSocket of its own. Later releases use this too, so that there is one kind to test. */
 class Socket extends WebSocket {
@@ -62,14 +62,18 @@ function end(error?: unknown): void {
 }
 
 async function load(): Promise<void> {
-  await loadCore({ module_or_path: await readFile(new URL('../../wasm/core_bg.wasm', import.meta.url)) });
+  const url = start.urls?.wasm
+    ? new URL(start.urls.wasm)
+    : new URL('../../wasm/core_bg.wasm', import.meta.url);
+  await loadCore({ module_or_path: await readFile(url) });
 }
 
 async function run(): Promise<void> {
   const [database] = await Promise.all([claim, start.job !== 'erase' && load()]);
-  if (!database) end();
-  else if (start.job === 'host') await Host.start(start, database, surroundings);
-  else port.postMessage({ type: 'ended', salvaged: await salvage(database) } satisfies FromWorker);
+  if (!database || start.job === 'erase') return end();
+  if (start.job === 'host') return Host.start(start, database, surroundings);
+  const salvaged = await salvage(database, start.options);
+  port.postMessage({ type: 'ended', salvaged } satisfies FromWorker, buffersOf(salvaged));
 }
 
 process.on('uncaughtException', end).on('unhandledRejection', end);

@@ -53,7 +53,7 @@ interface View {
 
 export class OpenBoard {
   readonly views = new Map<string, View>();
-  private isLoaded = false;
+  isLoaded = false;
   /** How much of any tab's work has yet to reach the disk. */
   private storing = 0;
   private reads = 0;

@@ -1,15 +1,26 @@
-// Reads a store without starting its device.
+// Reads a store without starting its device, one board at a time.
 
-import type { SalvagedBoard } from '../types.js';
-import { Rows } from './core.js';
-import type { Database } from './disk.js';
+import type { SalvageOptions, SalvagedBoard } from '../types.js';
+import type { Readable } from './disk.js';
+import { listRows, loading } from './rows.js';
 
 export async function salvage(
-  database: Pick<Database, 'readKeys' | 'readRows' | 'readLateEdits'>,
+  database: Readable,
+  { storageKey, after, limit }: SalvageOptions,
 ): Promise<SalvagedBoard[]> {
-  const rows = new Rows(await database.readKeys());
-  rows.fill(await database.readRows(rows.wanted()));
-  rows.wantUnsentAttachments();
-  rows.fill(await database.readRows(rows.wanted()));
-  return rows.salvage(await database.readLateEdits()) as SalvagedBoard[];
+  const [rows, late] = await Promise.all([listRows(database, storageKey), database.readLateEdits()]);
+  const ids = [...new Set([...rows.boardsToSalvage(), ...late.map(({ board }) => board)])].sort();
+  const boards: SalvagedBoard[] = [];
+  for (const id of ids.filter((id) => id > (after ?? '')).slice(0, limit ?? Infinity)) {
+    const updates = late.filter(({ board }) => board === id).map(({ update }) => update);
+    boards.push(await loading(database, rows, () => rows.salvage(id, updates) as SalvagedBoard));
+    rows.forgetValues();
+  }
+  return boards;
+}
+
+/** These are handed to the tab, and not copied. */
+export function buffersOf(boards: SalvagedBoard[]): ArrayBuffer[] {
+  const parts = boards.flatMap(({ update, attachments }) => [update, ...attachments.map((it) => it.content)]);
+  return parts.map(({ buffer }) => buffer as ArrayBuffer);
 }

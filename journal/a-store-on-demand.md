@@ -1,0 +1,39 @@
+# Reading the package's store on demand
+
+## Problem
+
+The core reads its store without waiting, and IndexedDB and LevelDB's iterators cannot. So the worker loaded every row but attachments' chunks at each start.
+A model tester of 0.5.0 found that a store of 3 GB took 9 GB of memory. At 4.2 GB it passed what WebAssembly can address, and both the device and `salvage()` crashed.
+
+## Options
+
+Only the last was built. What is said of the others is reasoning, and was not measured.
+
+| Option | Verdict |
+|---|---|
+| SQLite as WebAssembly on the origin's private file system, and natively in Node.js | The core would not change. But a frozen tab keeps its exclusive file handle, so no other tab could take over. It adds hundreds of kilobytes to a download that is too large already, and every store would have to be copied. |
+| A second worker that reads while the first waits in `Atomics.wait` | Pages would need cross-origin isolation, which most apps cannot have. |
+| Suspending WebAssembly on a promise | Node.js 20 and the older browsers that we support lack it, and every call of the core would become asynchronous. |
+| Sorted runs of rows in `Blob`s, read with `FileReaderSync` | It is a storage engine of our own, for browsers only. |
+| Keep all keys in memory, and load values | A board has up to hundreds of rows. LevelDB also reads every value to list the keys. |
+| **Load a board's rows before the core needs them** | No format changes, so nothing is migrated. The core already waited for chunks in this way. |
+
+## Design
+
+Four tables hold all that grows with a board. They are read in only three places: when a board opens, when a closed board's edits are sent, and when its news is judged. An open board only writes them.
+So they stay in memory for one turn, even for an open board, which used to be there twice. Erasing a board that is not loaded deletes by prefix, in the same transaction as the rest of its turn.
+None of the four is covered by the census, and a board's rows were always checked as it opened, so damage is noticed as before.
+
+A read does not wait for commits. The driver lays all later writes over its result, so a device whose storage is full can still open and export boards.
+Tabs' requests queue behind one that waits for its board, since closing relies on their order. Edits of open boards pass that queue.
+
+A read that was not announced would stop a device only in the package. So the simulator's stores fail every such read, and in a fifth of the seeds they also take time to load.
+The map in memory moved from the package's core to the device's crate, where a property test compares it with a whole store.
+
+`salvage()` lists all keys and then reads one board at a time. Its result can still be larger than memory, so it can be asked for in parts.
+
+## What is left
+
+- **Groups' MLS states and epochs are still loaded at the start.** About 35 places read them, and take a failed load to mean that the device has no seat. Some would then skip a removal that the device owes.
+- **So are the outbox, a few small rows for each board, and the keys of chunks.**
+- **A store of release 0.4 or earlier is loaded whole once,** for its upgrade.

@@ -1,0 +1,85 @@
+// Closed boards stay on the disk.
+
+import assert from 'node:assert/strict';
+import { after, afterEach, test } from 'node:test';
+
+import { type User, buildHarness, newUser } from './support/harness.js';
+import { IN_NODE, World, becomes } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => world.closeProfiles());
+after(() => world.stop());
+
+/** Each holds its own id, many times over. The device is then closed and offline. */
+async function storeBoards({ page, line }: User, count: number): Promise<string[]> {
+  const boards = await page.evaluate(async (count) => {
+    for (let made = 0; made < count; made++) {
+      lib.open(await client.createBoard());
+      map.set('text', provider.board.id.repeat(1000));
+      await provider.whenSaved();
+      provider.destroy();
+    }
+    await client.close();
+    return client.boards.map(({ id }) => id).sort();
+  }, count);
+  line.cut();
+  return boards;
+}
+
+if (!IN_NODE)
+  test('a start reads no board, and opening one reads no other', async () => {
+    const ada = await newUser(world, root);
+    const [board = ''] = await storeBoards(ada, 3);
+    // Notes the board of each row of a stored document that the worker gets.
+    const spy = `{
+      globalThis.boardsRead = new Set();
+      const { getAll, getAllKeys } = IDBObjectStore.prototype;
+      for (const call of [getAll, getAllKeys]) IDBObjectStore.prototype[call.name] = function (...args) {
+        if (this.name === 'rows') getAllKeys.apply(this, args).onsuccess = ({ target }) => {
+          for (const key of target.result.map((key) => new Uint8Array(key)))
+            if (key[0] === 98) boardsRead.add(key.slice(1, 33).toHex());
+        };
+        return call.apply(this, args);
+      };
+    }`;
+    await ada.context.route('**/browser-*.js', async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, body: spy + (await response.text()) });
+    });
+    await ada.page.reload();
+    await ada.page.evaluate(() => lib.start());
+    const read = () => ada.page.workers()[0]?.evaluate('[...boardsRead]');
+    assert.deepEqual(await read(), []);
+    await ada.page.evaluate((board) => lib.open(board), board);
+    await becomes(ada.page, () => map.get('text'), board.repeat(1000));
+    assert.deepEqual(await read(), [board]);
+  });
+
+test('boards that are opened, edited and closed before any has loaded keep everything', async () => {
+  const ada = await newUser(world, root);
+  const boards = await storeBoards(ada, 6);
+  const found = await ada.page.evaluate(async (boards) => {
+    await lib.start();
+    for (const board of boards) {
+      lib.open(board);
+      map.set('later', board);
+      provider.destroy();
+    }
+    await client.close();
+    const found = [];
+    for (let part, after; (part = await lib.Tessellate.salvage({ after, limit: 4 })).length > 0;) {
+      after = part.at(-1)?.id;
+      found.push(
+        part.map(({ update }) => {
+          const copy = new lib.Y.Doc();
+          lib.Y.applyUpdate(copy, update);
+          return copy.getMap('board').toJSON();
+        }),
+      );
+    }
+    return found;
+  }, boards);
+  const expected = boards.map((id) => ({ text: id.repeat(1000), later: id }));
+  assert.deepEqual(found, [expected.slice(0, 4), expected.slice(4)]);
+});

@@ -1,0 +1,35 @@
+import assert from 'node:assert/strict';
+import { readFileSync, readdirSync } from 'node:fs';
+import { join } from 'node:path';
+
+import { type World, eventually } from './world.js';
+
+/** Searches the browsers' profiles and the stores of Node.js. */
+export function filesWith({ folder }: World, secret: string): string[] {
+  const holds = (file: string) => {
+    try {
+      return readFileSync(file).includes(secret);
+    } catch {
+      // It has just gone.
+      return false;
+    }
+  };
+  return filesIn(folder).filter(holds);
+}
+
+/** Chromium deletes the files of large values a few seconds late. */
+export function leavesFiles(world: World, secret: string): Promise<void> {
+  return eventually(() => Promise.resolve(assert.deepEqual(filesWith(world, secret), [])));
+}
+
+function filesIn(folder: string): string[] {
+  try {
+    return readdirSync(folder, { withFileTypes: true })
+      .filter(({ name }) => name !== 'node_modules' && name !== 'relays')
+      .flatMap((entry) =>
+        entry.isDirectory() ? filesIn(join(folder, entry.name)) : join(folder, entry.name),
+      );
+  } catch {
+    return [];
+  }
+}
