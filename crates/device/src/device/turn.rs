@@ -174,7 +174,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.absent_blobs.retain(|blob, _| blob.group() != Some(group));
             }
             if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
-                boards.iter().for_each(|id| self.outbox.end_stream(*id));
+                self.outbox.end_streams(group);
             }
             for id in
                 boards.into_iter().filter(|_| matches!(event, Joined { .. } | Epoch { revokes: true, .. }))
@@ -235,7 +235,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to(&mut self, topic: Topic) {
-        let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false };
+        let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false, is_open: false };
         if let Some(id) = topic.board().filter(|id| !id.is_first() && self.outbox.has_entries(topic)) {
             self.make_space(id.group);
         }
@@ -340,6 +340,7 @@ impl<S: Store, D: Document> Device<S, D> {
             may_seal: missing.is_some(),
             missing: missing.filter(|_| is_writer).unwrap_or_default(),
             awaits_blob,
+            is_open: self.boards.contains_key(&id),
         }
     }
 }

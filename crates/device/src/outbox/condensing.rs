@@ -36,9 +36,10 @@ impl Outbox {
         core.context.carrier.withdraw(topic);
         queue.remove(&mut core.context, &mut self.awaited, |entry| entry.rows.start >= first);
         queue.rewind();
-        let stream = queue.stream.take();
+        let stream = self.streams.remove(&board);
         let replacement = self.push_edit(core, board, update);
-        self.queues.entry(topic).and_modify(|queue| queue.stream = stream);
+        self.end_stream(board);
+        self.streams.extend(stream.map(|next| (board, next)));
         for mut cargo in backlog {
             // One that had a blob now releases it.
             carrier_of(&cargo)

@@ -21,6 +21,8 @@ use crate::rows::Table;
 use crate::sealing::{PLAINTEXT_BYTES, edits_of, parse_authored};
 use crate::{EditId, Edits, Store};
 
+/// More questions would hold up the session. Other boards are asked about if their edits are refused.
+const BOARDS_AHEAD: usize = 32;
 /// In one session, about edits that have been refused. The fences may be slow to arrive.
 const QUESTIONS: u32 = 3;
 
@@ -71,7 +73,8 @@ impl Outbox {
         self.inquiries.clear();
         let boards =
             self.queues.keys().filter(|topic| matches!(topic, Topic::Board(_)) && !self.is_light(**topic));
-        for board in boards.filter_map(Topic::board).collect::<Vec<_>>() {
+        let unsaved = |board: &BoardId| self.own_edits(*board).any(|(.., is_saved)| !is_saved);
+        for board in boards.filter_map(Topic::board).filter(unsaved).take(BOARDS_AHEAD).collect::<Vec<_>>() {
             let unsaved = self.own_edits(board).filter(|(.., is_saved)| !is_saved);
             let from = starts(unsaved.map(|(edits, ..)| edits));
             self.ask_fenced(context, board, from, self.held_back(board).is_some());

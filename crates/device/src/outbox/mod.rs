@@ -15,6 +15,7 @@ mod receipts;
 mod refusals;
 mod second_opinion;
 mod set_aside;
+mod shared_window;
 mod timers;
 mod upload_window;
 
@@ -30,16 +31,17 @@ use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::retired::{ENTRIES_PER_RECORD, Retired};
 use tessellate_wire::tally::{COUNTS_PER_RECORD, TALLY_STREAM, Tally};
-use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
 use self::fenced::Inquiry;
 pub(crate) use self::queue::SUBMIT_BYTES;
 use self::queue::{Awaited, Clearance, Queue};
-use self::second_opinion::Hold;
+use self::second_opinion::{Hold, Opinion};
 pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
+use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
 use crate::blob_name::Name;
@@ -55,6 +57,9 @@ pub(crate) struct Outbox {
     /// Groups whose edits are neither stored nor checked against signatures.
     pub light: Set<BoardId>,
     queues: Map<Topic, Queue>,
+    groups: Map<GroupId, Shared>,
+    /// The id of each board's next own edit. It outlasts the board's queue.
+    streams: Map<BoardId, (StreamId, u64)>,
     awaited: Awaited,
     /// By batch root, to match later receipts.
     proofs: Map<Hash, Vec<SavedProof>>,
@@ -69,6 +74,13 @@ pub(crate) struct Outbox {
     is_alone: bool,
 }
 
+/// What the queues of one group have in common.
+#[derive(Default)]
+struct Shared {
+    window: SharedWindow,
+    opinion: Opinion,
+}
+
 /// What a topic's queue may do this turn.
 pub(crate) struct Permit {
     /// The relay has named its newest epoch, and the board knows which merged records the relay lacks.
@@ -77,6 +89,8 @@ pub(crate) struct Permit {
     pub missing: Vec<Bytes>,
     /// Edits may build on another writer's blob that two relays have yet to show.
     pub awaits_blob: bool,
+    /// An open board keeps its queue between edits.
+    pub is_open: bool,
 }
 
 /// Where the data of a blob's chunks waits.
@@ -93,7 +107,7 @@ impl Outbox {
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
-        outbox.queues.values_mut().for_each(|queue| queue.opinion.expect_backlog(context.now()));
+        outbox.queues.values_mut().for_each(|queue| queue.expect_backlog(context.now()));
         outbox.load_gates(context);
         outbox.load_proofs(context);
         outbox.load_holders(context);
@@ -137,7 +151,8 @@ impl Outbox {
     ) -> Edits {
         let topic = Topic::Board(board);
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
-        let (stream, sequence) = queue.stream.get_or_insert_with(|| (core.context.new_stream(), 0));
+        let (stream, sequence) = self.streams.entry(board).or_insert_with(|| (core.context.new_stream(), 0));
+        self.groups.entry(board.group).or_default().window.edited_last = Some(board);
         let edits =
             Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
         *sequence += 1;
@@ -242,7 +257,7 @@ impl Outbox {
 
     /// Later edits start a new stream, which depends on nothing that a loss of rights has put in doubt.
     pub fn end_stream(&mut self, board: BoardId) {
-        self.queues.get_mut(&Topic::Board(board)).into_iter().for_each(|queue| queue.stream = None);
+        self.streams.remove(&board);
     }
 
     pub fn is_uploading(&self, board: BoardId, blob: BlobId) -> bool {
@@ -253,6 +268,11 @@ impl Outbox {
         let unsaved =
             self.uploads.iter().filter(|(topic, is_saved)| topic.board() == Some(board) && !**is_saved);
         unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
+    }
+
+    /// Ends the streams of all the group's boards.
+    pub fn end_streams(&mut self, group: GroupId) {
+        self.streams.retain(|board, _| board.group != group);
     }
 
     /// With repeats.
@@ -297,10 +317,10 @@ impl Outbox {
     /// A session has begun, and knows nothing of what was sent before.
     pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
         self.upload_window = UploadWindow::default();
+        self.groups.values_mut().for_each(|shared| shared.opinion.restart(context.now()));
         for queue in self.queues.values_mut() {
             queue.rewind();
             (queue.held, queue.has_sought_confirmation) = Default::default();
-            queue.opinion.restart(context.now());
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
@@ -362,7 +382,7 @@ impl Outbox {
             self.ask_about_refused(core, board);
         }
         if !self.has_entries(topic) && permit.missing.is_empty() {
-            return self.tidy(core, topic);
+            return self.tidy(core, topic, permit.is_open);
         }
         if let Topic::Board(board) | Topic::Blob(board, _) = topic
             && (matches!(core.standing(board.group), Standing::Reader | Standing::Out)
@@ -390,6 +410,12 @@ impl Outbox {
         let barrier = if is_alone { self.barrier_with_one_relay(&core.context, topic) } else { barrier };
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
+        let mut apart = Shared::default();
+        let shared = topic.board().map_or(&mut apart, |board| self.groups.entry(board.group).or_default());
+        let room = match topic {
+            Topic::Board(board) if can_save => shared.window.room_for(board),
+            _ => usize::MAX,
+        };
         let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
         queue.drop_settled(&mut core.context, &mut self.awaited);
         if is_attachment && queue.entries.is_empty() {
@@ -408,7 +434,8 @@ impl Outbox {
             let is_link_full = !queue.starts_pass()
                 && core.context.carrier.has_waiting(topic)
                 && matches!(topic, Topic::Board(_));
-            let window = wider_window.or(upload_room).unwrap_or_else(|| queue.window(&core.context));
+            let window =
+                wider_window.or(upload_room).unwrap_or_else(|| queue.window(&core.context).min(room));
             let is_window_full = upload_room.is_none() && queue.in_flight >= window;
             if (queue.has_unsent() || !permit.missing.is_empty())
                 && !(is_link_full || is_window_full)
@@ -416,7 +443,11 @@ impl Outbox {
             {
                 let key =
                     topic.board().filter(|_| permit.may_seal).and_then(|board| core.sealing_key(board.group));
-                let hold = if key.is_some() { queue.hold(&mut core.context) } else { Hold::Nothing };
+                let hold = if key.is_some() {
+                    queue.hold(&mut core.context, &mut shared.opinion)
+                } else {
+                    Hold::Nothing
+                };
                 let key = key.filter(|_| hold != Hold::Everything);
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
@@ -431,7 +462,9 @@ impl Outbox {
                     let barrier =
                         queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
                     let unsealed = (hold == Hold::Unsealed).then(|| queue.first_unsealed()).flatten();
-                    let barrier = unsealed.into_iter().chain(queue.next_marker()).fold(barrier, u64::min);
+                    let stream = topic.board().and_then(|board| self.streams.get(&board)).map(|next| next.0);
+                    let barrier =
+                        unsealed.into_iter().chain(queue.next_marker(stream)).fold(barrier, u64::min);
                     queue.send(
                         core,
                         Clearance { key, window, barrier, early_from, awaited: &mut self.awaited },
@@ -442,16 +475,16 @@ impl Outbox {
             if is_alone {
                 queue.confirm_upload(&mut core.context);
             }
-            queue.consult_if_unsigned(&mut core.context);
+            queue.consult_if_unsigned(&mut core.context, &mut shared.opinion);
             if core.context.carrier.untaken(topic) > 0 {
                 self.awaiting_link.insert(topic);
             }
         }
         queue.has_backlog = queue.has_unsent();
         if !queue.has_backlog {
-            queue.opinion.end_backlog();
+            queue.doubt.end_backlog();
         }
-        self.tidy(core, topic);
+        self.tidy(core, topic, permit.is_open);
     }
 
     fn enqueue<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, row: u64, cargo: Cargo) {
@@ -461,7 +494,7 @@ impl Outbox {
         }
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         queue.push(row, cargo, ticket);
-        queue.opinion.expect_backlog(context.now() + BACKLOG_AFTER);
+        queue.expect_backlog(context.now() + BACKLOG_AFTER);
         if matches!(topic, Topic::Blob(..)) {
             self.uploads.insert(topic, false);
         }
@@ -490,8 +523,18 @@ impl Outbox {
     }
 
     /// Reports finished uploads, and frees what an empty queue no longer needs.
-    fn tidy<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
+    fn tidy<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, is_open: bool) {
         let Some(queue) = self.queues.get(&topic) else { return };
+        if let Some(shared) = topic.board().and_then(|board| self.groups.get_mut(&board.group)) {
+            if queue.entries.is_empty() {
+                shared.opinion.forget(topic);
+            }
+            if let Topic::Board(board) = topic
+                && let Some(next) = shared.window.account(board, queue.in_flight, queue.has_unsent())
+            {
+                core.context.agenda.touch(Topic::Board(next));
+            }
+        }
         if let Topic::Blob(board, blob) = topic {
             let is_saved = queue.first_unsaved().is_none();
             let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
@@ -510,7 +553,7 @@ impl Outbox {
             }
         }
         if queue.entries.is_empty() {
-            if queue.stream.is_none() && !matches!(topic, Topic::Board(_)) {
+            if !is_open && !self.is_light(topic) {
                 self.queues.remove(&topic);
                 self.uploads.remove(&topic);
             }

@@ -12,7 +12,7 @@ use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
 use super::making_room::Room;
 use super::recall::Recall;
-use super::second_opinion::Opinion;
+use super::second_opinion::Doubt;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
 use crate::agenda::{doubled, jittered, up_to};
 use crate::carrier::Carrier;
@@ -39,8 +39,6 @@ pub(super) type Awaited = Map<Hash, (Topic, u64)>;
 pub(super) struct Queue {
     pub topic: Topic,
     pub entries: VecDeque<Entry>,
-    /// The id of the next own edit.
-    pub stream: Option<(StreamId, u64)>,
     pub next_row: u64,
     /// Bytes sent in this pass and not saved yet.
     pub in_flight: usize,
@@ -66,7 +64,7 @@ pub(super) struct Queue {
     pub has_sought_confirmation: bool,
     /// The first row that has left early in this pass.
     pub first_early: Option<u64>,
-    pub opinion: Opinion,
+    pub doubt: Doubt,
     /// See [`super::Outbox::held`]. It is of this session.
     pub held: Heads,
     /// Entries before this index have been sent in this pass.
@@ -103,7 +101,6 @@ impl Queue {
         Queue {
             topic,
             entries: VecDeque::new(),
-            stream: None,
             next_row: 0,
             in_flight: 0,
             window: EditWindow::default(),
@@ -120,7 +117,7 @@ impl Queue {
             recall: Recall::default(),
             has_sought_confirmation: false,
             first_early: None,
-            opinion: Opinion::default(),
+            doubt: Doubt::default(),
             held: Vec::new(),
             sent: 0,
             saved: 0,
@@ -185,13 +182,12 @@ impl Queue {
             .map(|entry| entry.rows.start)
     }
 
-    /// The row of the first marker that follows an unsaved edit.
-    pub fn next_marker(&self) -> Option<u64> {
+    /// The row of the first marker that follows an unsaved edit. `current` is the stream of the next edit.
+    pub fn next_marker(&self, current: Option<StreamId>) -> Option<u64> {
         let mut unsaved = self.entries.range(self.saved..).skip_while(|entry| entry.is_marker());
         // A marker ends its stream, so most queues need no search.
         let first = unsaved.clone().find_map(Entry::edits)?.first.stream;
-        self.stream
-            .is_none_or(|(stream, _)| stream != first)
+        (current != Some(first))
             .then(|| unsaved.find(|entry| entry.is_marker()))?
             .map(|entry| entry.rows.start)
     }

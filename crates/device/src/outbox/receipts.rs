@@ -129,19 +129,10 @@ impl Outbox {
             let covering = proof.receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
             let signers: RelaySet = covering.map(|receipt| receipt.relay).collect();
             core.context.agenda.touch(topic);
-            if let Some(board) =
-                topic.board().filter(|_| signers.len() >= SAVED_RELAYS && matches!(topic, Topic::Blob(..)))
-            {
-                // The board's edits may be waiting for this upload.
-                self.queues
-                    .get_mut(&Topic::Board(board))
-                    .into_iter()
-                    .for_each(|edits| edits.opinion.note_receipt(core.context.now()));
+            if let Some(board) = topic.board().filter(|_| signers.len() >= SAVED_RELAYS) {
+                self.groups.entry(board.group).or_default().opinion.note_receipt(&mut core.context);
             }
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
-            if signers.len() >= SAVED_RELAYS {
-                queue.opinion.note_receipt(core.context.now());
-            }
             if let Some(group) = topic.group()
                 && let Some(epoch) = queue.sealed_epoch(row)
             {

@@ -119,7 +119,9 @@ impl Outbox {
         queue.remove(context, &mut self.awaited, |entry| is_deleted || !entry.is_proof());
         queue.rewind();
         // Readers may never get the end of this stream, so later edits start another.
-        queue.stream = None;
+        if topic == Topic::Board(board) {
+            self.end_stream(board);
+        }
         if let Topic::Blob(_, blob) = topic
             && saved < cargo.len()
             && blob::is_own_attachment(&context.rows, topic)

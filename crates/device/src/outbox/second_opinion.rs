@@ -5,10 +5,12 @@
 //!
 //! Load can explain either, and a liar can feign load. So signs of it only put off the dialling of a second relay. The
 //! queue seals nothing meanwhile, unless the own relay brings another's signed word.
+//!
+//! The key is the group's. So one board's doubt holds back the others, and one answer serves them all.
 
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BoardId, GroupId, Time, Topic};
+use tessellate_wire::{BoardId, GroupId, Set, Time, Topic};
 
 use super::Outbox;
 use super::queue::Queue;
@@ -24,12 +26,25 @@ use crate::{Connectivity, Store};
 
 /// Of one queue.
 #[derive(Default)]
-pub(super) struct Opinion {
+pub(super) struct Doubt {
     /// From then on, the entries that have never been sent are a backlog.
     backlog_at: Option<Time>,
-    question: Option<Question>,
-    /// The row that is the first to lack its receipts, and since when nobody has made up for that.
+    /// The row that is the first to lack its receipts, and since when.
     unsigned: Option<(u64, Time)>,
+}
+
+/// Of one group.
+#[derive(Default)]
+pub(super) struct Opinion {
+    /// Until then another relay's word is fresh enough for any backlog.
+    fresh_until: Time,
+    /// Missing receipts count from then at the earliest.
+    renewed_at: Time,
+    /// The board that has lacked receipts for the longest.
+    unsigned: Option<(Topic, Time)>,
+    question: Option<Question>,
+    /// The queues that wait for its answer.
+    askers: Set<Topic>,
     /// A second relay is not asked again before then.
     consult_at: Time,
     /// When an overdue record was last seen to be still on its way to the own relay.
@@ -57,23 +72,28 @@ pub(super) enum Hold {
 }
 
 impl Queue {
-    pub fn hold<S: Store>(&mut self, context: &mut Context<S>) -> Hold {
+    pub fn hold<S: Store>(&mut self, context: &mut Context<S>, opinion: &mut Opinion) -> Hold {
         let now = context.now();
         let (Topic::Board(board) | Topic::Blob(board, _), Some(own)) = (self.topic, context.relay()) else {
             return Hold::Nothing;
         };
         // A device whose relay admits to having no majority dials the others anyway.
         let has_majority = context.link.reachable().len() >= MAJORITY;
-        let unsigned_for = self.unsigned_since().filter(|_| has_majority).map(|since| now - since);
-        let is_backlog =
-            self.opinion.backlog_at.is_some_and(|at| at <= now) && self.first_unsaved().is_some();
+        self.unsigned_since(opinion);
+        let since = opinion.unsigned.filter(|_| matches!(self.topic, Topic::Board(_)));
+        let unsigned_for = since
+            .map(|(_, since)| since.max(opinion.renewed_at))
+            .filter(|_| has_majority)
+            .map(|since| now - since);
+        let is_backlog = self.doubt.backlog_at.is_some_and(|at| at.max(opinion.fresh_until) <= now)
+            && self.first_unsaved().is_some();
         if !is_backlog && unsigned_for < Some(CONSULT_AFTER) {
             return Hold::Nothing;
         }
+        opinion.askers.insert(self.topic);
         let is_queued = self.is_queued(context);
-        let is_first = self.opinion.question.is_none();
-        let question =
-            self.opinion.question.get_or_insert_with(|| Question::new(context.new_question(), now));
+        let is_first = opinion.question.is_none();
+        let question = opinion.question.get_or_insert_with(|| Question::new(context.new_question(), now));
         if is_first || !is_queued && context.is_due(self.topic, question.repeat_at) {
             context.ask(Topic::Intents(board.group), question.asked, own.others().collect(), false);
             question.repeat_at = now + CONSULT_AFTER;
@@ -90,10 +110,10 @@ impl Queue {
         let is_hopeless = is_overdue
             && (!has_majority || context.is_due(self.topic, question.insist_at + SECOND_OPINION_WITHIN));
         if is_hopeless || matches!(context.link.connectivity(), Connectivity::CutOff { .. }) {
-            self.opinion.renew(now);
+            opinion.renew(context);
             return Hold::Nothing;
         }
-        self.consult_if_due(context, board, since);
+        self.consult_if_due(context, opinion, board, since);
         match unsigned_for {
             _ if is_backlog => Hold::Everything,
             Some(time) if time >= HOLD_AFTER => Hold::Unsealed,
@@ -108,21 +128,29 @@ impl Queue {
             .map(|entry| entry.rows.start)
     }
 
-    pub fn consult_if_unsigned<S: Store>(&mut self, context: &mut Context<S>) {
-        if let (Topic::Board(board), Some(since)) = (self.topic, self.unsigned_since()) {
-            self.consult_if_due(context, board, since);
+    pub fn expect_backlog(&mut self, at: Time) {
+        self.doubt.backlog_at = Some(self.doubt.backlog_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    pub fn consult_if_unsigned<S: Store>(&mut self, context: &mut Context<S>, opinion: &mut Opinion) {
+        if let (Topic::Board(board), Some(since)) = (self.topic, self.unsigned_since(opinion)) {
+            self.consult_if_due(context, opinion, board, since);
         } else if !self.has_unsent() {
-            self.opinion.question = None;
+            opinion.forget(self.topic);
         }
     }
 
-    fn unsigned_since(&mut self) -> Option<Time> {
+    /// Also tells the group.
+    fn unsigned_since(&mut self, opinion: &mut Opinion) -> Option<Time> {
         let sent = self.first_unsaved().filter(|entry| entry.parcel.is_some());
         let sent = sent.filter(|_| matches!(self.topic, Topic::Board(_)));
         let sent = sent.map(|entry| (entry.rows.start, entry.sent_at));
-        self.opinion.unsigned =
-            self.opinion.unsigned.filter(|(row, _)| sent.is_some_and(|sent| sent.0 == *row)).or(sent);
-        self.opinion.unsigned.map(|(_, since)| since)
+        self.doubt.unsigned =
+            self.doubt.unsigned.filter(|(row, _)| sent.is_some_and(|sent| sent.0 == *row)).or(sent);
+        let own = self.doubt.unsigned.map(|(_, since)| (self.topic, since));
+        let other = opinion.unsigned.filter(|(topic, _)| *topic != self.topic);
+        opinion.unsigned = other.into_iter().chain(own).min_by_key(|(_, since)| *since);
+        own.map(|(_, since)| since.max(opinion.renewed_at))
     }
 
     /// Whether more edits would seem to wait on their way to the own relay anyway.
@@ -134,19 +162,25 @@ impl Queue {
     }
 
     /// The wait does not follow the relay's speed, since it could stretch that.
-    fn consult_if_due<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, since: Time) {
+    fn consult_if_due<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        opinion: &mut Opinion,
+        board: BoardId,
+        since: Time,
+    ) {
         let now = context.now();
         if since + CONSULT_AFTER <= now && context.carrier.untaken(self.topic) > 0 {
-            self.opinion.on_its_way_at = now;
+            opinion.on_its_way_at = now;
         }
-        if context.is_due(self.topic, self.opinion.consult_at.max(since + CONSULT_AFTER)) {
+        if context.is_due(self.topic, opinion.consult_at.max(since + CONSULT_AFTER)) {
             // A refusal or a slow upload explains the delay until the answer has had its time.
-            let is_unexplained = self.paused_until.max(self.opinion.on_its_way_at) + CONSULT_AFTER <= now
+            let is_unexplained = self.paused_until.max(opinion.on_its_way_at) + CONSULT_AFTER <= now
                 && !self.is_queued(context)
                 && context.link.seems_sound(now);
             context.link.consult(board.group, is_unexplained, now);
-            self.opinion.consult_at = now + CONSULT_AGAIN_AFTER;
-            context.agenda.wake(self.topic, self.opinion.consult_at);
+            opinion.consult_at = now + CONSULT_AGAIN_AFTER;
+            context.agenda.wake(self.topic, opinion.consult_at);
         }
     }
 }
@@ -163,24 +197,31 @@ impl Question {
     }
 }
 
-impl Opinion {
-    /// What is unsent now is a backlog from then on, unless it is one sooner.
-    pub fn expect_backlog(&mut self, at: Time) {
-        self.backlog_at = Some(self.backlog_at.map_or(at, |earlier| earlier.min(at)));
-    }
-
+impl Doubt {
     pub fn end_backlog(&mut self) {
         self.backlog_at = None;
     }
+}
 
+impl Opinion {
     /// A new session owes no answer.
     pub fn restart(&mut self, now: Time) {
-        (self.question, self.unsigned) = (None, self.unsigned.map(|(row, _)| (row, now)));
+        (self.question, self.renewed_at) = (None, now);
+    }
+
+    /// The queue has nothing to send, and lacks no receipts.
+    pub fn forget(&mut self, topic: Topic) {
+        self.unsigned.take_if(|(unsigned, _)| *unsigned == topic);
+        self.askers.remove(&topic);
+        self.question.take_if(|_| self.askers.is_empty());
     }
 
     /// Another relay has signed for a record. That says nothing of those that were sent later.
-    pub fn note_receipt(&mut self, now: Time) {
-        self.backlog_at = self.backlog_at.map(|_| now + BACKLOG_AFTER);
+    pub fn note_receipt<S: Store>(&mut self, context: &mut Context<S>) {
+        let now = context.now();
+        if std::mem::replace(&mut self.fresh_until, now + BACKLOG_AFTER) <= now {
+            self.askers.iter().for_each(|topic| context.agenda.touch(*topic));
+        }
         let anew = |earlier: Question| Question {
             repeat_at: now + CONSULT_AFTER,
             ..Question::new(earlier.asked, now)
@@ -189,9 +230,10 @@ impl Opinion {
     }
 
     /// Another relay has just named its epoch, or has had its time.
-    fn renew(&mut self, now: Time) {
-        self.note_receipt(now);
-        self.restart(now);
+    fn renew<S: Store>(&mut self, context: &mut Context<S>) {
+        self.askers.drain().for_each(|topic| context.agenda.touch(topic));
+        self.note_receipt(context);
+        self.restart(context.now());
     }
 }
 
@@ -225,12 +267,10 @@ impl Outbox {
         group: GroupId,
         is_answered: impl Fn(Option<&Question>) -> bool,
     ) {
-        let topics = self.queues.keys().copied().filter(|topic| topic.group() == Some(group));
-        let question = |topic: &Topic| self.queues.get(topic)?.opinion.question.as_ref();
-        let answered: Vec<Topic> = topics.filter(|topic| is_answered(question(topic))).collect();
-        for topic in answered {
-            self.queues.get_mut(&topic).into_iter().for_each(|queue| queue.opinion.renew(core.context.now()));
-            core.context.agenda.touch(topic);
+        if let Some(shared) =
+            self.groups.get_mut(&group).filter(|it| is_answered(it.opinion.question.as_ref()))
+        {
+            shared.opinion.renew(&mut core.context);
         }
     }
 }

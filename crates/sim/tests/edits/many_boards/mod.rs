@@ -1,5 +1,6 @@
 //! What relays do for a group with many boards.
 
+mod backlogs;
 mod fences;
 mod news;
 mod removal;
