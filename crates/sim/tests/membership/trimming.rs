@@ -436,3 +436,56 @@ fn a_links_holder_that_has_to_start_again_is_not_told_that_the_link_is_bad() {
     world.stop_tampering();
     world.await_outcome(cat, joining).unwrap();
 }
+
+/// A Welcome seats everyone but its committer, who needs the epoch itself.
+#[test]
+fn a_liar_cannot_make_a_committer_that_has_crashed_skip_its_own_checkpoint() {
+    // One of these makes Ann's epoch the first that relays keep.
+    for earlier in 0..4 {
+        let mut world = world_with_checkpoints(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.prefer_relay(ann, relay(1));
+        world.prefer_relay(bob, relay(1));
+        world.run_for(seconds(20));
+        rotate(&mut world, bob, group, earlier);
+        world.kill(bob);
+        let has_proposed = Rc::new(Cell::new(false));
+        let flag = has_proposed.clone();
+        world.tamper(move |packet| {
+            if let Message::ToRelay(ToRelay::Request(Request::Epoch { request, .. })) = &packet.message {
+                flag.set(flag.get() || matches!(request, EpochRequest::Accept { .. }));
+            }
+            if flag.get() && packet.to == ann.into() { Fate::Drop } else { Fate::Deliver }
+        });
+        world.change(ann, group, Change::Rotate);
+        world.run_until("it has proposed", |_| has_proposed.get());
+        world.run_for(seconds(1));
+        world.kill(ann);
+        world.start(bob);
+        world.run_for(seconds(5));
+        world.save(bob, group, "in her epoch");
+        RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 91 * DAY_S, ms(0)));
+        world.run_for(seconds(1));
+        rotate(&mut world, bob, group, 1);
+        world.kill(bob);
+
+        // Relay 0 answers as if she had asked for a dropped epoch.
+        world.stop_tampering();
+        world.distrust(relay(0));
+        world.tamper(|packet| {
+            if let Message::ToRelay(ToRelay::Request(Request::Epoch { request, .. })) = &mut packet.message
+                && let EpochRequest::Fetch { from, .. } = request
+                && packet.to.relay() == Some(relay(0))
+            {
+                *from -= 1;
+            }
+            Fate::Deliver
+        });
+        world.prefer_relay(ann, relay(0));
+        world.start(ann);
+        world.await_key(ann, group, "in her epoch");
+        assert_eq!(world.skips().devices_resumed, 0, "it has skipped an epoch that relays hold");
+        world.settle();
+    }
+}

@@ -43,6 +43,9 @@ impl Group {
         if checkpoint.is_some() || context.host.relay() == Some(notice.relay) {
             self.note_offer(first);
         }
+        // An honest relay sends the very next epoch itself. Its Welcome would not seat the device that committed it.
+        let is_next = self.info().status == Status::Member && first == self.info().epoch + 1;
+        let checkpoint = checkpoint.filter(|_| !is_next);
         let CatchUp { checkpoints, removals, .. } = &mut self.catch_up;
         if checkpoint.is_some() || checkpoints.first_at(notice.relay) < Some(first) {
             checkpoints.add(notice.relay, first, checkpoint);
