@@ -44,6 +44,7 @@ impl World {
     pub fn submit_forged(&mut self, writer: Dev, topic: Topic, records: &[Unsealed], rng: &mut Rng) {
         if self.device(writer).connectivity() != Connectivity::Offline {
             for record in self.forge(writer, topic, records, rng) {
+                self.count_device_bytes(record.len());
                 self.send_as(
                     writer,
                     Request::Submit { topic, records: Records::one(&record), resend: false },

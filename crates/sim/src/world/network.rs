@@ -133,6 +133,11 @@ impl World {
         }
     }
 
+    /// For what a device sends past its own core. A tamperer's packets only stand in for ones that are counted.
+    pub(crate) fn count_device_bytes(&mut self, bytes: usize) {
+        self.network.device_bytes += bytes;
+    }
+
     /// Faults and overload may cost bytes, but must not breed them. A liar can make honest relays send any amount.
     pub(crate) fn check_trunk_bytes(&self) {
         let Network { trunk_bytes, device_bytes, .. } = self.network;
