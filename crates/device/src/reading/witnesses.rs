@@ -309,6 +309,11 @@ impl Witnesses {
                 &heads_since(&context.holdings, feed.topic, round.question),
             );
         }
+        // A story that lies inside a longer one here can be matched only where it is a log of its own.
+        let unmatched: Vec<RelayId> = tally.unmatched().iter().collect();
+        if unmatched.len() > 1 && context.relay().is_some_and(|own| tally.read().contains(own)) {
+            context.link.visit(unmatched[self.failures as usize % unmatched.len()], context.clock.now);
+        }
         let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
         context.report(match round.asked.len() {
             _ if tally.unread().len() > 1 || self.failures > borne => Trouble::Stuck,

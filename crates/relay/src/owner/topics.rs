@@ -192,6 +192,11 @@ impl<S: Store> Shared<S> {
     }
 }
 
+/// Whether the head is one of the stored part of this log, whatever name it came under.
+pub fn passes_through(store: &impl Store, topic: &Topic, span: &LogSpan, head: Head) -> bool {
+    hash_at(store, topic, span, head.position) == Some(head.hash)
+}
+
 /// The chain hash of a stored log at `position`. `None` if that lies outside what is stored.
 pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64) -> Option<Hash> {
     if let Some(end) = [span.head, span.base].into_iter().find(|end| end.position == position) {

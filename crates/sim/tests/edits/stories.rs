@@ -175,7 +175,6 @@ fn a_spoiled_record_sends_a_reader_back_only_to_what_witnesses_have_confirmed() 
 
 /// Relay 2 and the liar hold a short story that parts from the long one where the others have since trimmed.
 #[test]
-#[should_panic(expected = "it never synced")]
 fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
     let limits = Limits { snapshot_after_records: 20, trim_grace_s: 2, ..Setup::new(5).limits };
     // With the other way of founding, the three do not all trim in time.
@@ -217,4 +216,29 @@ fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
     world.act(ann, |core| core.sync_board(group.first_board()));
     let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
     assert!(world.run_within(Duration::from_secs(60), is_synced), "it never synced");
+}
+
+/// Two relays have trimmed "abc", and hold "a" as a log of its own. The others find it inside that story.
+#[test]
+fn a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere() {
+    let mut world = world(1, 20);
+    let ([writer], group) = team(&mut world);
+    let ann = crate::add_member(&mut world, writer, group, 0, Role::Viewer);
+    world.open(ann, group);
+    move_to(&mut world, writer, relay(3));
+    tell_stories(
+        &mut world,
+        group,
+        &[(0, 1, "xyz"), (1, 1, "xyz"), (2, 1, "xyz"), (3, 1, "abc"), (4, 1, "abc")],
+    );
+    world.run_for(Duration::from_secs(60));
+    write(&mut world, writer, group, 40);
+    world.run_until("two have trimmed", |world| {
+        [3, 4].iter().all(|seat| trimmed_at(world, relay(*seat), group) > 0)
+    });
+    tell_stories(&mut world, group, &[(3, 2, "a"), (4, 2, "a")]);
+    world.run_for(Duration::from_secs(30));
+    world.act(ann, |core| core.sync_board(group.first_board()));
+    let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
+    assert!(world.run_within(Duration::from_secs(10), is_synced), "it never synced");
 }

@@ -149,6 +149,11 @@ impl Tally {
         self.relays(|word| word.is_fresh && word.reading == Reading::Unread)
     }
 
+    /// Those that have answered with a head where the device has forgotten its hashes.
+    pub fn unmatched(&self) -> RelaySet {
+        self.relays(|word| word.is_fresh && word.reading == Reading::Unmatched)
+    }
+
     pub fn claimants(&self) -> RelaySet {
         match self.quorum {
             Quorum::AnyThree => self.unread(),

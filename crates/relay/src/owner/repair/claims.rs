@@ -1,39 +1,59 @@
 //! Comparing what a peer says that it holds of a topic with what is here.
 
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{Hash, Topic};
 
-use crate::owner::topics::{TopicState, hash_at};
+use crate::owner::topics::{TopicState, passes_through};
 use crate::owner::vetting::SPARE_LOGS;
 
 const TYPICAL_RECORD_BYTES: u64 = 200;
 const TYPICAL_CHUNK_BYTES: u64 = 48 * 1024;
 
 pub fn lacks(state: &TopicState, store: &impl Store, holding: &Holding) -> bool {
-    let topic = holding.topic;
     // Reading an older hash is slow. The relay with the shorter story finds the fork by itself,
     // and its branch then tells this one to look.
     let has_fork = state.has_branches() || holding.heads.iter().any(|(log, _)| log.is_branch());
     let is_held = |&(log, head): &(LogId, Head)| {
-        (!has_fork && state.head(log).position > head.position) || state.holds(store, &topic, log, head)
+        (!has_fork && state.head(log).position > head.position)
+            || holds_claimed(state, store, holding, log, head)
     };
     !state.is_gone() && !holding.heads.iter().all(is_held)
+}
+
+/// Whether one of the holding's heads is here. One in a trimmed part is matched by its log's name alone, unless the
+/// teller has that log under another name. Its own log of this name is then another story, or ends where no reader
+/// can check it.
+pub fn holds_claimed(
+    state: &TopicState,
+    store: &impl Store,
+    holding: &Holding,
+    log: LogId,
+    head: Head,
+) -> bool {
+    let passes = |span: &LogSpan, head: Head| passes_through(store, &holding.topic, span, head);
+    let is_renamed = |span: &LogSpan| {
+        let mut others = holding.heads.iter().filter(|(other, _)| *other != log && other.is_kin_of(log));
+        head.position < span.base.position && others.any(|(_, end)| passes(span, *end))
+    };
+    match head.hash != Hash::ZERO && state.span(log).is_some_and(is_renamed) {
+        true => state.kin(log).any(|span| passes(span, head)),
+        false => state.holds(store, &holding.topic, log, head),
+    }
 }
 
 /// For each of the teller's logs, every place from which this node could go on reading it.
 pub fn cursor_for(state: &TopicState, store: &impl Store, holding: &Holding) -> Heads {
     let mut cursor = state.heads();
     for &(log, head) in &holding.heads {
-        if !state.holds(store, &holding.topic, log, head) {
+        if !holds_claimed(state, store, holding, log, head) {
             cursor.retain(|(named, _)| *named != log);
             let shorter = state.kin(log).filter(|span| span.head.position < head.position);
             cursor.extend(shorter.map(|span| (log, span.head)));
         } else if state.has_branches() || log.is_branch() {
             let is_named = state.span(log).is_some_and(|span| {
-                head.hash == Hash::ZERO
-                    || hash_at(store, &holding.topic, span, head.position) == Some(head.hash)
+                head.hash == Hash::ZERO || passes_through(store, &holding.topic, span, head)
             });
             if !is_named {
                 cursor.retain(|(named, _)| *named != log);

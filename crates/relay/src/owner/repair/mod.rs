@@ -1,6 +1,6 @@
 //! Finding and fetching what live copying has missed, and answering peers that do the same.
 
-mod claims;
+pub mod claims;
 pub mod feed;
 pub mod filling;
 pub mod follower;

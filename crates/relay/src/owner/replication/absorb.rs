@@ -12,6 +12,7 @@ use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{Hash, RelayId, Topic};
 
 use crate::owner::Owner;
+use crate::owner::repair::claims::holds_claimed;
 use crate::owner::topics::{TopicState, hash_at};
 use crate::owner::vetting::is_storable;
 use crate::scheduler::{Class, LOOKUP_BYTES};
@@ -97,7 +98,9 @@ impl<S: Store> Owner<S> {
         if went_back
             && self.shared.topic(&topic).length() == length
             && !self.shared.topic(&topic).is_gone()
-            && !self.shared.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
+            && !self
+                .shared
+                .peek(&topic, |state, store| holds_claimed(state, store, &page.holding, run.log, claimed))
         {
             absorbed = self.start_log(topic, teller, run, &digests);
         }
