@@ -57,6 +57,8 @@ pub enum Table {
     Carrying = b'h',
     /// A user, to revocations that were carried before `Seatings` was complete, and so may have missed groups.
     EarlyRounds = b'i',
+    /// A group, to the epochs that have added users since repair last caught up.
+    Joins = b'j',
     /// A board, to what trims have dropped from it and is still kept, or one such blob, to its trim.
     Retained = b'k',
     /// A date and a board that has retained something since then.
@@ -125,7 +127,7 @@ impl Table {
             Acceptors | Assents => InAMove::Rebuilt,
             // It learns the epochs, which lead to these.
             Certificates | Bodies | Welcomes | Chapters | Horizons | Standing | Rosters | Observers
-            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Unwelcomed => {
+            | Seats | Losses | Resets | Scarce | Withheld | Attention | Erasing | Unwelcomed | Joins => {
                 InAMove::Rebuilt
             }
             // It pulls the records and their notices, which lead to these.

@@ -58,7 +58,13 @@ impl<H: Host> Group<'_, H> {
         // One fence serves for all the removals that were missed, if it names the first.
         let revocations = roster.lost_rights().map(|(_, lost_in)| lost_in).chain([standing.last_revocation]);
         let revoked_in = revocations.filter(|epoch| *epoch >= skipped_from.max(1)).min();
-        self.learned.push_back(Learned { group: id, standing, revoked_in, lacks_welcome: false });
+        self.learned.push_back(Learned {
+            group: id,
+            standing,
+            revoked_in,
+            added_in: Some(1),
+            lacks_welcome: false,
+        });
         self.note_resumed(choice.slot, seats.into_keys().collect());
         let mut acceptor = self.row.acceptor.clone();
         acceptor.advance_past(choice.slot);

@@ -329,7 +329,11 @@ impl<H: Host> Group<'_, H> {
             acceptor.advance();
             self.note_learned(&transition);
             let revoked_in = transition.revokes().then_some(choice.slot);
-            self.learned.push_back(Learned { group: id, standing, revoked_in, lacks_welcome });
+            let adds_user = choice.slot > 0
+                && transition.access.iter().any(|change| change.before == Access::None)
+                && super::first_seatings(&advance.state.roster).values().any(|first| *first == choice.slot);
+            let added_in = adds_user.then_some(choice.slot);
+            self.learned.push_back(Learned { group: id, standing, revoked_in, added_in, lacks_welcome });
         }
         self.review_horizon(checkpoints.last().copied());
         vacated.extend(checkpoints);

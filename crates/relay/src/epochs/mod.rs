@@ -45,6 +45,7 @@ use load::Load;
 use memory::Memory;
 pub use memory::holds_shards;
 use pages::PageBudgets;
+pub use seatings::first_seatings;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
 use tessellate_group::{Assumption, Intent, IntentId};
@@ -103,6 +104,8 @@ pub struct Learned {
     pub standing: Standing,
     /// The first epoch since the last report that took rights away.
     pub revoked_in: Option<u64>,
+    /// The first that may have added a user.
+    pub added_in: Option<u64>,
     /// It came without its Welcome.
     pub lacks_welcome: bool,
 }

@@ -62,6 +62,11 @@ impl SeatRow {
 }
 
 impl Epochs {
+    /// The epoch that last seated or removed the device.
+    pub fn seated_in(&self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<u64> {
+        SEATS.get(host.store(), group, &device).map(|seat| seat.since)
+    }
+
     /// As of the newest epoch that this node holds. One read, but as large as the group.
     pub fn roster(&self, host: &mut impl Host, group: GroupId) -> Option<Roster> {
         ROSTERS.get(host.store(), group, &())

@@ -47,7 +47,8 @@ impl<S: Store> Owner<S> {
         self.ask_directories();
     }
 
-    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in, lacks_welcome }: &Learned) {
+    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in, added_in, lacks_welcome }: &Learned) {
+        added_in.into_iter().for_each(|first| self.note_joins(group, first..=standing.epoch));
         if lacks_welcome {
             self.pulls.unwelcomed.note(&mut self.shared.store, group, standing.epoch);
         }

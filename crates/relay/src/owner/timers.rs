@@ -38,6 +38,10 @@ pub const POLL_EVERY: Duration = Duration::from_secs(2);
 /// A pull or a question about the feed is asked again, at the earliest. It grows for a slow peer. A topic whose
 /// new logs had to wait is pulled again.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(4);
+/// Peers are asked again which snapshots they offer of a board that a newcomer waits for.
+pub const OFFERS_WITHIN: Duration = Duration::from_millis(500);
+/// The newcomer is served without the last peer's answer, since that one may be lying.
+pub const ONE_PEER_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// A pull is given up, whatever else the peer has answered.
 pub const LONGEST_PULL: Duration = Duration::from_secs(20);
 /// A page of the feed is sent as it is, since the peer would give up on a busy node.

@@ -13,6 +13,7 @@ use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
 use super::space::history::History;
+use super::space::joins::Survey;
 use super::space::snapshot_questions::SnapshotWatch;
 use super::space::usage::Usage;
 use crate::scheduler::LOOKUP_BYTES;
@@ -41,6 +42,7 @@ pub struct TopicState {
     /// The heads that the standing snapshots or the cuts name, until those change.
     pub covered: Option<Heads>,
     pub history: Option<Box<History>>,
+    pub survey: Option<Box<Survey>>,
     /// How far each log of intents has been searched for those that a cut would hide.
     pub searched: Vec<(LogId, u64)>,
     /// Of a further board, once they have been read.

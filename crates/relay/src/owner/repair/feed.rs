@@ -102,6 +102,11 @@ impl Feed {
         }
     }
 
+    /// Tells this start of the node from others.
+    pub fn boot(&self) -> u64 {
+        self.rows.boot
+    }
+
     pub fn is_era_over(&self, now: Time) -> bool {
         now - self.era_began >= ERA
     }

@@ -41,7 +41,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
-        let Some(mut answer) = self.pulls.open_answer(&self.shared.cx, from, id) else { return };
+        let Some(mut answer) = self.pulls.open_answer(&self.shared.cx, from, id) else {
+            return self.note_surveyed(from, id, &pages);
+        };
         pages.into_iter().for_each(|page| self.take_page(from, &mut answer, page));
         if self.pulls.close_answer(&mut self.shared, answer) {
             self.follower.follow_feeds(&mut self.shared, &self.pulls);

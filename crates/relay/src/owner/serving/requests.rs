@@ -140,7 +140,10 @@ impl<S: Store> Owner<S> {
                 }
                 (Err(refusal), _) => return Err(refusal),
                 (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
-                _ => self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?,
+                _ => {
+                    self.check_newcomer(caller.device, topic)?;
+                    self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?
+                }
             },
             Request::AskWitnesses { topic, nonce, relays, is_routine } => {
                 self.check_reader(caller, topic)?;
@@ -221,6 +224,8 @@ impl<S: Store> Owner<S> {
         // A removal evicts only a group's and its boards' listeners, so the other private topics give no more than hints.
         let is_live =
             interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Group(_) | Topic::Keys(_));
+        let verdict =
+            verdict.and_then(|()| if is_live { self.check_newcomer(caller.device, topic) } else { Ok(()) });
         let is_member = verdict.is_ok();
         if is_member {
             self.settle_fences(&topic);

@@ -5,15 +5,16 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tessellate_group::{Access, Roster, SeatKind};
+use tessellate_group::{Access, Roster};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, head_of, records_under};
 use tessellate_wire::record::Header;
-use tessellate_wire::retired::Retired;
+use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
 
 use super::objections::Objector;
 use super::snapshot_list::Snapshot;
+use crate::epochs::first_seatings;
 use crate::owner::shared::Shared;
 
 /// What the rows say of a cached board, until they or its members change.
@@ -116,6 +117,13 @@ impl<S: Store> Shared<S> {
         logs.iter().map(|span| (span.log, start(span))).filter(|(_, head)| head.position > 0).collect()
     }
 
+    pub(super) fn lacks_hidden_records(&mut self, board: BoardId) -> bool {
+        let heads: Map<_, _> = self.topic(&Topic::Board(board)).heads().into_iter().collect();
+        let mut hidden =
+            self.history(board).curtains.iter().flat_map(|it| &it.covers).filter(|it| !is_mark(it));
+        hidden.any(|(log, end)| heads.get(log).is_none_or(|head| head.position < end.position))
+    }
+
     /// Moves a reader's cursor past what the reader may not have.
     pub(in crate::owner) fn skip_hidden(&mut self, device: DeviceId, board: BoardId, cursor: &mut Heads) {
         if self.history(board).curtains_of(device).next().is_none() {
@@ -189,13 +197,4 @@ impl<S: Store> Shared<S> {
         }
         history
     }
-}
-
-/// The epoch of each user's oldest seat.
-fn first_seatings(roster: &Roster) -> Map<UserId, u64> {
-    let mut joined: Map<UserId, u64> = Map::default();
-    for (_, seat) in roster.seats().filter(|(_, seat)| seat.kind != SeatKind::Invite) {
-        joined.entry(seat.user).and_modify(|first| *first = seat.joined.min(*first)).or_insert(seat.joined);
-    }
-    joined
 }

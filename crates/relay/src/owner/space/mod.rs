@@ -7,6 +7,7 @@ mod endorsements;
 pub mod erasing;
 pub mod erasures;
 pub mod history;
+pub mod joins;
 mod objections;
 mod orphans;
 pub mod quota;

@@ -218,21 +218,21 @@ impl<S: Store> Owner<S> {
         self.snapshot_questions.handle_confirmed(&mut self.shared, board);
     }
 
+    pub(super) fn adopt_notices(&mut self, board: BoardId, teller: RelayId, offered: &Records) {
+        let known = if offered.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(board).0 };
+        let settled = || known.iter().filter(|one| one.is_confirmed).flat_map(|one| &one.records);
+        let is_news =
+            |record: &&[u8]| record.len() <= MAX_RECORD_BYTES && settled().all(|known| known != record);
+        for record in offered.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
+            self.note_snapshot(board, record, Some(teller));
+            self.note_voucher(board, teller, record, offered);
+        }
+    }
+
     /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots or cuts cover the difference.
     pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
         match topic {
-            Topic::Board(board) => {
-                let known =
-                    if page.snapshots.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(board).0 };
-                let settled = || known.iter().filter(|one| one.is_confirmed).flat_map(|one| &one.records);
-                let is_news = |record: &&[u8]| {
-                    record.len() <= MAX_RECORD_BYTES && settled().all(|known| known != record)
-                };
-                for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
-                    self.note_snapshot(board, record, Some(teller));
-                    self.note_voucher(board, teller, record, &page.snapshots);
-                }
-            }
+            Topic::Board(board) => self.adopt_notices(board, teller, &page.snapshots),
             Topic::Intents(group) => self.apply_cuts(group, &page.snapshots),
             _ => return,
         }

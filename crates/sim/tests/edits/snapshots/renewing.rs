@@ -531,7 +531,34 @@ fn nor_does_one_whose_rival_comes_after_a_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "the guest reads it")]
+fn a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text() {
+    for (role, restarts) in [(Role::Viewer, false), (Role::Editor, false), (Role::Editor, true)] {
+        let mut world = world(1);
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        crate::move_to(&mut world, guest, relay(4));
+        crate::pin(&mut world, guest, relay(4));
+        type_and_delete(&mut world, ann, group);
+        world.run_for(ms(1_000));
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+                if packet.to.relay() == Some(relay(4)) =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Deliver,
+        });
+        add(&mut world, ann, group, [guest], role);
+        world.run_for(ms(3_000));
+        if restarts {
+            world.restart(relay(4));
+        }
+        world.run_for(ms(10_000));
+        world.stop_tampering();
+        assert!(!has_read_secret(&mut world, guest, group), "{role:?} reads deleted text");
+    }
+}
+
+#[test]
 fn a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text() {
     let mut leaks = Vec::new();
     for seed in 0..10 {
