@@ -317,6 +317,11 @@ pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Ren
     let covers = &cursor.heads();
     let is_followed =
         |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
-    let grafts = trimmed.iter().filter(|(log, base)| log.is_graft() && covers_base(covers, *log, *base));
-    (covers.iter().filter(is_followed).chain(grafts).copied().collect(), renaming)
+    // Stories that part after the snapshot all begin at its head.
+    let onward = trimmed.iter().filter(|(log, base)| {
+        log.is_graft() && covers_base(covers, *log, *base)
+            || head_of(covers, *log).position < base.position
+                && covers.iter().any(|(other, head)| head == base && other.is_family_of(*log))
+    });
+    (covers.iter().filter(is_followed).chain(onward).copied().collect(), renaming)
 }

@@ -237,7 +237,7 @@ impl<S: Store> Owner<S> {
             if is_live {
                 self.shared.audiences.note_served(&topic, self.shared.cx.now());
             }
-            let snapshots = self.shared.snapshot_notices(&topic);
+            let snapshots = self.shared.notices_for(caller.device, topic);
             let trimmed = self.shared.trimmed_for(caller.device, topic);
             let retained = self.shared.retained_for(caller, topic);
             let state = self.shared.topic(&topic);

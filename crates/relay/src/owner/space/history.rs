@@ -7,13 +7,15 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_group::{Access, Roster};
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, Heads, head_of, records_under};
+use tessellate_wire::log::{Head, Heads, Records, head_of, records_under};
 use tessellate_wire::record::Header;
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
 
 use super::objections::Objector;
-use super::snapshot_list::Snapshot;
+use super::retention::Trim;
+use super::snapshot_list::{Snapshot, Snapshots};
+use super::stories::Stories;
 use crate::epochs::first_seatings;
 use crate::owner::shared::Shared;
 
@@ -102,12 +104,7 @@ impl<S: Store> Shared<S> {
 
     /// The same for whoever has joined in this epoch.
     pub(in crate::owner) fn trimmed_since(&mut self, joined: u64, board: BoardId) -> Heads {
-        let state = self.topic(&Topic::Board(board));
-        // A snapshot may then follow another story than the one of that name here. The liar could tell all anyway.
-        if state.has_branches() {
-            return state.trimmed();
-        }
-        let logs = state.logs.clone();
+        let logs = self.topic(&Topic::Board(board)).logs.clone();
         let history = self.history(board);
         let start = |span: &LogSpan| {
             let hidden = history.curtains_since(joined).map(|curtain| head_of(&curtain.covers, span.log));
@@ -138,13 +135,22 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_hidden(&mut self, device: DeviceId, board: BoardId, blob: BlobId) -> bool {
-        if self.topic(&Topic::Board(board)).has_branches() {
-            return false;
-        }
         let history = self.history(board);
         let Some(joined) = history.joined.get(&device).copied() else { return false };
         let is_named = history.curtains_of(device).any(|curtain| curtain.blobs.contains(&blob));
         is_named || self.dropped_in(board, blob).is_some_and(|epoch| epoch < joined)
+    }
+
+    /// Without a snapshot that stands only because a later one has other names for a liar's stories.
+    pub(in crate::owner) fn notices_for(&mut self, device: DeviceId, topic: Topic) -> Records {
+        let notices = self.snapshot_notices(&topic);
+        let (Topic::Board(board), true) = (topic, self.topic(&topic).has_branches()) else { return notices };
+        let mut hidden = self.snapshots_of(board).0;
+        hidden.retain(|one| self.is_hidden(device, board, one.notice.blob));
+        notices
+            .iter()
+            .filter(|record| hidden.iter().flat_map(|one| &one.records).all(|it| it != record))
+            .collect()
     }
 
     pub(super) fn history(&mut self, board: BoardId) -> &History {
@@ -154,26 +160,77 @@ impl<S: Store> Shared<S> {
         self.topic(&topic).history.insert(history)
     }
 
+    fn curtains_before_trims(&self, board: BoardId, logs: &[LogSpan], snapshots: &Snapshots) -> Vec<Curtain> {
+        let is_fresh = |one: &&Snapshot| {
+            one.is_confirmed
+                && self.awaits_trim(board, one.notice.blob)
+                && self.follows_own_story(board, logs, one)
+        };
+        let standing: Vec<BlobId> = snapshots.standing().map(|one| one.notice.blob).collect();
+        let curtain = |fresh: &Snapshot| {
+            let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
+            let is_spent = |blob: &BlobId| !standing.contains(blob);
+            let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
+            Curtain { epoch: fresh.epoch(), covers: fresh.covers().clone(), blobs }
+        };
+        snapshots.0.iter().filter(is_fresh).map(curtain).collect()
+    }
+
+    /// Trims go by names, and so leave some stories as they are. Each snapshot hides its part of those for good.
+    fn curtains_across_stories(
+        &self,
+        board: BoardId,
+        logs: &[LogSpan],
+        snapshots: &Snapshots,
+        trims: &[Trim],
+    ) -> Vec<Curtain> {
+        let stories = Stories { store: &self.store, topic: Topic::Board(board), logs };
+        let listed = || snapshots.0.iter().filter(|one| one.is_confirmed);
+        let curtain = |one: &Snapshot| {
+            let covers = stories.covered_by(one);
+            let superseded =
+                listed().filter(|old| stories.supersedes(one, &covers, old)).map(|old| old.notice.blob);
+            let released =
+                one.notice.releases.iter().filter(|blob| listed().all(|it| it.notice.blob != **blob));
+            let is_void = listed().any(|it| it.notice.round().number > one.notice.round().number);
+            let blobs = superseded.chain(released.copied().filter(|_| !is_void));
+            let blobs = blobs.filter(|blob| *blob != one.notice.blob).collect();
+            // Once its trim is erased it stands for the snapshots before it, which are forgotten.
+            let is_erased =
+                logs.iter().any(|span| span.base.position > 0 && span.base == one.head_of(span.log))
+                    && !self.awaits_trim(board, one.notice.blob)
+                    && trims.iter().all(|trim| trim.epoch > one.epoch())
+                    && self.follows_own_story(board, logs, one);
+            Curtain { epoch: if is_erased { 0 } else { one.epoch() }, covers, blobs }
+        };
+        listed().chain(trims.iter().flat_map(|trim| &trim.earlier)).map(curtain).collect()
+    }
+
     fn read_history(&mut self, board: BoardId, epoch: Option<u64>) -> History {
         let (retention, snapshots) = (self.retention_of(board), self.snapshots_of(board));
         let logs = self.topic(&Topic::Board(board)).logs.clone();
         let retained_records =
             logs.iter().map(|span| retention.base_of(span).position - span.base.position).sum();
-        let mut curtains: Vec<Curtain> = (retention.trims.into_iter())
-            .map(|trim| Curtain { epoch: trim.epoch, covers: trim.bases, blobs: Set::default() })
+        let mut curtains: Vec<Curtain> = (retention.trims.iter())
+            .map(|trim| Curtain { epoch: trim.epoch, covers: trim.bases.clone(), blobs: Set::default() })
             .collect();
-        let is_fresh = |one: &&Snapshot| {
-            one.is_confirmed
-                && self.awaits_trim(board, one.notice.blob)
-                && self.follows_own_story(board, &logs, one)
-        };
-        let standing: Vec<BlobId> = snapshots.standing().map(|one| one.notice.blob).collect();
-        for fresh in snapshots.0.iter().filter(is_fresh) {
-            let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
-            let is_spent = |blob: &BlobId| !standing.contains(blob);
-            let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
-            curtains.push(Curtain { epoch: fresh.epoch(), covers: fresh.covers().clone(), blobs });
+        if logs.iter().any(|span| span.log.is_branch()) {
+            curtains.extend(self.curtains_across_stories(board, &logs, &snapshots, &retention.trims));
+        } else {
+            curtains.extend(self.curtains_before_trims(board, &logs, &snapshots));
         }
+        // Writers decline such a proposal, since it may hold what was deleted before a standing snapshot.
+        let is_stale = |one: &&Snapshot| {
+            !one.is_confirmed
+                && !one.signers.is_empty()
+                && snapshots.0.iter().all(|other| !other.is_confirmed || other.notice.blob != one.notice.blob)
+                && snapshots.standing().any(|it| it.notice.round() >= one.notice.round() && !one.includes(it))
+        };
+        curtains.extend(snapshots.0.iter().filter(is_stale).map(|one| Curtain {
+            epoch: one.epoch(),
+            covers: Heads::new(),
+            blobs: [one.notice.blob].into_iter().collect(),
+        }));
         let has_newcomers = curtains.iter().any(|curtain| Some(curtain.epoch) < epoch);
         let (objectors, erased_logs) = (retention.objectors, self.erased_logs(board, &logs, &snapshots));
         let mut history =

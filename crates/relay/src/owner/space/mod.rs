@@ -20,6 +20,7 @@ pub mod shedding;
 pub mod snapshot_list;
 pub mod snapshot_questions;
 mod snapshots;
+mod stories;
 mod tallies;
 pub mod trims;
 mod unbound_snapshots;

@@ -162,7 +162,7 @@ impl Snapshot {
     }
 
     /// One that has merged a large edit frees its blob, and so stays beside any that still awaits that.
-    fn includes(&self, inner: &Snapshot) -> bool {
+    pub fn includes(&self, inner: &Snapshot) -> bool {
         let is_covered = |(log, head): &(LogId, Head)| {
             let outer = self.head_of(*log);
             outer.position > head.position || outer == *head

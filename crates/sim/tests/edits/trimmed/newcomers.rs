@@ -133,7 +133,6 @@ fn a_user_who_is_removed_and_added_again_is_a_newcomer() {
 }
 
 #[test]
-#[should_panic(expected = "the past reaches the guest")]
 fn honest_relays_refuse_a_newcomer_on_a_board_of_which_one_has_told_two_stories() {
     let mut world = world(6, |_| {});
     let ([ann, bob], group) = team(&mut world);
@@ -144,4 +143,33 @@ fn honest_relays_refuse_a_newcomer_on_a_board_of_which_one_has_told_two_stories(
     let [attachment, _] = board_with_a_past(&mut world, bob, group);
     let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
     assert_eq!(pry(&mut world, guest, attachment), 0, "the past reaches the guest");
+}
+
+/// The two writers' relays have other names for the stories, and the liar's log has the deleted text.
+#[test]
+fn a_newcomer_reads_such_a_board_at_each_honest_relay_and_none_of_its_past() {
+    for seed in 6..9 {
+        let mut world = world(seed, |_| {});
+        let ([ann, bob, cat], group) = team(&mut world);
+        world.make_liar(relay(0), &[Lie::TwoStories], 0.5);
+        world.set(ann, group, "note", "the salary");
+        crate::snapshots::write(&mut world, ann, group, 40);
+        world.stop_tampering();
+        world.settle();
+        let [attachment, first] = board_with_a_past(&mut world, bob, group);
+        world.set(cat, group, "note", "for everyone");
+        snapshot(&mut world, cat, group);
+        for seat in 1..5 {
+            let guest = add_member(&mut world, ann, group, seat, Role::Viewer);
+            world.open(guest, group);
+            await_key(&mut world, guest, group, "d2 2");
+            world.run_for(ms(10_000));
+            assert_eq!(relay_of(&world, guest), Some(relay(seat)));
+            assert!(!world.has_ever_stored(guest, "the salary"), "relay {seat} offers deleted text");
+            let handed =
+                [Topic::of_group(group), attachment, first].map(|topic| pry(&mut world, guest, topic));
+            assert_eq!(handed, [0; 3], "the past reaches the guest at relay {seat}");
+        }
+        world.settle();
+    }
 }
