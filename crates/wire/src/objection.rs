@@ -45,8 +45,12 @@ pub struct Retained {
     pub snapshots: Records,
     /// A record that objects to the newest round, if there is one.
     pub objection: Option<Bytes>,
-    /// The fewest records under a snapshot that a new round starts from, if the subscriber may read from there. So may a second writer.
+    /// The fewest records under a snapshot that a new round starts from, if the subscriber may read from there.
     pub next_from: Option<u64>,
     /// A further objection by the subscriber's user would change nothing, and is refused.
     pub has_objected: bool,
+    /// The subscriber's user is a viewer that has objected to this round or an earlier one.
+    pub has_doubted: bool,
+    /// Only one writing user may read from where the new round should start, so no other can compute it again.
+    pub has_one_early_writer: bool,
 }

@@ -39,6 +39,10 @@ pub(super) struct Fold {
     pub largest_proposed: u64,
     /// Whether a base is from release 0.5 or earlier.
     pub has_copied_base: bool,
+    /// Whether it checks a round that starts before anything that this device may read.
+    pub starts_late: bool,
+    /// If so, the updates of the records that it has merged.
+    pub edits: Vec<Bytes>,
 }
 
 impl Fold {
@@ -58,6 +62,8 @@ impl Fold {
             has_news: false,
             largest_proposed: 0,
             has_copied_base: false,
+            starts_late: false,
+            edits: Vec::new(),
         }
     }
 
@@ -226,6 +232,7 @@ impl Fold {
     fn take(&mut self, accepted: Vec<Accepted>) {
         // Nothing in the prefix is ever taken back.
         self.replica.recallable.clear();
+        self.edits.extend(accepted.iter().filter(|_| self.starts_late).map(|it| it.update.clone()));
         self.updates.extend(accepted.into_iter().map(|it| it.update).filter(|update| !update.is_empty()));
     }
 

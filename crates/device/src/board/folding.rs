@@ -220,7 +220,9 @@ impl Folding {
         }
         let inputs = Inputs { bases: bases.iter().map(SnapshotNotice::digest).collect(), epoch, round, keys };
         let onward = Cursor::at(covers.clone(), true);
-        Some(Reading { fold: Fold::new(board, &inputs, covers), inputs, bases, anchors, onward })
+        let mut fold = Fold::new(board, &inputs, covers);
+        fold.starts_late = next.is_some() && offers.has_one_early_writer() && round.from < from;
+        Some(Reading { fold, inputs, bases, anchors, onward })
     }
 
     /// All that the device had read when it began, unless witnesses are slow to bear that out.

@@ -92,8 +92,8 @@ impl Recovering {
         if content.footing.is_objecting {
             self.object(core, content, &offers);
         }
-        // A viewer cannot object to the new round, which the same faulty writer may have made.
-        let has_objected = offers.retained.as_ref().is_some_and(|retained| retained.has_objected);
+        // The same faulty writer may have made the new round.
+        let has_objected = offers.retained.as_ref().is_some_and(|it| it.has_objected || it.has_doubted);
         let is_wary = content.footing.starts_earliest || has_objected || offers.are_objected_to(core, board);
         // The relay may have freed a large edit's blob all the same.
         let is_wary = is_wary && !content.replica.lacks_blob;

@@ -90,9 +90,18 @@ impl Offers {
         board: BoardId,
         checked: Option<&SnapshotNotice>,
     ) -> Option<Round> {
-        let (from, number) = (self.retained.as_ref()?.next_from?, self.round().number.checked_add(1)?);
+        let from = self
+            .retained
+            .as_ref()?
+            .next_from
+            .or((checked.is_some() && self.has_one_early_writer()).then_some(0))?;
+        let number = self.round().number.checked_add(1)?;
         let is_due = checked.is_none_or(|notice| notice.round().number == number);
         (is_due && self.are_objected_to(core, board)).then_some(Round { number, from })
+    }
+
+    pub fn has_one_early_writer(&self) -> bool {
+        self.retained.as_ref().is_some_and(|retained| retained.has_one_early_writer)
     }
 
     /// Without the snapshots that a later round has left behind, unless records are gone that only those hold.

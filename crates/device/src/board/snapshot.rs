@@ -5,18 +5,18 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::retired::Retired;
-use tessellate_wire::{BlobId, BoardId, Hash, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, Hash, Set, Topic, decode, encode};
 
 use super::replica::{Pending, StreamKey};
-use crate::Store;
 use crate::blob::{self, Availability};
 use crate::context::{Context, Core, Errand};
 use crate::rows::{Table, or_default};
 use crate::sealing::parse_authored;
+use crate::{Store, document};
 
 const VERSION: u8 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Snapshot {
     pub covers: Heads,
     pub streams: Vec<(StreamKey, u64)>,
@@ -71,6 +71,16 @@ impl Snapshot {
             "tessellate snapshot's content",
             &(&self.covers, &self.streams, pending, &self.state, &self.retired),
         )
+    }
+
+    /// Whether it differs from `known` only by content and attachments that that has lost. `edits` are known to be true.
+    pub fn only_restores(&self, known: &Snapshot, edits: &[Bytes]) -> bool {
+        let mut restored = Snapshot { state: self.state.clone(), ..known.clone() };
+        let spent: Set<BlobId> =
+            std::mem::replace(&mut restored.pending.spent, self.pending.spent.clone()).into_iter().collect();
+        self.pending.spent.iter().all(|blob| spent.contains(blob))
+            && restored.digest() == self.digest()
+            && document::only_restores(&self.state, &known.state, edits) == Ok(true)
     }
 
     pub fn fetch<S: Store>(

@@ -34,8 +34,8 @@ pub(super) struct Snapshotting {
     board: BoardId,
     pub notices: Notices,
     folding: Option<Folding>,
-    /// The digest of the snapshot that is being checked, once it has been fetched.
-    proposed: Option<Hash>,
+    /// The digest of the snapshot that is being checked, once it has been fetched, and all of one of a later round.
+    proposed: Option<(Hash, Option<Box<Snapshot>>)>,
     is_wanted: bool,
     /// The board is about to be shared.
     is_urgent: bool,
@@ -270,8 +270,9 @@ impl Snapshotting {
                     if is_described_by(&snapshot, notice)
                         && Tally::of(&snapshot.streams).tree().root() == notice.tally =>
                 {
-                    self.proposed = Some(snapshot.digest());
-                    folding.covers = snapshot.covers;
+                    folding.covers = snapshot.covers.clone();
+                    self.proposed =
+                        Some((snapshot.digest(), (notice.round().number > 0).then_some(snapshot)));
                 }
                 Some(Fetched::Ready(_) | Fetched::Unusable) => return Outcome::Failed,
                 Some(Fetched::NotYet) | None => {}
@@ -328,9 +329,14 @@ impl Snapshotting {
             return Outcome::Failed;
         }
         let awaits = fold.replica.awaited_places(core);
+        let agrees = self.proposed.as_ref().is_some_and(|(digest, whole)| {
+            *digest == snapshot.digest()
+                || fold.starts_late
+                    && whole.as_ref().is_some_and(|it| it.only_restores(&snapshot, &fold.edits))
+        });
         match &folding.notice {
             None => Outcome::Computed { snapshot: Box::new(snapshot), awaits, inputs },
-            Some(notice) if self.proposed == Some(snapshot.digest()) && notice.awaits == awaits => {
+            Some(notice) if agrees && notice.awaits == awaits => {
                 self.confirmed = Some((notice.blob, snapshot.covers));
                 Outcome::Agreed
             }

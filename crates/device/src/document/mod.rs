@@ -100,6 +100,21 @@ pub(crate) fn fold(updates: &mut Vec<Bytes>) -> Bytes {
     union.expect("they have been read before").pruned().encode().into()
 }
 
+/// Whether `state` is a fold that has all which `known` has, shows all that it shows, and takes back none of `edits`.
+pub(crate) fn only_restores(state: &Bytes, known: &[u8], edits: &[Bytes]) -> Result<bool, BadUpdate> {
+    outline::check(state)?;
+    let (new, old) = (union::Union::of([&state[..]])?, union::Union::of([known])?);
+    let shown = old.ids(block::Detail::Length).difference(&old.deleted);
+    let deleted = union::Union::of(edits.iter().map(|edit| &edit[..]))?.deleted;
+    let (both, findings) = union::Union::gather([known, state], usize::MAX)?;
+    Ok(shown.intersection(&new.deleted).is_empty()
+        && deleted.difference(&new.deleted).is_empty()
+        && !rivals::has_rivals_from(1, both, findings)
+        && new.forgotten == old.forgotten
+        && old.beyond(&new).blocks.is_empty()
+        && fold(&mut vec![state.clone()]) == state)
+}
+
 /// Adds updates to a board in order, skipping bad ones as every member does. Returns what a document can take now.
 pub(crate) fn add_all(state: &mut BoardState, updates: impl IntoIterator<Item = Bytes>) -> Added {
     for update in updates.into_iter().filter(|update| !update.is_empty()) {

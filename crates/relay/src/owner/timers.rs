@@ -72,6 +72,9 @@ pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
 /// No writer with the board open has confirmed a small snapshot: one with it closed is asked.
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// A writer is asked to answer a viewer's second objection. It about doubles with each further one. Writers that cannot
+/// go as far back as another are asked this much later.
+pub const NEXT_ROUND_AFTER: Duration = Duration::from_secs(30);
 /// Before each round: revocations are carried to their user's groups. The first takes only confirmed ones, since a
 /// confirmation that is on its way may void the others. The last makes up for lost messages and nodes that were down.
 pub const CARRYING_WAITS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(20), Duration::from_secs(600)];

@@ -40,6 +40,8 @@ pub struct History {
     pub signers: Set<DeviceId>,
     /// the epoch since which two of the present writers have been members, or else the only one,
     pub second_writer_joined: u64,
+    /// the one since which both a writer and an objector to the newest round have,
+    pub early_writer_joined: u64,
     /// and each member's user.
     users: Map<DeviceId, UserId>,
 }
@@ -90,6 +92,10 @@ impl History {
             let is_known =
                 |record: &[u8]| Header::of(record).and_then(|it| roster.user_of(it.author)).is_some();
             self.objectors.retain(|objector| objector.round != self.round || is_known(&objector.record));
+            let open = self.objectors.iter().filter(|objector| objector.round == self.round);
+            let objector_joined = open.filter_map(|objector| first.get(&objector.user).copied()).min();
+            self.early_writer_joined =
+                objector_joined.max(writers.first().map(|(joined, _)| *joined)).unwrap_or(0);
         }
     }
 }

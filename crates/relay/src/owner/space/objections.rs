@@ -3,17 +3,21 @@
 //!
 //! An objection is a record of the board, so it reaches whichever node gets the records that it holds.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::log::records_under;
+use tessellate_wire::log::{Heads, records_under};
 use tessellate_wire::objection::{Objection, Retained};
 use tessellate_wire::{BoardId, DeviceId, Refusal, Topic, UserId};
 
+use super::history::History;
 use super::snapshot_list::Snapshot;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::shared::Shared;
+use crate::owner::timers::NEXT_ROUND_AFTER;
 
 /// A user's latest, until the trims that it holds are erased.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,6 +25,27 @@ pub struct Objector {
     pub user: UserId,
     pub round: u64,
     pub record: Bytes,
+    /// How many earlier rounds it has objected to as a viewer.
+    pub repeats: u32,
+    /// No writer is asked for an answer before this date.
+    pub answer_from_s: u64,
+}
+
+/// Where a new round may start.
+struct Start {
+    heads: Heads,
+    records: u64,
+    /// Only one writing user may read from there.
+    has_one_writer: bool,
+}
+
+impl Start {
+    /// Snapshots that have raced lead to it only together, and each has fewer records than it.
+    fn least_records(&self, earlier: &[Snapshot]) -> u64 {
+        let under = || earlier.iter().filter(|one| one.lies_under(&self.heads));
+        let last = under().filter(|one| under().all(|other| !other.replaces(one)));
+        last.map(|one| records_under(&one.notice.covers)).fold(self.records, u64::min)
+    }
 }
 
 impl<S: Store> Owner<S> {
@@ -61,8 +86,14 @@ impl<S: Store> Owner<S> {
         if !shared.has_objected(board, device, round) {
             tracing::warn!(?board, ?user, "a member objects to a snapshot");
             let mut retention = shared.retention_of(board);
-            let objector = Objector { user, round, record: Bytes::copy_from_slice(record) };
-            retention.hold(objector, shared.cx.calendar.clock().unix_s);
+            let (record, now_s) = (Bytes::copy_from_slice(record), shared.cx.calendar.clock().unix_s);
+            // A writer could spoil the board anyway, so it may ask for round after round without a pause.
+            let is_viewer = shared.access(board.group, device) < Access::Write;
+            let earlier = retention.objectors.iter().find(|earlier| earlier.user == user && is_viewer);
+            let repeats = earlier.map_or(0, |earlier| earlier.repeats.saturating_add(1));
+            let left_s = retention.left_s(now_s, shared.cx.limits.keep_trimmed_s);
+            let pause_s = (NEXT_ROUND_AFTER.as_secs() * ((1 << repeats.min(16)) - 1)).min(left_s / 2);
+            retention.hold(Objector { user, round, record, repeats, answer_from_s: now_s + pause_s }, now_s);
             shared.save_retention(board, retention);
             self.snapshot_questions.handle_objection(shared, board);
         }
@@ -76,14 +107,17 @@ impl<S: Store> Shared<S> {
         let (round, objection) = (history.round, history.open_objection().cloned());
         history.objectors.first()?;
         let earlier = self.earlier_snapshots(board);
+        let starts = self.next_starts(board);
+        let start = starts.iter().find(|start| self.may_read_from(caller.device, board, start.records));
         let open = earlier.iter().filter(|one| !self.is_hidden(caller.device, board, one.notice.blob));
         Some(Box::new(Retained {
             snapshots: open.flat_map(|one| &one.records).collect(),
             objection,
-            next_from: (self.next_from(board))
-                .filter(|from| self.may_read_from(caller.device, board, *from))
-                .map(|from| self.least_start(board, &earlier).map_or(from, |least| least.min(from))),
+            next_from: start.map(|start| start.least_records(&earlier)),
             has_objected: self.has_objected(board, caller.device, round),
+            has_doubted: self.has_objected(board, caller.device, 0)
+                && self.access(board.group, caller.device) < Access::Write,
+            has_one_early_writer: starts.iter().any(|start| start.has_one_writer),
         }))
     }
 
@@ -107,8 +141,9 @@ impl<S: Store> Shared<S> {
                 *writers = better;
             }
         };
-        let from = self.next_from(board);
-        keep_if_any(&mut |writer| from.is_some_and(|from| self.may_read_from(writer.device, board, from)));
+        for start in self.next_starts(board) {
+            keep_if_any(&mut |writer| self.may_read_from(writer.device, board, start.records));
+        }
         let history = self.history(board);
         keep_if_any(&mut |writer| !history.signers.contains(&writer.device));
     }
@@ -120,28 +155,42 @@ impl<S: Store> Shared<S> {
 
     /// Whether an objection calls for a new round that one of these writers could begin.
     pub(super) fn can_answer_objection(&mut self, board: BoardId, writers: &[Caller]) -> bool {
-        self.history(board).open_objection().is_some()
-            && self.next_from(board).is_some_and(|from| {
-                writers.iter().any(|writer| self.may_read_from(writer.device, board, from))
-            })
+        let due = self.starts_with_waits(board).into_iter().filter(|(_, wait)| wait.is_zero());
+        due.map(|(start, _)| start.records)
+            .max()
+            .is_some_and(|from| writers.iter().any(|writer| self.may_read_from(writer.device, board, from)))
     }
 
-    /// A round starts as far back as two writers may read. One that starts from the doubted snapshot mends nothing.
-    fn next_from(&mut self, board: BoardId) -> Option<u64> {
-        let history = self.history(board);
-        let (common, doubted) = (history.second_writer_joined, history.records);
-        let starts = self.trimmed_since(common, board);
-        let has_start = || self.earlier_snapshots(board).iter().any(|one| one.lies_under(&starts));
-        Some(records_under(&starts)).filter(|from| *from < doubted && (*from == 0 || has_start()))
+    /// How long it is until more writers may be asked to answer an objection.
+    pub(super) fn pause_before_answer(&mut self, board: BoardId) -> Option<Duration> {
+        self.starts_with_waits(board).into_iter().map(|(_, wait)| wait).find(|wait| !wait.is_zero())
     }
 
-    /// Snapshots that have raced lead to a round's start only together, and each has fewer records than that.
-    fn least_start(&mut self, board: BoardId, earlier: &[Snapshot]) -> Option<u64> {
-        let common = self.history(board).second_writer_joined;
-        let starts = self.trimmed_since(common, board);
-        let under = || earlier.iter().filter(|one| one.lies_under(&starts));
-        let last = under().filter(|one| under().all(|other| !other.replaces(one)));
-        last.map(|one| records_under(&one.notice.covers)).min()
+    /// A round from a later start may mend nothing, so the writer that can go further back is given some time.
+    fn starts_with_waits(&mut self, board: BoardId) -> Vec<(Start, Duration)> {
+        let (now_s, history) = (self.cx.calendar.clock().unix_s, self.history(board));
+        let open = history.objectors.iter().filter(|objector| objector.round == history.round);
+        let Some(from_s) = open.map(|objector| objector.answer_from_s).min() else { return Vec::new() };
+        let waits = (0..).map(|nth| (from_s + nth * NEXT_ROUND_AFTER.as_secs()).saturating_sub(now_s));
+        self.next_starts(board).into_iter().zip(waits.map(Duration::from_secs)).collect()
+    }
+
+    /// Earliest first. A round starts as far back as two writers may read, or as one writer and an objector may.
+    /// One that starts from the doubted snapshot mends nothing.
+    fn next_starts(&mut self, board: BoardId) -> Vec<Start> {
+        let &History { early_writer_joined, second_writer_joined, records: mut later, .. } =
+            self.history(board);
+        let mut starts = Vec::new();
+        for joined in [second_writer_joined, early_writer_joined] {
+            let heads = self.trimmed_since(joined, board);
+            let records = records_under(&heads);
+            let has_base = || self.earlier_snapshots(board).iter().any(|one| one.lies_under(&heads));
+            if records < later && (records == 0 || has_base()) {
+                starts.insert(0, Start { heads, records, has_one_writer: joined < second_writer_joined });
+                later = records;
+            }
+        }
+        starts
     }
 
     fn may_read_from(&mut self, device: DeviceId, board: BoardId, from: u64) -> bool {
@@ -162,11 +211,10 @@ impl<S: Store> Shared<S> {
         earlier
     }
 
-    /// A writer could spoil the board anyway, so it may ask for round after round.
+    /// To this round or a later one.
     fn has_objected(&mut self, board: BoardId, device: DeviceId, round: u64) -> bool {
-        let is_writer = self.access(board.group, device) == Access::Write;
         let history = self.history(board);
         let own = history.objectors.iter().find(|objector| Some(objector.user) == history.user_of(device));
-        own.is_some_and(|own| !is_writer || own.round >= round)
+        own.is_some_and(|own| own.round >= round)
     }
 }

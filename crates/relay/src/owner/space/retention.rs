@@ -89,6 +89,11 @@ impl Retention {
         self.trims.iter_mut().for_each(|trim| trim.ended_s = trim.ended_s.max(now_s));
     }
 
+    /// Until its oldest trim is erased.
+    pub fn left_s(&self, now_s: u64, keep_s: u64) -> u64 {
+        self.trims.first().map_or(0, |trim| trim.ended_s.saturating_add(keep_s).saturating_sub(now_s))
+    }
+
     /// The time from which its next erasure is counted.
     fn since_s(&self) -> Option<u64> {
         let objected_s = self.objectors.first().map(|_| self.objected_s);

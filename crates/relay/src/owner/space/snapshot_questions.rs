@@ -112,7 +112,7 @@ impl SnapshotQuestions {
         let is_quiet = watch.is_quiet;
         let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
         match self.open.get(&board).copied() {
-            _ if !is_due => {}
+            _ if !is_due => self.await_next_round(shared, board),
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, board),
             // A writer may have opened the board since, and not stay until the wait is over.
             Some(Question { stage: Stage::Proposed, asked: None, .. }) => {
@@ -248,6 +248,16 @@ impl SnapshotQuestions {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
             let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
             self.open(board, next, asked, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
+        }
+        self.await_next_round(shared, board);
+    }
+
+    /// Nothing else may prompt a look when an objection's pause ends.
+    fn await_next_round(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
+        if !self.open.contains_key(&board)
+            && let Some(pause) = shared.pause_before_answer(board)
+        {
+            self.open(board, Stage::Answered, None, shared.cx.now(), pause);
         }
     }
 }

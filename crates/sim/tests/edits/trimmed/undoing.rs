@@ -249,11 +249,12 @@ fn a_removed_viewers_objection_does_not_stand_in_for_a_members() {
 }
 
 #[test]
-fn a_viewer_objects_once_whichever_user_it_signs_in_as() {
+fn a_viewer_objects_to_a_round_once_whichever_user_it_signs_in_as() {
     let mut world = world(8, |_| {});
     let ([ann], group) = team(&mut world);
     let viewer = absent_viewer(&mut world, ann, group);
     snapshot(&mut world, ann, group);
+    world.kill(ann);
     open(&mut world, viewer, group);
     world.recover(viewer, group);
     world.run_for(MINUTE);
@@ -310,7 +311,6 @@ fn an_objection_holds_no_longer_for_a_wrong_clock_of_the_relay_that_takes_it() {
 }
 
 #[test]
-#[should_panic(expected = "a saved edit is gone")]
 fn all_get_the_edit_back_though_the_second_writer_joined_after_the_wrong_snapshot() {
     let mut world = world(11, |_| {});
     let ([ann], group) = team(&mut world);
@@ -320,6 +320,57 @@ fn all_get_the_edit_back_though_the_second_writer_joined_after_the_wrong_snapsho
     mend(&mut world, &[ann], group);
     world.recover(ann, group);
     assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn they_do_after_a_viewers_objection_and_a_snapshot_that_both_writers_have_built_on_the_wrong_one() {
+    let mut world = world(11, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    lose_an_edit(&mut world, &[ann], group);
+    let editor = add_member(&mut world, ann, group, 2, Role::Editor);
+    open(&mut world, editor, group);
+    mend(&mut world, &[ann], group);
+    world.set(editor, group, "d0 7", "replaced");
+    snapshot(&mut world, editor, group);
+    open(&mut world, viewer, group);
+    world.recover(viewer, group);
+    await_key(&mut world, editor, group, "early");
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn the_later_writer_confirms_no_round_that_loses_what_it_can_see() {
+    let mut world = world(11, |_| {});
+    let ([ann], group) = team(&mut world);
+    world.set(ann, group, "early", "1");
+    snapshot(&mut world, ann, group);
+    let editor = add_member(&mut world, ann, group, 2, Role::Editor);
+    open(&mut world, editor, group);
+    spoil(&mut world, &[ann], group);
+    world.recover(ann, group);
+    assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone");
+}
+
+#[test]
+fn a_viewer_that_objects_to_every_round_gets_ever_fewer() {
+    let mut world = world(12, |_| {});
+    let ([ann], group) = team(&mut world);
+    let viewer = absent_viewer(&mut world, ann, group);
+    snapshot(&mut world, ann, group);
+    open(&mut world, viewer, group);
+    let notices = meter(&mut world, crate::snapshots::notices_from(ann));
+    for _ in 0..30 {
+        world.recover(viewer, group);
+        world.run_for(MINUTE / 3);
+    }
+    assert_eq!(notices.get() / 2, 4, "rounds come after pauses of 0, 30, 90 and 210 s");
+    pass_hours(&mut world, 20);
+    world.recover(viewer, group);
+    world.run_for(MINUTE);
+    world.recover(viewer, group);
+    pass_hours(&mut world, 5);
+    assert!(erased(&mut world, group) > 0, "its objections hold the trim for more than a day");
 }
 
 #[test]
@@ -337,7 +388,6 @@ fn they_do_if_an_admin_makes_that_writer_a_viewer_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "a saved edit is gone")]
 fn a_viewer_can_object_to_a_wrong_answer_to_its_objection() {
     let mut world = world(12, |_| {});
     let ([ann], group) = team(&mut world);
