@@ -23,4 +23,4 @@ A device at those three had forgotten its hash, and went round them for a minute
 Having relays copy such a log was rejected, since it would loosen the bound on how many logs a liar can cause.
 
 **Tests.** `a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere` has the mirror case, and `a_story_that_ends_under_the_others_trim_holds_up_no_sync` the first.
-The latter fixes the way in which its group is founded, because with `TESSELLATE_SIM_FOUND_ALONE` the three relays did not all trim again within 60 s. That was not traced.
+That script first reached its state only by luck, since a relay that has seen the short story listed does not trim. It now hides the listing as well as the records.

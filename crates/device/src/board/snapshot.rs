@@ -10,6 +10,8 @@ use tessellate_wire::{BlobId, BoardId, Hash, Set, Topic, decode, encode};
 use super::replica::{Pending, StreamKey};
 use crate::blob::{self, Availability};
 use crate::context::{Context, Core, Errand};
+use crate::reading::cursor::Cursor;
+use crate::reading::renaming::Renaming;
 use crate::rows::{Table, or_default};
 use crate::sealing::parse_authored;
 use crate::{Store, document};
@@ -71,6 +73,17 @@ impl Snapshot {
             "tessellate snapshot's content",
             &(&self.covers, &self.streams, pending, &self.state, &self.retired),
         )
+    }
+
+    /// Its author's relay may have other names for a liar's stories than the one with these heads.
+    pub fn take_names_of(&mut self, heads: &Heads) {
+        if heads.iter().any(|(log, _)| log.is_branch()) {
+            let renaming = Renaming::towards(heads, &Heads::new(), &Cursor::at(self.covers.clone(), false));
+            self.covers.iter_mut().for_each(|(log, _)| renaming.apply(log));
+            self.covers.sort_unstable_by_key(|(log, _)| *log);
+            self.pending.rename(&renaming);
+            self.pending.sort();
+        }
     }
 
     /// Whether it differs from `known` only by content and attachments that that has lost. `edits` are known to be true.

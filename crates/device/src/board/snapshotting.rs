@@ -266,10 +266,11 @@ impl Snapshotting {
             let fetched = (!content.replica.is_fetching_blob)
                 .then(|| Snapshot::fetch(core, self.board, notice, Purpose::Check));
             match fetched {
-                Some(Fetched::Ready(snapshot))
+                Some(Fetched::Ready(mut snapshot))
                     if is_described_by(&snapshot, notice)
                         && Tally::of(&snapshot.streams).tree().root() == notice.tally =>
                 {
+                    snapshot.take_names_of(&feed.cursor.heads());
                     folding.covers = snapshot.covers.clone();
                     self.proposed =
                         Some((snapshot.digest(), (notice.round().number > 0).then_some(snapshot)));

@@ -177,8 +177,7 @@ fn a_spoiled_record_sends_a_reader_back_only_to_what_witnesses_have_confirmed() 
 #[test]
 fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
     let limits = Limits { snapshot_after_records: 20, trim_grace_s: 2, ..Setup::new(5).limits };
-    // With the other way of founding, the three do not all trim in time.
-    let mut world = World::with(Setup { limits, founds_alone: false, ..Setup::new(5) });
+    let mut world = World::with(Setup { limits, ..Setup::new(5) });
     let ([ann, bob], group) = team(&mut world);
     move_to(&mut world, bob, relay(1));
     tell_stories(&mut world, group, &[(0, 1, "ab")]);
@@ -192,11 +191,19 @@ fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
     world.tamper(move |packet| {
         let has_short = |seat: Option<RelayId>| seat == Some(relay(2)) || seat == Some(relay(4));
         let is_across = has_short(packet.from.relay()) && !has_short(packet.to.relay());
-        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message
-            && is_held.get()
-            && is_across
-        {
-            pages.iter_mut().for_each(|page| page.runs.retain(|run| run.log.relay != relay(4)));
+        match &mut packet.message {
+            _ if !(is_held.get() && is_across) => {}
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                for page in pages {
+                    page.runs.retain(|run| run.log.relay != relay(4));
+                    page.holding.heads.retain(|(log, _)| log.relay != relay(4));
+                }
+            }
+            // A relay that knows that it lacks something does not trim.
+            Message::Peer(PeerMessage::Repair(RepairMessage::Changes(changes))) => {
+                changes.holdings.iter_mut().for_each(|it| it.heads.retain(|(log, _)| log.relay != relay(4)))
+            }
+            _ => {}
         }
         Fate::Deliver
     });
@@ -212,6 +219,8 @@ fn a_story_that_ends_under_the_others_trim_holds_up_no_sync() {
     });
     is_repair_held.set(false);
     world.run_for(Duration::from_secs(30));
+    let stories = logs_at(&mut world, relay(0), group).into_iter().filter(|(log, _)| log.relay == relay(4));
+    assert_eq!(stories.count(), 2, "the short story is not copied");
 
     world.act(ann, |core| core.sync_board(group.first_board()));
     let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
@@ -226,17 +235,13 @@ fn a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere() {
     let ann = crate::add_member(&mut world, writer, group, 0, Role::Viewer);
     world.open(ann, group);
     move_to(&mut world, writer, relay(3));
-    tell_stories(
-        &mut world,
-        group,
-        &[(0, 1, "xyz"), (1, 1, "xyz"), (2, 1, "xyz"), (3, 1, "abc"), (4, 1, "abc")],
-    );
+    tell_stories(&mut world, group, &[(0, 1, "xyz"), (1, 1, "xyz"), (2, 1, "abc"), (3, 1, "abc")]);
     world.run_for(Duration::from_secs(60));
     write(&mut world, writer, group, 40);
     world.run_until("two have trimmed", |world| {
-        [3, 4].iter().all(|seat| trimmed_at(world, relay(*seat), group) > 0)
+        [2, 3].iter().all(|seat| trimmed_at(world, relay(*seat), group) > 0)
     });
-    tell_stories(&mut world, group, &[(3, 2, "a"), (4, 2, "a")]);
+    tell_stories(&mut world, group, &[(2, 2, "a"), (3, 2, "a")]);
     world.run_for(Duration::from_secs(30));
     world.act(ann, |core| core.sync_board(group.first_board()));
     let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;

@@ -508,6 +508,27 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
 }
 
+/// Relay 4 gets epochs and no records, until the tampering stops.
+fn add_at_a_relay_that_misses_the_renewal(role: Role) -> (World, Dev, GroupId) {
+    let mut world = world(1);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    crate::move_to(&mut world, guest, relay(4));
+    crate::pin(&mut world, guest, relay(4));
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(1_000));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if packet.to.relay() == Some(relay(4)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    add(&mut world, ann, group, [guest], role);
+    world.run_for(ms(3_000));
+    (world, guest, group)
+}
+
 #[test]
 fn nor_does_one_whose_rival_comes_after_a_snapshot() {
     for seed in 22..28 {
@@ -533,22 +554,7 @@ fn nor_does_one_whose_rival_comes_after_a_snapshot() {
 #[test]
 fn a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text() {
     for (role, restarts) in [(Role::Viewer, false), (Role::Editor, false), (Role::Editor, true)] {
-        let mut world = world(1);
-        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
-        crate::move_to(&mut world, guest, relay(4));
-        crate::pin(&mut world, guest, relay(4));
-        type_and_delete(&mut world, ann, group);
-        world.run_for(ms(1_000));
-        world.tamper(|packet| match packet.message {
-            Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
-                if packet.to.relay() == Some(relay(4)) =>
-            {
-                Fate::Drop
-            }
-            _ => Fate::Deliver,
-        });
-        add(&mut world, ann, group, [guest], role);
-        world.run_for(ms(3_000));
+        let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(role);
         if restarts {
             world.restart(relay(4));
         }
@@ -577,4 +583,13 @@ fn a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text() {
         leaks.extend(has_read_secret(&mut world, guest, group).then_some(seed));
     }
     assert!(leaks.is_empty(), "the guest reads it in {leaks:?}");
+}
+
+#[test]
+#[should_panic(expected = "the guest reads it")]
+fn a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text() {
+    let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(Role::Viewer);
+    crate::cut_from_peers(&mut world, relay(4));
+    world.run_for(ms(10_000));
+    assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it");
 }
