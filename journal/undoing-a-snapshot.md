@@ -32,7 +32,7 @@ The queue of erasures is on the disk, in order of date. In memory it would have 
 | Number the *rounds* in the notices | **Built.** A later round replaces an earlier one in any order of arrival, and every later snapshot tells a returning device. |
 
 Rebuilding every device at a new round looked simplest, and is dangerous: after a late objection the new round starts from the wrong snapshot, and the last good copies would be thrown away.
-So a round says where it started, and only a device that has merged a later snapshot is rebuilt. That also limits what a spiteful viewer can cause to one reset of those devices, about every second day.
+So a round says where it started, and only a device that has merged a later snapshot is rebuilt. That also limits what a spiteful viewer can cause to resets of those devices.
 
 ## Newcomers
 
@@ -47,8 +47,27 @@ The snapshot counts from the epoch in which it was computed, and not confirmed. 
   Reading for the cause showed a real gap beside it. A node that had no agreed date stamped trims by its own clock, and it now waits.
 - The planted bug that keeps no earlier snapshot first passed all 16 undo seeds, since few of them had erased any record before the wrong snapshot. Two thirds now do.
 
+## A second objection
+
+A viewer could object once, so a wrong answer was final. Any fixed number has the same flaw. A viewer may now object to each round, and it is the answers that wait: 30 s, 90 s, 210 s and so on, but at most half the time that the trims have left.
+By that arithmetic a spiteful viewer gets about 25 rounds in a day. Refusing the objection for that long was rejected, since readers would meanwhile start from the wrong snapshot. Trims are still held once for each user.
+
+## One early writer
+
+| Option | Verdict |
+|---|---|
+| Show the later writer the records | Any objection would then hand it deleted content. |
+| The early writer confirms its own round | One faulty writer and any objection would destroy a board that two users had confirmed. |
+| The later writer confirms a round that only restores | **Built.** It compares with its own fold: nothing shown is lost or changed, no deletion that it has read is taken back, and streams and waiting records are the same. |
+| The early writer first publishes its deletions as an edit | That would cover the rest, but a faulty writer's false deletions could then never be undone. |
+
+No design covers a round that takes content away, without someone's decision. Take two histories in which Ann alone makes snapshot S, which shows x, and Eve then joins as a writer. Ann objects, and proposes a round without x.
+In the first, Ann had deleted x and S has lost that edit. In the second, S is right and Ann's code is now faulty. The two differ only in the plaintext of records under S, which relays cannot read and Eve may not be given.
+Eve and the relays therefore act alike in both. Confirming lets one user destroy content alone, and declining leaves a saved edit lost. Handing Eve the one record does not help, since Ann can sign such a record at will, and a true one may hold deleted content.
+A proof about the stored ciphertext that reveals nothing would escape this argument, and is beyond standard libraries. So an admin decides.
+
 ## What stays
 
-- A new round needs two writing users from before the wrong snapshot, unless the board has only one.
-- A writer whose relay has already erased the right base, or lies, can begin a round from the wrong snapshot. A sole writer can confirm that. The objector keeps its edits, and only a writer can object again.
+- A round that takes content away needs two writing users from before the wrong snapshot, unless the board has only one.
+- A writer whose relay has already erased the right base, or lies, can begin a round from the wrong snapshot. A sole writer can confirm that. The objector keeps its edits, and can object again.
 - Nothing objects by itself. A device that has read every record could compare, at the price of downloading every snapshot.

@@ -1,10 +1,21 @@
 # A relay that is behind gives a newcomer deleted text
 
-Seed 85002099 pointed to it, and a model tester wrote the script. An admin removes the only other writer and adds a guest, whose relay hears late of both epochs. That guest got deleted text in 8 of 10 runs. It is open.
+Seed 85002099 pointed to it, and a model tester wrote the script. An admin removes the only other writer and adds a guest, whose relay hears late of both epochs. That guest got deleted text in 8 of 10 runs.
 
 **Cause.** A relay takes no record from after a removal until it knows of that removal. It then enters both epochs at once, and serves the guest before it has pulled the renewal's notices.
 
 **A wrong guess.** The relay seemed to judge the sole writer's confirmation by the earlier members. Judging such notices again in their own epoch changed no run, since they had not arrived.
 
-**What a fix needs.** The add could name the snapshot that it has waited for, so that a relay serves its newcomer only once it has that.
-The test is `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text`.
+**Fix.** A relay that has learned of an add pulls its peers' heads and notices before it serves the newcomer. A row remembers the add until repair has caught up, so a restart does not forget it.
+
+| Option | Verdict |
+|---|---|
+| The add names its snapshot | It is exact, and would also cover a relay that is cut off. But it changes signed history, and a group can have 10,000 boards. Not built. |
+| Notices travel with epochs | It misses a relay that learns the epoch by votes, or from a device. |
+| Wait for routine repair | A listing can be 10 s old, and every join would wait for that. |
+| Ask on every first read | Built first. It delayed the opening of new, empty boards too, which upset three scripts. |
+| Ask only if the board had records at the add, or when an older edit arrives | **Kept.** It costs a newcomer one round trip to the third-nearest peer, in the seconds after its add. That was 0.3 and 0.7 s in two simulated runs, and has not been timed on real processes. |
+
+**What stays.** A relay that hears no peer serves what it has, since edits must go on with one relay. Only the first option would close that.
+
+**Tests.** `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.

@@ -312,7 +312,9 @@ impl Snapshot {
 /// The logs go by the relay's names, to which the renaming leads from the author's.
 pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
     let mut cursor = Cursor::at(covers.clone(), false);
-    let renaming = feed.target().map(|heads| Renaming::towards(heads, trimmed, &cursor)).unwrap_or_default();
+    let mut renaming =
+        feed.target().map(|heads| Renaming::towards(heads, trimmed, &cursor)).unwrap_or_default();
+    renaming.follow_starts(covers, trimmed);
     cursor.rename(&renaming);
     let covers = &cursor.heads();
     let is_followed =
@@ -320,7 +322,7 @@ pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Ren
     // Stories that part after the snapshot all begin at its head.
     let onward = trimmed.iter().filter(|(log, base)| {
         log.is_graft() && covers_base(covers, *log, *base)
-            || head_of(covers, *log).position < base.position
+            || head_of(covers, *log).position == 0
                 && covers.iter().any(|(other, head)| head == base && other.is_family_of(*log))
     });
     (covers.iter().filter(is_followed).chain(onward).copied().collect(), renaming)

@@ -3,7 +3,7 @@
 //! Each relay keeps the story that it heard first under the log's own name, and the others as branches.
 //! A wrong guess here costs only a second reading, since the next run contradicts it.
 
-use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::log::{Head, Heads, LogId, head_of};
 
 use crate::reading::cursor::{Cursor, Relation};
 
@@ -14,7 +14,7 @@ pub(crate) struct Renaming(Vec<(LogId, LogId)>);
 /// How likely a log that the device has read is to be one of the relay's. The fields are in order of weight.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Likeness {
-    has_same_end: bool,
+    meets_by_hash: bool,
     has_same_name: bool,
     records_spared: u64,
     relays_length: u64,
@@ -26,8 +26,9 @@ impl Renaming {
     pub fn towards(heads: &Heads, trimmed: &Heads, cursor: &Cursor) -> Renaming {
         let read = cursor.heads();
         let pairs = read.iter().flat_map(|own| heads.iter().map(move |held| (*own, *held)));
-        let mut pairs: Vec<_> =
-            pairs.filter_map(|(own, held)| Some((likeness(cursor, own, held)?, own.0, held.0))).collect();
+        let mut pairs: Vec<_> = pairs
+            .filter_map(|(own, held)| Some((likeness(cursor, own, held, trimmed)?, own.0, held.0)))
+            .collect();
         pairs.sort_by(|one, other| other.0.cmp(&one.0));
         let (mut renaming, mut chosen) = (Renaming::default(), Vec::new());
         for (_, old, new) in pairs {
@@ -41,6 +42,19 @@ impl Renaming {
             cursor.has_read((log, base.position)) && !renamed.has_read((log, base.position))
         };
         if trimmed.iter().any(is_stranded) { Renaming::default() } else { renaming }
+    }
+
+    /// Gives a story of a snapshot the name of the log that begins at its head. That goes for a graft too, since the
+    /// snapshot stands for its start.
+    pub fn follow_starts(&mut self, covers: &Heads, trimmed: &Heads) {
+        for &(story, end) in covers {
+            let name = self.of(story);
+            let goes_on =
+                |(log, base): &&(LogId, Head)| *base == end && log.is_family_of(story) && !log.is_graft();
+            if !trimmed.contains(&(name, end)) {
+                self.0.extend(trimmed.iter().find(goes_on).map(|(log, _)| (name, *log)));
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -61,7 +75,12 @@ impl Renaming {
 }
 
 /// A graft keeps its name, which says that its start was never read. So does a retired log.
-fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, Head)) -> Option<Likeness> {
+fn likeness(
+    cursor: &Cursor,
+    (own, end): (LogId, Head),
+    (held, head): (LogId, Head),
+    trimmed: &Heads,
+) -> Option<Likeness> {
     // Unrelated names are exchanged only to undo a lie, before witnesses have borne either out.
     let may_be_same = (own.is_family_of(held) || (end == head && !cursor.is_confirmed((own, 1))))
         && !own.is_graft()
@@ -69,7 +88,7 @@ fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, He
         && !cursor.is_retired(held)
         && matches!(cursor.relation(own, head), Relation::Read | Relation::Ahead);
     may_be_same.then(|| Likeness {
-        has_same_end: end == head,
+        meets_by_hash: end == head || end == head_of(trimmed, held),
         has_same_name: own == held,
         records_spared: end.position.min(head.position),
         relays_length: head.position,

@@ -72,7 +72,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn evict(&mut self, group: GroupId, refusal: Refusal, is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool) {
+    pub(super) fn evict(
+        &mut self,
+        group: GroupId,
+        refusal: Refusal,
+        is_out: impl Fn(&mut Shared<S>, DeviceId) -> bool,
+    ) {
         let boards = self.shared.audiences.boards_of(group).into_iter().map(Topic::Board);
         for topic in boards.chain([Topic::Group(group)]) {
             for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {

@@ -23,6 +23,7 @@ mod topics;
 mod vetting;
 mod vitals;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use backpressure::Backpressure;
@@ -58,7 +59,7 @@ use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{NodeId, Time};
+use tessellate_wire::{GroupId, NodeId, Time};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -86,6 +87,8 @@ pub struct Owner<S> {
     reserve: Reserve,
     reserve_share: ReserveShare,
     trims: Trims,
+    /// The groups that have added users, with when this node learned of it.
+    joins: VecDeque<(Time, GroupId)>,
     erasing: Erasing,
     shedding: Shedding,
     cuts: CutQueue,
@@ -114,6 +117,7 @@ impl<S: Store> Owner<S> {
         let follower = Follower::open(&mut shared.store, boot, filling, now);
         let mut owner = Owner {
             cuts: CutQueue::default(),
+            joins: VecDeque::new(),
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
             pledges: Pledges::open(&shared.store),
@@ -385,6 +389,7 @@ impl<S: Store> Owner<S> {
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.shared.tend_erasures();
+        self.forget_old_joins();
         self.last_sent.tick(&mut self.shared.store, self.shared.cx.clock.unix_s);
         self.tend_cuts();
         self.erasing.step(&mut self.shared);

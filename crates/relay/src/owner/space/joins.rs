@@ -3,11 +3,12 @@
 //! An epoch can overtake the renewal that was made for it. Repair would bring that in time, but the newcomer could read
 //! the records under it until then.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Head;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
@@ -19,6 +20,11 @@ use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 use crate::owner::timers::{OFFERS_WITHIN, ONE_PEER_AWAITED_FOR};
 use crate::timers::SILENCE;
+
+/// The rows of further groups are deleted when they are next read.
+const MAX_QUEUED: usize = 16_384;
+const FORGOTTEN_PER_TICK: usize = 64;
+const SURVEYING: Refusal = Refusal::Later { retry_ms: 50 };
 
 /// A group's epochs that have added users, until repair has caught up with the moment at which the last was learned.
 #[derive(Serialize, Deserialize)]
@@ -37,16 +43,34 @@ pub struct Survey {
     began: Time,
     asked_at: Option<Time>,
     answered: RelaySet,
+    /// Those who had joined by this epoch are let in without it, since no earlier edit is here.
+    put_off_in: u64,
     /// The answers that may name records under a snapshot which have yet to come. Those would be delivered live.
-    claims: [Option<Holding>; RELAYS],
+    claims: BTreeMap<RelayId, Holding>,
 }
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn note_joins(&mut self, group: GroupId, epochs: RangeInclusive<u64>) {
         let first = *self.recent_joins(group).as_ref().unwrap_or(&epochs).start();
         let epochs = first.min(*epochs.start())..=*epochs.end();
+        self.shared.put_off_survey_if_empty(group.first_board(), *epochs.end());
         let joins = Joins { epochs, boot: self.feed.boot(), learned_at: self.shared.cx.now() };
         Table::Joins.put(&mut self.shared.store, &group.0, &joins);
+        if self.joins.len() < MAX_QUEUED {
+            self.joins.push_back((joins.learned_at, group));
+        }
+    }
+
+    /// Or else a restart would make those users wait again.
+    pub(in crate::owner) fn forget_old_joins(&mut self) {
+        for _ in 0..FORGOTTEN_PER_TICK {
+            let Some((_, group)) = self.joins.pop_front_if(|(at, _)| self.follower.has_caught_up_since(*at))
+            else {
+                break;
+            };
+            self.recent_joins(group);
+        }
+        self.joins.shrink_to(2 * self.joins.len());
     }
 
     /// Call it before a member is given any of the topic's records.
@@ -58,17 +82,37 @@ impl<S: Store> Owner<S> {
             return Ok(());
         }
         let (shared, epoch) = (&mut self.shared, *epochs.end());
-        let known = shared
-            .topic(&Topic::Board(board))
-            .survey
-            .take()
-            .filter(|survey| seated.min(Some(epoch)) <= Some(survey.epoch));
-        let mut survey = known.unwrap_or_else(|| {
-            Box::new(Survey { epoch, id: shared.cx.random(), began: shared.cx.now(), ..Survey::default() })
-        });
-        let is_complete = survey.advance(shared, board);
+        shared.put_off_survey_if_empty(board, epoch);
+        let mut survey = shared.topic(&Topic::Board(board)).survey.take().unwrap_or_default();
+        let joined = seated.unwrap_or(epoch).min(epoch);
+        let is_put_off = joined <= survey.put_off_in;
+        if !is_put_off && joined > survey.epoch {
+            let (id, began, put_off_in) = (shared.cx.random(), shared.cx.now(), survey.put_off_in);
+            *survey = Survey { epoch, id, began, put_off_in, ..Survey::default() };
+        }
+        let is_complete = is_put_off || survey.advance(shared, board);
         shared.topic(&Topic::Board(board)).survey = Some(survey);
-        is_complete.then_some(()).ok_or(Refusal::Later { retry_ms: 50 })
+        is_complete.then_some(()).ok_or(SURVEYING)
+    }
+
+    /// Call it before an edit of an earlier epoch is delivered. Newcomers that found the board empty subscribe again.
+    pub(super) fn note_late_edit(&mut self, board: BoardId, epoch: u64) {
+        let topic = Topic::Board(board);
+        // A subscription outlasts the board's entry in the cache.
+        let is_put_off = match self.shared.topic(&topic).survey.as_ref() {
+            Some(survey) => epoch < survey.put_off_in,
+            None => !self.shared.audiences.listeners(&topic).is_empty(),
+        };
+        if !is_put_off {
+            return;
+        }
+        self.shared.topic(&topic).survey.get_or_insert_default().put_off_in = 0;
+        if let Some(joins) = self.recent_joins(board.group).filter(|joins| epoch < *joins.end()) {
+            self.evict(board.group, SURVEYING, |shared, device| {
+                shared.with_epochs(|epochs, host| epochs.seated_in(host, board.group, device))
+                    >= Some(*joins.start())
+            });
+        }
     }
 
     /// Takes in the answer to a pull, if that was a survey's.
@@ -88,7 +132,7 @@ impl<S: Store> Owner<S> {
             let mut holding = page.holding.clone();
             self.shared.shorten_claim(&mut holding);
             survey.answered.insert(from.relay);
-            survey.claims[from.relay.index()] = Some(holding.clone());
+            survey.claims.insert(from.relay, holding.clone());
             if !page.snapshots.0.is_empty() {
                 self.want_now(from, holding);
             }
@@ -108,20 +152,26 @@ impl<S: Store> Owner<S> {
     }
 }
 
+impl<S: Store> Shared<S> {
+    fn put_off_survey_if_empty(&mut self, board: BoardId, epoch: u64) {
+        let state = self.topic(&Topic::Board(board));
+        if state.logs.is_empty() {
+            state.survey.get_or_insert_default().put_off_in = epoch;
+        }
+    }
+}
+
 impl Survey {
     /// Returns whether three peers have been heard, or all that are in touch. One of those may be lying.
     fn advance(&mut self, shared: &mut Shared<impl Store>, board: BoardId) -> bool {
-        let has_gap = self.claims.iter().any(Option::is_some) && shared.lacks_hidden_records(board);
-        for claim in &mut self.claims {
-            claim.take_if(|holding| !has_gap || !is_lacking(shared, holding));
-        }
+        let has_gap = !self.claims.is_empty() && shared.lacks_hidden_records(board);
+        self.claims.retain(|_, holding| has_gap && is_lacking(shared, holding));
         let (now, shard) = (shared.cx.now(), board.shard().0);
         let in_touch = match now - shared.cx.started < SILENCE {
             true => shared.cx.id.relay.others().collect(),
             false => shared.cx.peers.heard_relays(&(shard..shard + 1), now),
         };
-        let is_settled =
-            |relay: &RelayId| self.answered.contains(*relay) && self.claims[relay.index()].is_none();
+        let is_settled = |relay: &RelayId| self.answered.contains(*relay) && !self.claims.contains_key(relay);
         let awaited = in_touch.iter().filter(|relay| !is_settled(relay)).count();
         let is_complete = self.answered.iter().filter(is_settled).count() >= MAJORITY
             || awaited <= usize::from(now - self.began >= ONE_PEER_AWAITED_FOR);

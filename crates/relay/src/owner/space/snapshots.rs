@@ -136,6 +136,8 @@ impl<S: Store> Owner<S> {
         let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
             self.run_epochs(|epochs, host| epochs.catch_up(host, board.group, None));
+        } else if state.epoch() > Some(epoch) && header.kind == Kind::Edit {
+            self.note_late_edit(board, epoch);
         }
         if matches!(header.kind, Kind::Snapshot | Kind::Objection) {
             self.note_or_defer(board, header.kind, bytes);

@@ -8,7 +8,8 @@ use tessellate_device::membership::{Change, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, Time};
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Time, Topic};
 
 use super::{
     ask_for_snapshot, ask_to_confirm, blobs, notice_from, notices_from, parse_notice, trimmed, write,
@@ -508,24 +509,33 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
 }
 
-/// Relay 4 gets epochs and no records, until the tampering stops.
-fn add_at_a_relay_that_misses_the_renewal(role: Role) -> (World, Dev, GroupId) {
+/// Relay 4 gets none of the board's records, until the tampering stops.
+fn add_at_a_relay_that_misses_the_renewal(role: Role, has_text: bool) -> (World, Dev, GroupId) {
     let mut world = world(1);
     let (([ann], group), [guest]) = (team(&mut world), world.add_users());
     crate::move_to(&mut world, guest, relay(4));
     crate::pin(&mut world, guest, relay(4));
-    type_and_delete(&mut world, ann, group);
-    world.run_for(ms(1_000));
-    world.tamper(|packet| match packet.message {
-        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
-            if packet.to.relay() == Some(relay(4)) =>
-        {
-            Fate::Drop
-        }
-        _ => Fate::Deliver,
+    if has_text {
+        type_and_delete(&mut world, ann, group);
+        world.run_for(ms(1_000));
+    }
+    let board = Topic::Board(group.first_board());
+    world.tamper(move |packet| {
+        let has_records = match &packet.message {
+            Message::Peer(PeerMessage::Batch(batch)) => {
+                batch.entries.iter().any(|entry| entry.topic == board)
+            }
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                pages.iter().any(|page| page.holding.topic == board)
+            }
+            _ => false,
+        };
+        if has_records && packet.to.relay() == Some(relay(4)) { Fate::Drop } else { Fate::Deliver }
     });
+    type_and_delete(&mut world, ann, group);
     add(&mut world, ann, group, [guest], role);
-    world.run_for(ms(3_000));
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    world.run_for(ms(1_000));
     (world, guest, group)
 }
 
@@ -553,8 +563,10 @@ fn nor_does_one_whose_rival_comes_after_a_snapshot() {
 
 #[test]
 fn a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text() {
-    for (role, restarts) in [(Role::Viewer, false), (Role::Editor, false), (Role::Editor, true)] {
-        let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(role);
+    for (role, has_text, restarts) in
+        [(Role::Viewer, false, false), (Role::Editor, true, false), (Role::Editor, true, true)]
+    {
+        let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(role, has_text);
         if restarts {
             world.restart(relay(4));
         }
@@ -588,7 +600,7 @@ fn a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text() {
 #[test]
 #[should_panic(expected = "the guest reads it")]
 fn a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text() {
-    let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(Role::Viewer);
+    let (mut world, guest, _) = add_at_a_relay_that_misses_the_renewal(Role::Viewer, true);
     crate::cut_from_peers(&mut world, relay(4));
     world.run_for(ms(10_000));
     assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it");
