@@ -81,7 +81,7 @@ pub enum Table {
     Shedding = b'q',
     /// A board, to its snapshots.
     Snapshots = b's',
-    /// A blob that was freed.
+    /// A blob that was freed. The row is empty, unless other nodes may still need the blob.
     Released = b't',
     /// A topic, to its bytes, or a group, to those that count against its quota.
     Usage = b'u',

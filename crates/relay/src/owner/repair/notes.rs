@@ -272,7 +272,7 @@ fn note_of(table: Table, id: &[u8], row: &[u8]) -> Option<Note> {
                 confirmed.map(|snapshot| snapshot.records.iter().collect()).collect(),
             )
         }
-        Table::Released => of_blob(Note::Released)?,
+        Table::Released => of_blob(Note::Released).filter(|_| row.is_empty())?,
         Table::Uploads => of_blob(Note::Upload)?,
         Table::LastSent => Note::LastSent(id.to_vec(), parse(row)),
         _ => unreachable!("each of the tables has its note"),

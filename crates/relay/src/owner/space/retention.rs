@@ -167,7 +167,7 @@ impl<S: Store> Shared<S> {
         let is_start = |old: &Snapshot| is_new || old.lies_under(&starts);
         let (kept, passed): (Vec<_>, Vec<_>) = earlier.into_iter().partition(is_start);
         trim.earlier.extend(kept);
-        passed.iter().for_each(|snapshot| self.release_blob(board, snapshot.notice.blob));
+        passed.iter().for_each(|snapshot| self.release_here(board, snapshot.notice.blob));
         for blob in blobs {
             let topic = Topic::Blob(board, blob);
             if !self.is_dropped(board, blob) {

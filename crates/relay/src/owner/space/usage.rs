@@ -207,13 +207,19 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_released(&self, topic: &Topic) -> bool {
-        matches!(topic, Topic::Blob(..)) && Table::Released.get::<()>(&self.store, &topic.key()).is_some()
+        matches!(topic, Topic::Blob(..)) && self.store.get(&Table::Released.key(&topic.key())).is_some()
     }
 
     pub(in crate::owner) fn release_blob(&mut self, board: BoardId, blob: BlobId) {
         let topic = Topic::Blob(board, blob);
         Table::Released.put(&mut self.store, &topic.key(), &());
         self.erase(topic);
+    }
+
+    /// Frees a snapshot that this node's records make needless. An heir may begin after those, and so is not told.
+    pub(super) fn release_here(&mut self, board: BoardId, blob: BlobId) {
+        self.release_blob(board, blob);
+        Table::Released.put(&mut self.store, &Topic::Blob(board, blob).key(), &true);
     }
 
     pub(super) fn erase(&mut self, topic: Topic) {

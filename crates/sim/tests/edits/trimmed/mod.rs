@@ -4,6 +4,7 @@ mod keeping;
 pub mod newcomers;
 mod retiring;
 mod undoing;
+mod uneven;
 
 use std::time::Duration;
 

@@ -15,7 +15,7 @@ use crate::{add_member, await_key, count_events, meter, request_from, team};
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Until they close the board, these writers' snapshots lose all that it holds now.
-fn spoil(world: &mut World, writers: &[Dev], group: GroupId) {
+pub fn spoil(world: &mut World, writers: &[Dev], group: GroupId) {
     let erasing = world.expect_wrong_snapshots(writers[0], group);
     for writer in writers {
         world.act(*writer, |core| core.spoil_snapshots(group.first_board(), erasing.clone()));
@@ -32,13 +32,13 @@ fn lose_an_edit(world: &mut World, faulty: &[Dev], group: GroupId) {
     snapshot(world, faulty[0], group);
 }
 
-fn open(world: &mut World, device: Dev, group: GroupId) {
+pub fn open(world: &mut World, device: Dev, group: GroupId) {
     world.start(device);
     world.open(device, group);
     world.run_until("it is synced", |world| world.device(device).board_status(group.first_board()).is_synced);
 }
 
-fn has_edit(world: &World, device: Dev, group: GroupId) -> bool {
+pub fn has_edit(world: &World, device: Dev, group: GroupId) -> bool {
     world.board(device, group).contains_key("early")
 }
 
