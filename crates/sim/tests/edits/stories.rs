@@ -241,9 +241,16 @@ fn a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere() {
     world.run_until("two have trimmed", |world| {
         [2, 3].iter().all(|seat| trimmed_at(world, relay(*seat), group) > 0)
     });
+    let detours = meter(&mut world, move |packet| {
+        usize::from(
+            (packet.from.relay(), packet.to) == (Some(relay(1)), ann.into())
+                && matches!(packet.message, Message::ToDevice(ToDevice::Heads { .. })),
+        )
+    });
     tell_stories(&mut world, group, &[(2, 2, "a"), (3, 2, "a")]);
     world.run_for(Duration::from_secs(30));
     world.act(ann, |core| core.sync_board(group.first_board()));
     let is_synced = |world: &mut World| world.device(ann).board_status(group.first_board()).is_synced;
     assert!(world.run_within(Duration::from_secs(10), is_synced), "it never synced");
+    assert_eq!(detours.get(), 0, "it tries the nearest relay, which is of no more use than its own");
 }
