@@ -9,7 +9,7 @@ use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::record::{Authored, Header, Record};
 use tessellate_wire::{Signature, Topic, encode};
 
-use crate::context::Core;
+use crate::context::{Context, Core};
 use crate::rows::{Rows, Table};
 use crate::sealing::{body_again, parse_authored, stamp_of};
 use crate::{Store, blob};
@@ -30,6 +30,14 @@ pub(crate) fn keep<S: Store>(rows: &mut Rows<S>, topic: Topic, record: &[u8], pa
         let envelope = Envelope { header, path: Bytes::copy_from_slice(path), stamp, signature };
         rows.put(Table::Kept.numbered(topic, header.sequence), &envelope);
     }
+}
+
+/// If not, the blob's board is attended to once they are.
+pub(crate) fn are_at_hand<S: Store>(context: &mut Context<S>, topic: Topic) -> bool {
+    let is_ready =
+        [Table::Chunk, Table::Kept].map(|table| context.rows.is_at_hand(&table.of_topic(topic))) == [true; 2];
+    context.awaiting_rows.extend(topic.board().filter(|_| !is_ready).map(Topic::Board));
+    is_ready
 }
 
 /// All the records of a stored blob, whose chunks must be at hand.

@@ -27,8 +27,6 @@ impl<D: Document> Content<D> {
         if !context.is_due(topic, at) {
             return;
         }
-        self.hand_in_at = None;
-        context.agenda.touch(topic);
         if outbox.is_upload_advancing(self.board) {
             self.kept.wait_for_orphans();
         }
@@ -46,6 +44,12 @@ impl<D: Document> Content<D> {
                 !stopped.contains(&stream)
             })
         });
+        if core.context.awaiting_rows.contains(&topic) {
+            // It stays due, since the store keeps what it loads for only one turn.
+            return;
+        }
+        self.hand_in_at = None;
+        core.context.agenda.touch(topic);
         let largest = records.iter().map(|record| record.len()).max().unwrap_or(1);
         for (index, some) in records.chunks((SUBMIT_BYTES / largest).clamp(1, MAX_BATCH_RECORDS)).enumerate()
         {

@@ -9,7 +9,6 @@ use super::{Cargo, ChunkHome, Outbox, chunk_cargo};
 use crate::blob_name::Name;
 use crate::context::Core;
 use crate::link::Link;
-use crate::rows::Table;
 use crate::{EditId, Store, blob, signed_chunks};
 
 impl Outbox {
@@ -31,7 +30,7 @@ impl Outbox {
     /// The same for a viewer, unless a majority of relays have held the blob. Returns whether its record may follow.
     pub fn hand_in_blob<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) -> bool {
         if blob::is_stored(&core.context.rows, topic)
-            && core.context.rows.is_at_hand(&Table::Chunk.of_topic(topic))
+            && signed_chunks::are_at_hand(&mut core.context, topic)
             && let Some(chunks) = signed_chunks::restore(core, topic)
         {
             blob::delete(&mut core.context.rows, topic);

@@ -219,7 +219,10 @@ fn a_board_tells_on_opening_of_the_edits_that_it_merged_after_it_was_closed() {
 
 /// Beyond the tolerated faults: Eve's edit is saved at two relays, Bob reads it, and then she and both disks are lost.
 fn lose_both_signers(bobs_role: Role, bytes: usize) {
-    let mut world = World::new(1);
+    lose_both_signers_in(World::new(1), bobs_role, bytes);
+}
+
+fn lose_both_signers_in(mut world: World, bobs_role: Role, bytes: usize) {
     let ([ann, eve], group) = team(&mut world);
     let bob = add_member(&mut world, ann, group, 0, bobs_role);
     world.open(bob, group);
@@ -247,6 +250,13 @@ fn a_writer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
 #[test]
 fn a_viewer_hands_in_a_saved_edit_that_both_its_signers_have_lost() {
     lose_both_signers(Role::Viewer, 1);
+}
+
+#[test]
+fn a_viewer_whose_store_loads_slowly_hands_in_a_large_edit() {
+    let mut world = World::new(1);
+    world.stores_load_slowly = true;
+    lose_both_signers_in(world, Role::Viewer, 200_000);
 }
 
 /// The second is larger than a viewer's allowance.
