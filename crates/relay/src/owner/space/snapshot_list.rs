@@ -90,6 +90,15 @@ impl Snapshots {
         self.confirmed().filter(|snapshot| !self.is_replaced(snapshot))
     }
 
+    /// Whether some of these logs' records lie only under snapshots that a later round has left behind.
+    pub fn leave_some_to_void(&self, logs: &[LogSpan]) -> bool {
+        let (void, sound): (Vec<_>, Vec<_>) = self.standing().partition(|one| one.is_void_among(&self.0));
+        logs.iter().any(|span| {
+            let reach = |all: &[&Snapshot]| all.iter().map(|one| one.head_of(span.log).position).max();
+            reach(&void).min(Some(span.head.position)) > reach(&sound)
+        })
+    }
+
     pub fn is_replaced(&self, snapshot: &Snapshot) -> bool {
         self.confirmed().rev().any(|other| other.replaces(snapshot))
     }
@@ -148,6 +157,12 @@ impl Snapshot {
         let is_readable =
             |span: &LogSpan| span.log.is_branch() || span.base.position <= self.head_of(span.log).position;
         !self.is_confirmed && !self.signers.is_empty() && logs.iter().all(is_readable)
+    }
+
+    /// Whether a confirmed round has left it behind.
+    pub fn is_void_among<'a>(&self, others: impl IntoIterator<Item = &'a Snapshot>) -> bool {
+        let (number, records) = (self.notice.round().number, records_under(&self.notice.covers));
+        others.into_iter().any(|later| later.is_confirmed && later.notice.round().voids(number, records))
     }
 
     /// Of two with the same contents, every relay keeps the same one. None undoes a later round.

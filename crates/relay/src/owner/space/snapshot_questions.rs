@@ -263,12 +263,18 @@ impl SnapshotQuestions {
 }
 
 /// What an objection calls for, if a writer that is here could begin a new round or one has.
+/// That round must come to cover all that the last one did.
 fn weigh_objection(shared: &mut Shared<impl Store>, board: BoardId) -> Option<Need> {
     let (topic, history) = (Topic::Board(board), shared.history(board));
-    let round = history.open_objection().map(|_| history.round)?;
-    let logs = shared.topic(&topic).logs.clone();
-    let is_answer = |one: &Snapshot| one.notice.round().number > round && one.may_be_confirmed(&logs);
-    if let Some(answer) = shared.snapshots_of(board).0.into_iter().rfind(is_answer) {
+    history.objectors.first()?;
+    let is_open = history.open_objection().is_some();
+    let round = history.round.saturating_add(is_open.into());
+    let (logs, snapshots) = (shared.topic(&topic).logs.clone(), shared.snapshots_of(board));
+    if !is_open && !snapshots.leave_some_to_void(&logs) {
+        return None;
+    }
+    let is_answer = |one: &Snapshot| one.notice.round().number >= round && one.may_be_confirmed(&logs);
+    if let Some(answer) = snapshots.0.into_iter().rfind(is_answer) {
         let later =
             records_under(&shared.topic(&topic).heads()).saturating_sub(records_under(&answer.notice.covers));
         let left = shared.cx.limits.snapshot_after_records.saturating_sub(later);
@@ -277,7 +283,7 @@ fn weigh_objection(shared: &mut Shared<impl Store>, board: BoardId) -> Option<Ne
     let live = shared.audiences.listeners(&topic).iter().filter(|(_, seat)| *seat == Seat::Live);
     let mut live: Vec<_> = live.map(|(caller, _)| *caller).collect();
     live.retain(|caller| shared.access(board.group, caller.device) == Access::Write);
-    shared.can_answer_objection(board, &live).then_some(Need { left: 0, unconfirmed: None })
+    (!is_open || shared.can_answer_objection(board, &live)).then_some(Need { left: 0, unconfirmed: None })
 }
 
 fn weigh_snapshots(shared: &mut Shared<impl Store>, board: BoardId) -> Need {

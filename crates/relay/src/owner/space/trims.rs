@@ -91,7 +91,11 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
         return tracing::warn!(?board, "not trimming: the snapshot follows another story of the board");
     }
     logs.iter_mut().for_each(|span| span.base = retention.base_of(span));
-    let cuts: Vec<(&LogSpan, Head)> = cuts_in(&logs, &applied).collect();
+    // One that has raced the round which leaves it behind would become the only way to its last records.
+    let is_sound = |one: &Snapshot| !one.is_void_among(&snapshots.0);
+    let may_cut =
+        is_sound(&applied) || snapshots.standing().any(|one| is_sound(one) && one.replaces(&applied));
+    let cuts: Vec<(&LogSpan, Head)> = cuts_in(&logs, &applied).filter(|_| may_cut).collect();
     let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();
     let count: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
     shared.cx.counters.records_trimmed += count;
@@ -106,11 +110,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let is_spent =
         |freed: &BlobId| *freed != blob && snapshots.0.iter().all(|kept| kept.notice.blob != *freed);
     // A wrong snapshot may have released a live attachment. The round that leaves it behind names the others again.
-    let confirmed = || snapshots.0.iter().chain(&earlier).chain([&applied]).filter(|one| one.is_confirmed);
-    let is_void = |one: &&Snapshot| {
-        let (number, records) = (one.notice.round().number, records_under(&one.notice.covers));
-        confirmed().any(|later| later.notice.round().voids(number, records))
-    };
+    let is_void = |one: &&Snapshot| one.is_void_among(snapshots.0.iter().chain(&earlier).chain([&applied]));
     let (void, sound): (Vec<_>, Vec<_>) = earlier.iter().chain([&applied]).partition(is_void);
     let released = sound.into_iter().flat_map(|one| &one.notice.releases);
     let named = released.chain(earlier.iter().map(|old| &old.notice.blob));

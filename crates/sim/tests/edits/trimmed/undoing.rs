@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Batch, Event, Store, YrsDocument};
-use tessellate_sim::{Dev, World, relay};
-use tessellate_wire::device::Request;
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::log::records_under;
 use tessellate_wire::{GroupId, RelayId};
 
 use super::{add_attachment, change_user, pass_hours, race, relays_with, remove_attachment, snapshot, world};
-use crate::snapshots::{absent_viewer, blobs, trimmed_at, write};
+use crate::snapshots::{
+    absent_viewer, ask_for_snapshot, blobs, notice_from, parse_notice, trimmed_at, write,
+};
 use crate::{add_member, await_key, count_events, meter, request_from, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -448,4 +451,62 @@ fn a_relay_that_is_filled_before_its_peers_have_trimmed_can_undo_that_trim() {
     assert!(!has_edit(&world, viewer, group), "the snapshot is right");
     world.recover(viewer, group);
     assert!(has_edit(&world, viewer, group), "a saved edit is gone");
+}
+
+/// Cy and Di have yet to hear of the objection, and their snapshot reaches further than the new round's first.
+#[test]
+fn a_wrong_snapshot_that_has_raced_the_new_round_is_left_behind_too() {
+    for writers_stay in [true, false] {
+        let mut world = world(2, |limits| limits.trim_grace_s = if writers_stay { 2 } else { 100 });
+        let (writers @ [ann, bob, cy, di], group) = team(&mut world);
+        world.set(ann, group, "early", "1");
+        world.settle();
+        spoil(&mut world, &writers, group);
+        snapshot(&mut world, ann, group);
+        mend(&mut world, &[ann, bob], group);
+        [cy, di].into_iter().for_each(|writer| world.isolate(writer));
+        world.tamper(move |packet| {
+            let mut packet = packet.clone();
+            if [ann, bob].into_iter().any(|writer| notice_from(&packet, writer).is_some()) {
+                return Fate::Drop;
+            }
+            match &mut packet.message {
+                Message::ToDevice(ToDevice::Heads { retained, .. })
+                    if [cy.into(), di.into()].contains(&packet.to) =>
+                {
+                    *retained = None;
+                    Fate::Replace(vec![packet])
+                }
+                _ => Fate::Deliver,
+            }
+        });
+        let before = blobs(&mut world, group);
+        world.recover(ann, group);
+        world.run_for(Duration::from_secs(10));
+        assert!(blobs(&mut world, group) > before, "the new round has not begun");
+        world.heal();
+        write(&mut world, cy, group, 5);
+        world.run_for(Duration::from_secs(5));
+        ask_for_snapshot(&mut world, cy, 2, group);
+        world.run_for(Duration::from_secs(10));
+        [cy, di].into_iter().for_each(|writer| world.kill(writer));
+        world.stop_tampering();
+        if !writers_stay {
+            // They leave before they have made a second snapshot in the new round.
+            let mut first = None;
+            world.tamper(move |packet| {
+                let notice = [ann, bob].into_iter().find_map(|writer| notice_from(packet, writer));
+                let notice = notice.map(parse_notice).filter(|notice| notice.round().number > 0);
+                let records = notice.map(|notice| records_under(&notice.covers));
+                first = first.or(records);
+                if records > first { Fate::Drop } else { Fate::Deliver }
+            });
+            world.run_for(3 * MINUTE);
+            [ann, bob].into_iter().for_each(|writer| world.kill(writer));
+            world.stop_tampering();
+            (0..2).for_each(|_| pass_hours(&mut world, 25));
+            mend(&mut world, &[ann, bob], group);
+        }
+        assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone ({writers_stay})");
+    }
 }
