@@ -10,6 +10,7 @@ import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
+import { measureSpaces } from './spaces.js';
 import { measureStore } from './store.js';
 
 const SECTIONS = {
@@ -20,6 +21,7 @@ const SECTIONS = {
   moving: measureMoving,
   narrow: measureSlowLinks,
   attachments: measureAttachments,
+  spaces: measureSpaces,
   history: measureLongHistory,
   store: measureStore,
 };

@@ -13,7 +13,7 @@ after(() => world.stop());
 
 test('a call with a senseless argument rejects, and changes nothing', async () => {
   const printed = await output(`
-    import { Board } from 'tessellate-sync';
+    import { Board, Space } from 'tessellate-sync';
     const client = await open('tessellate');
     const board = client.board(await client.createBoard('Plan'));
     await Promise.all([board.rotateKeys(), client.published()]);
@@ -32,27 +32,31 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],
       terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
+      flag: [true, [null, 0, 'false']],
       signingOut: [{}, [null, true, { discardUnsaved: 'false' }]],
     };
     const calls = [
       [Tessellate, Tessellate, { open: ['open'], erase: ['name'], salvage: ['name'] }],
       [client, Tessellate.prototype, {
-        createBoard: ['text'], join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
+        createBoard: ['text'], createSpace: ['text'], join: ['text'], dismissChange: ['id'], renameDevice: ['text'], revokeDevice: ['text', 'revoking'],
         revokedWith: ['text', 'revoking'], nextRecoveryKey: ['text'], replaceRecoveryKey: ['text', 'text'], resumeRecovery: ['text'],
         signOut: ['signingOut'],
       }],
-      [board, Board.prototype, {
+      [board, Object.getPrototypeOf(Board.prototype), {
         add: ['texts', 'role'], remove: ['text', 'removing'], setRole: ['text', 'role'], rename: ['text'], setName: ['text'],
-        createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'], addAttachment: ['bytes'],
-        attachment: ['text'], removeAttachment: ['text'],
+        createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'],
       }],
+      [board, Board.prototype, {
+        rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes'], attachment: ['text'], removeAttachment: ['text'],
+      }],
+      [client.space(board.id), Space.prototype, { createBoard: ['text'] }],
     ];
     const state = () => JSON.stringify([client.boards, client.changes]);
     const before = state();
     for (const [target, methods, table] of calls) {
       // So that a new call is not left out. The others are private, or throw at once.
       for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(methods)))
-        if (typeof value === 'function' && value.length > 0 && !table[name] && !/^(constructor|board|receive|stop|change|ask)$/.test(name))
+        if (typeof value === 'function' && value.length > 0 && !table[name] && !/^(constructor|board|space|followList|receive|stop|change|ask)$/.test(name))
           console.log('not tried:', name);
       for (const [name, parameters] of Object.entries(table))
         for (const [index, kind] of parameters.entries())
@@ -70,7 +74,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
     ])
       await call().then(() => console.log('done:', String(call)), () => {});
     const doc = new Y.Doc();
-    for (const rest of [[7, doc], [board.id], [board.id, doc.getMap()], [board.id, doc, true], [board.id, doc, { connect: 'no' }], [board.id, doc, { awareness: {} }]])
+    for (const rest of [[7, doc], [board.id], [board.id, doc.getMap()], [board.id, doc, true], [board.id, doc, { connect: 'no' }], [board.id, doc, { subdocs: 1 }], [board.id, doc, { awareness: {} }]])
       try {
         new TessellateProvider(client, ...rest).destroy();
         console.log('a provider took', rest.length, 'arguments');

@@ -191,7 +191,7 @@ test('a board’s id may have white space and capitals, and a malformed one ends
   const [ada, , board] = await pair();
   await ada.page.evaluate((board) => lib.open(`${board.toUpperCase()}\n`), board);
   await becomes(ada.page, () => [provider.access, provider.board.id], ['member', board]);
-  for (const id of ['no such id', board + 'ab'.repeat(16)]) {
+  for (const id of ['no such id', board + 'ab'.repeat(15), board + 'ff'.repeat(16)]) {
     await ada.page.evaluate((id) => lib.open(id), id);
     await assert.rejects(save(ada.page, 'lost', 'yes'), /refused/);
   }

@@ -1,113 +1,34 @@
 import { check } from './arguments.js';
-import type { Tessellate } from './client.js';
-import type { AttachmentId, BoardId, BoardInfo, Invite, InviteTerms, Member, Role, UserId } from './types.js';
-import type { Change } from './worker/core.js';
+import { Group, groupOf } from './group.js';
+import type { AttachmentId, BoardInfo, SpaceId } from './types.js';
 
-const WEEK_S = 7 * 24 * 3600;
+/** A board's attachments and export. Calls about members reject, unless it is its group's first. */
+export class Board extends Group {
+  /** The id of its group, for {@link Tessellate.space}. */
+  get spaceId(): SpaceId {
+    return groupOf(this.id);
+  }
 
-/**
- * A board's members and attachments. A change resolves once a majority of relays have committed it and
- * rejects if it is refused. Offline it waits, and it goes ahead even if the page is reloaded meanwhile.
- */
-export class Board {
-  constructor(
-    private readonly client: Tessellate,
-    readonly id: BoardId,
-  ) {}
-
-  /** `undefined` if the device has never heard of the board. */
+  /** `undefined` if the device has never heard of the board, or it is not its group's first. */
   get info(): BoardInfo | undefined {
-    return this.client.boards.find(({ id }) => id === this.id);
+    return this.id === this.spaceId ? this.groupInfo : undefined;
   }
 
-  members(): Promise<Member[]> {
-    return this.client.tab.call('members', this.id);
-  }
-
-  /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
-  async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
-    check.texts({ users });
-    check.text({ role });
-    const { leftOut } = await this.client.tab.call('change', this.id, { add: [users, role] });
-    return leftOut.map(([user, reason]) => ({ user, reason }));
-  }
-
-  /**
-   * Also ends the open invites, since the user may have seen them, and resolves with their ids. `keepInvites` ends
-   * only those that the user made or joined by. One that it has seen then gives it the board's later keys.
-   */
-  async remove(user: UserId, options: { keepInvites?: boolean } = {}): Promise<{ endedInvites: string[] }> {
-    check.text({ user });
-    check.options({ options });
-    check.flag({}, { keepInvites: options.keepInvites });
-    const change = options.keepInvites ? { removeKeepingInvites: user } : { remove: user };
-    const { endedInvites } = await this.ask(change, user);
-    return { endedInvites };
-  }
-
-  async setRole(user: UserId, role: Role): Promise<void> {
-    check.text({ user, role });
-    return this.change({ setRole: [user, role] }, user);
-  }
-
-  async rename(title: string): Promise<void> {
+  /** A further board's title needs no commit, so this then resolves once it is on the device's disk. */
+  override async rename(title: string): Promise<void> {
     check.text({ title });
-    return this.change({ rename: title });
-  }
-
-  /** Gives this user a name in {@link members}, of at most 160 bytes. Viewers may too. Relays cannot read it. */
-  async setName(name: string): Promise<void> {
-    check.text({ name });
-    return this.change({ setName: name });
-  }
-
-  /** Replaces this device's keys. That also happens every week. */
-  rotateKeys(): Promise<void> {
-    return this.change('rotate');
-  }
-
-  /** Commits once another member is online, since a device cannot make the keys that shut it out. */
-  leave(): Promise<void> {
-    return this.change('leave', this.client.user);
-  }
-
-  /** Ends the board for every member. */
-  delete(): Promise<void> {
-    return this.change('delete');
+    return this.id === this.spaceId
+      ? super.rename(title)
+      : this.client.tab.call('renameBoard', this.id, this.spaceId, title);
   }
 
   /**
-   * Erases a board that was left or deleted from this device, refused edits included, and from the list.
-   * In Node.js no file has it afterwards. A browser is made to compact its files, and may still keep some of it.
+   * Has the device read the board now and after each edit while no tab has it open, so that it is current offline.
+   * The client's `refreshed` event gives its content each time. The choice is stored, and the board stays unread.
    */
-  clear(): Promise<void> {
-    return this.client.tab.call('clearBoard', this.id);
-  }
-
-  /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
-  async createInvite(role: Role, validForSeconds = WEEK_S, terms: InviteTerms = {}): Promise<string> {
-    check.text({ role });
-    check.seconds({ validForSeconds });
-    check.options({ terms });
-    check.id({}, { maxUses: terms.maxUses });
-    check.flag({}, { outlastsLeavers: terms.outlastsLeavers });
-    return this.client.tab.call('createInvite', this.id, role, validForSeconds, terms);
-  }
-
-  invites(): Promise<Invite[]> {
-    return this.client.tab.call('invites', this.id);
-  }
-
-  /** The secret of an invite that this device made, while the invite is open or waiting to be. */
-  async inviteSecret(id: string): Promise<string | undefined> {
-    check.text({ id });
-    return this.client.tab.call('inviteSecret', this.id, id);
-  }
-
-  /** Those who have joined by it stay. */
-  async revokeInvite(id: string): Promise<void> {
-    check.text({ id });
-    return this.change({ revokeInvite: id });
+  async keepCurrent(keep = true): Promise<void> {
+    check.flag({ keep });
+    return this.client.tab.call('keepCurrent', this.id, keep);
   }
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
@@ -148,16 +69,5 @@ export class Board {
   /** Erases this device's refused edits and attachments, which ends the state `refused`. */
   discardRefused(): Promise<void> {
     return this.client.tab.call('discardRefused', this.id);
-  }
-
-  private async change(change: Change, affected?: UserId): Promise<void> {
-    await this.ask(change, affected);
-  }
-
-  /** The device saves its user's work before that user stops writing, but only the work that it has been given. */
-  private async ask(change: Change, affected?: UserId) {
-    const { tab, user } = this.client;
-    if (affected === user && !tab.isStored) await tab.flush().catch(() => undefined);
-    return tab.call('change', this.id, change);
   }
 }

@@ -7,6 +7,7 @@ import { TessellateError, errorOf, messageOf } from './errors.js';
 import { runJob } from './job.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
+import { Space } from './space.js';
 import { Tab, locate } from './tab.js';
 import type {
   BoardId,
@@ -20,6 +21,7 @@ import type {
   Revoking,
   SalvageOptions,
   SalvagedBoard,
+  SpaceId,
   Standing,
   StoreOptions,
   UserId,
@@ -29,7 +31,7 @@ import type {
 const CLOSE_WAIT_MS = 30_000;
 
 export interface ClientEvents {
-  /** The list of boards changed, or the members, title or invites of one. */
+  /** The list of boards changed, or the members, title, invites, date or unread mark of one. */
   boards: (boards: BoardInfo[]) => void;
   /** A change was asked for, in any tab, or has ended. */
   changes: (changes: ChangeInfo[]) => void;
@@ -38,6 +40,10 @@ export interface ClientEvents {
   devices: () => void;
   /** A board that no tab has open has an edit of another device that the app has not seen. */
   changed: (board: BoardId) => void;
+  /** The list of a space that {@link Tessellate.space} has given out changed. */
+  space: (space: Space) => void;
+  /** The device has read a board that is kept current. The Yjs update is the whole board. */
+  refreshed: (board: BoardId, update: Uint8Array) => void;
   /**
    * A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again.
    * Or the app needs a newer release, to be served at all or to read the whole of a board.
@@ -66,6 +72,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    */
   changes: ChangeInfo[];
   connectivity: Connectivity;
+  private readonly spaces = new Map<SpaceId, Space>();
   private closing: Promise<void> | undefined;
   private onFailure: ((error: Error) => void) | undefined;
 
@@ -132,6 +139,22 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     return this.tab.call('createBoard', title);
   }
 
+  /** Makes a group for many boards, with this user as its admin. It can be used at once, even offline. */
+  createSpace(title = ''): Promise<SpaceId> {
+    return this.createBoard(title);
+  }
+
+  /** Any group's handle. The device keeps its list of boards current from now on. */
+  space(id: SpaceId): Space {
+    ({ id } = this.board(id));
+    let space = this.spaces.get(id);
+    if (!space) {
+      this.spaces.set(id, (space = new Space(this, id)));
+      this.followList(id);
+    }
+    return space;
+  }
+
   /** Joins by an invite from {@link Board.createInvite}. No other member need be online. */
   async join(invite: string): Promise<BoardId> {
     check.text({ invite });
@@ -140,8 +163,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   board(id: BoardId): Board {
     check.text({ id });
-    // The core reads an id in this way too, and names the board so in all that it reports.
-    return new Board(this, id.trim().toLowerCase());
+    // The core reads an id in this way too, and names the board so in all that it reports. A slash precedes a guid.
+    return new Board(this, id.includes('/') ? id : id.trim().toLowerCase());
   }
 
   /** Drops a change that has ended from {@link changes}, as when the user has seen its refusal. */
@@ -288,6 +311,14 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     if (news.type === 'welcome') this.greetHost();
     if (news.type === 'token-wanted') void this.offerToken();
     if (news.type === 'changed') this.emit('changed', [news.board]);
+    if (news.type === 'refreshed') this.emit('refreshed', [news.board, news.update]);
+    if (news.type === 'first-boards' && JSON.stringify(news.list) !== JSON.stringify(this.boards))
+      this.emit('boards', [(this.boards = news.list)]);
+    const space = news.type === 'space' && this.spaces.get(news.space);
+    if (space) {
+      space.boards = news.list;
+      this.emit('space', [space]);
+    }
     if (news.type === 'devices') this.emit('devices', []);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
     if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
@@ -303,9 +334,15 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** Gives a host what the device does not store. */
   private greetHost(): void {
     void this.offerToken();
+    for (const id of this.spaces.keys()) this.followList(id);
     const { linkCode, recoveryKey } = this.tab.options;
     // It fails if the key has been replaced, which the device's standing reports if it matters.
     if (recoveryKey && !linkCode) this.resumeRecovery(recoveryKey).catch(() => undefined);
+  }
+
+  /** A malformed id fails each of the space's calls too. */
+  private followList(id: SpaceId): void {
+    this.tab.call('followList', id).catch(() => undefined);
   }
 
   /** Every tab answers and the device keeps the best, so a tab with an expired token holds up no other. */

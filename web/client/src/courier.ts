@@ -91,6 +91,7 @@ export class Courier {
     [this.isConnected, this.isDropped] = [isConnected, false];
     const view = (this.view = crypto.randomUUID());
     this.tab.attach(view, {
+      board: this.board,
       open: () => this.open(view),
       receive: (message) => this.receive(message),
       leave: () => this.recipient.leave(),

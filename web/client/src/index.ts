@@ -2,4 +2,5 @@ export { Board } from './board.js';
 export { Tessellate, type ClientEvents } from './client.js';
 export { TessellateError, type ErrorCode } from './errors.js';
 export { TessellateProvider, type ProviderEvents, type Status } from './provider.js';
+export { Space } from './space.js';
 export type * from './types.js';

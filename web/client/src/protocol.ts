@@ -10,10 +10,12 @@ import type {
   ChangeInfo,
   Connectivity,
   DeviceId,
+  ListedBoard,
   Options,
   SalvageOptions,
   SalvagedBoard,
   SaveState,
+  SpaceId,
   UserId,
 } from './types.js';
 import type { Calls } from './worker/calls.js';
@@ -168,6 +170,10 @@ export type News =
   | { type: 'boards'; boards: BoardInfo[]; changes: ChangeInfo[] }
   | { type: 'connectivity'; connectivity: Connectivity }
   | { type: 'changed'; board: BoardId }
+  /** Only their dates and unread marks may differ from the last list's. */
+  | { type: 'first-boards'; list: BoardInfo[] }
+  | { type: 'space'; space: SpaceId; list: ListedBoard[] }
+  | { type: 'refreshed'; board: BoardId; update: Uint8Array }
   | { type: 'delayed'; reason: string }
   | { type: 'devices' }
   | { type: 'token-wanted' }

@@ -9,7 +9,8 @@ import { Courier } from './courier.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { Subdocuments, giveOwnClientId } from './subdocuments.js';
+import { StrandedSubdocuments, giveOwnClientId } from './subdocuments.js';
+import { SyncedSubdocuments } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -57,7 +58,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   writable = false;
 
   private readonly presence: Presence;
-  private readonly subdocuments: Subdocuments;
+  private readonly subdocuments: StrandedSubdocuments | SyncedSubdocuments;
+  /** The same, if they are synced. */
+  private readonly inner: SyncedSubdocuments | undefined;
+  /** The provider that has made this one for a subdocument. */
+  private outer: TessellateProvider | undefined;
   private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
@@ -72,14 +77,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     private readonly client: Tessellate,
     board: BoardId,
     readonly doc: Y.Doc,
-    options: { awareness?: Awareness; connect?: boolean } = {},
+    options: { awareness?: Awareness; connect?: boolean; subdocs?: boolean } = {},
   ) {
     super();
     check.options({ options });
-    const { awareness, connect = true } = options;
+    const { awareness, connect = true, subdocs } = options;
     check.doc({ doc });
     check.awareness({}, { awareness });
-    check.flag({}, { connect });
+    check.flag({}, { connect, subdocs });
     this.board = client.board(board);
     giveOwnClientId(doc);
     this.ownsAwareness = !awareness;
@@ -88,7 +93,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
       receive: (message, before) => this.receive(message, before),
       leave: () => this.presence.leave(),
-      hasStrandedEdits: () => this.subdocuments.haveStrandedEdits,
+      hasStrandedEdits: () =>
+        this.subdocuments instanceof StrandedSubdocuments && this.subdocuments.haveEdits,
       handleChange: this.refresh,
       handleError: (error) => this.emit('error', [error]),
     });
@@ -96,7 +102,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       const { view, isConnected } = this.courier;
       if (view && isConnected) client.tab.send({ type: 'presence', view, update });
     });
-    this.subdocuments = new Subdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
+    this.inner = subdocs
+      ? new SyncedSubdocuments(doc, this.refresh, this.board.spaceId, this.provide)
+      : undefined;
+    this.subdocuments =
+      this.inner ?? new StrandedSubdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
+    this.subdocuments.start();
     doc.on('destroy', this.handleDestroy);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     this.courier.attach(connect);
@@ -109,9 +120,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     client.tab.onClose.add(this.endPresence);
   }
 
-  /** `saved` covers all that the document holds, and the work of all this device's tabs on the board. */
+  /** `saved` covers the document with its synced subdocuments, and the work of all this device's tabs on the board. */
   get saveState(): SaveState {
-    return this.courier.saveState;
+    return this.inner?.saveStateWith(this.courier.saveState) ?? this.courier.saveState;
   }
 
   /** Members may have some of the refused edits, since their receipts were lost or a copy of the device sent them. */
@@ -119,13 +130,21 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return this.courier.state?.mayBeSaved ?? false;
   }
 
+  /** @internal */
+  get hasGivenUp(): boolean {
+    return this.courier.hasGivenUp || !!this.inner?.haveGivenUp;
+  }
+
   connect(): void {
     if (!this.courier.isConnected && !this.isDestroyed) this.courier.attach(true);
+    this.inner?.providers.forEach((provider) => provider.connect());
   }
 
   /** Edits so far are still stored and sent. Until {@link connect}, new ones stay in the document. */
   disconnect(): void {
     if (!this.courier.isConnected) return;
+    this.inner?.provideDue();
+    this.inner?.providers.forEach((provider) => provider.disconnect());
     this.presence.leave();
     this.courier.attach(false);
     this.refresh();
@@ -141,12 +160,18 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
         if (state === 'saved') resolve();
         else if (state === 'refused') reject(new Error('some edits were refused'));
         else if (closedBy) reject(closedBy);
-        else if (this.courier.hasGivenUp) reject(new Error(UNSENT));
+        else if (this.hasGivenUp) reject(new Error(UNSENT));
         else return false;
         return true;
       });
       this.endWaits();
     });
+  }
+
+  /** With `subdocs: true`, the provider of one of the document's own loaded subdocuments. */
+  providerOf(subdoc: Y.Doc): TessellateProvider | undefined {
+    this.inner?.provideDue();
+    return this.inner?.providers.get(subdoc);
   }
 
   /** The user who signed an awareness client's state. Unlike the state itself, it cannot be made up. */
@@ -170,6 +195,20 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.client.tab.onClose.delete(this.endPresence);
     super.destroy();
   }
+
+  private readonly provide = (board: BoardId, subdoc: Y.Doc): TessellateProvider => {
+    const provider = new TessellateProvider(this.client, board, subdoc, {
+      connect: this.courier.isConnected,
+      subdocs: true,
+    });
+    provider.outer = this;
+    // Cursors go through the outermost provider.
+    provider.awareness.setLocalState(null);
+    provider.on('sync', (synced) => subdoc.emit('sync', [synced, subdoc]));
+    provider.on('reset', () => this.emit('reset', []));
+    provider.on('error', (error) => this.emit('error', [error]));
+    return provider;
+  };
 
   private receive(message: ToView, before: ViewState | undefined): void {
     if (
@@ -202,7 +241,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** A newcomer's greeting is dropped if it arrives before its epoch does, so the greeting starts here too. */
   private readonly handleBoards = () => {
-    const epoch = this.board.info?.epoch;
+    const epoch = this.board.groupInfo?.epoch;
     if (epoch !== this.epoch && this.courier.state) this.presence.announce();
     this.epoch = epoch;
     this.refresh();
@@ -228,10 +267,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.caughtUp = this.status === 'connected' && state?.caughtUp === true;
     this.claimed = state?.claimed === true;
     this.cutOff = link === 'cut-off';
-    this.access = this.board.info?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
+    this.access = this.board.groupInfo?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
     this.toldSaveState = this.saveState;
     this.writable = state?.writable ?? writable;
     this.endWaits();
+    if (this.toldSaveState !== toldSaveState) this.outer?.refresh();
     // A document that cannot be encoded, or a client that has closed, is reported elsewhere.
     if (this.synced && this.undoneOrder.isDue) this.checkOrder().catch(() => undefined);
 

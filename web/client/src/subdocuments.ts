@@ -17,36 +17,45 @@ export function giveOwnClientId(doc: Y.Doc): void {
   if (doc._item) ownIds.set(doc, (doc.clientID = ownIds.get(doc) ?? uint32()));
 }
 
-/** Notices edits in a provider's subdocuments, at any depth, that nothing syncs. */
-export class Subdocuments {
+export function hasProvider(doc: Y.Doc): boolean {
+  return !!providers.get(doc);
+}
+
+/** Watches the subdocuments of a provider's document. */
+export abstract class Subdocuments {
+  /** Whether that includes those inside them. */
+  protected readonly isDeep: boolean = false;
   private readonly watched = new Set<Y.Doc>();
-  private readonly stranded = new Set<Y.Doc>();
 
   constructor(
     private readonly doc: Y.Doc,
-    private readonly onChange: () => void,
-    private readonly onError: (error: Error) => void,
-  ) {
+    protected readonly onChange: () => void,
+  ) {}
+
+  start(): void {
+    const { doc } = this;
     providers.set(doc, (providers.get(doc) ?? 0) + 1);
     for (const outer of watchers.get(doc) ?? []) outer.forget(doc);
     doc.on('subdocs', this.handleSubdocs);
     doc.subdocs.forEach(this.watch);
   }
 
-  get haveStrandedEdits(): boolean {
-    return this.stranded.size > 0;
-  }
-
   destroy(): void {
     providers.set(this.doc, (providers.get(this.doc) ?? 1) - 1);
     this.doc.off('subdocs', this.handleSubdocs);
-    this.stranded.clear();
     this.watched.forEach(this.unwatch);
   }
 
-  private readonly handleSubdocs = ({ added, removed }: Record<'added' | 'removed', Set<Y.Doc>>) => {
-    removed.forEach(this.unwatch);
-    added.forEach(this.watch);
+  /** The subdocument is new here, or has been loaded or edited. */
+  protected abstract notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void;
+
+  /** It has gone, or has got a provider. */
+  protected abstract forget(subdoc: Y.Doc): void;
+
+  private readonly handleSubdocs = (change: Record<'added' | 'removed' | 'loaded', Set<Y.Doc>>) => {
+    change.removed.forEach(this.unwatch);
+    change.added.forEach(this.watch);
+    for (const subdoc of change.loaded) if (this.watched.has(subdoc)) this.notice(subdoc, false, true);
   };
 
   private readonly watch = (subdoc: Y.Doc) => {
@@ -54,10 +63,12 @@ export class Subdocuments {
     this.watched.add(subdoc);
     watchers.set(subdoc, (watchers.get(subdoc) ?? new Set()).add(this));
     giveOwnClientId(subdoc);
-    subdoc.on('subdocs', this.handleSubdocs);
     subdoc.on('afterTransaction', this.handleTransaction);
-    subdoc.subdocs.forEach(this.watch);
-    if (subdoc.store.clients.size > 0) this.strand(subdoc);
+    if (this.isDeep) {
+      subdoc.on('subdocs', this.handleSubdocs);
+      subdoc.subdocs.forEach(this.watch);
+    }
+    this.notice(subdoc, subdoc.store.clients.size > 0, subdoc.shouldLoad);
   };
 
   private readonly unwatch = (subdoc: Y.Doc) => {
@@ -65,16 +76,39 @@ export class Subdocuments {
     watchers.get(subdoc)?.delete(this);
     subdoc.off('subdocs', this.handleSubdocs);
     subdoc.off('afterTransaction', this.handleTransaction);
-    subdoc.subdocs.forEach(this.unwatch);
+    if (this.isDeep) subdoc.subdocs.forEach(this.unwatch);
     this.forget(subdoc);
   };
 
   private readonly handleTransaction = ({ doc, changed }: Y.Transaction) => {
-    if (changed.size > 0) this.strand(doc);
+    if (changed.size > 0) this.notice(doc, true, doc.shouldLoad);
   };
+}
 
-  private strand(subdoc: Y.Doc): void {
-    if (providers.get(subdoc) || this.stranded.has(subdoc)) return;
+/** Notices edits in subdocuments, at any depth, that nothing syncs. */
+export class StrandedSubdocuments extends Subdocuments {
+  protected override readonly isDeep = true;
+  private readonly stranded = new Set<Y.Doc>();
+
+  constructor(
+    doc: Y.Doc,
+    onChange: () => void,
+    private readonly onError: (error: Error) => void,
+  ) {
+    super(doc, onChange);
+  }
+
+  get haveEdits(): boolean {
+    return this.stranded.size > 0;
+  }
+
+  override destroy(): void {
+    this.stranded.clear();
+    super.destroy();
+  }
+
+  protected notice(subdoc: Y.Doc, isEdited: boolean): void {
+    if (!isEdited || hasProvider(subdoc) || this.stranded.has(subdoc)) return;
     this.stranded.add(subdoc);
     // The app may be about to give it a provider, or to listen to a new one.
     queueMicrotask(() => {
@@ -84,7 +118,7 @@ export class Subdocuments {
     });
   }
 
-  private forget(subdoc: Y.Doc): void {
+  protected forget(subdoc: Y.Doc): void {
     if (this.stranded.delete(subdoc)) this.onChange();
   }
 }

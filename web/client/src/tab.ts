@@ -26,6 +26,7 @@ export function locate(options: StoreOptions): Location {
 const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
 
 export interface View {
+  board: BoardId;
   /** Called once there is a host, and again whenever it changes. */
   open(): void;
   receive(message: ToView): void;
@@ -146,13 +147,15 @@ export class Tab {
     for (const view of this.views.values()) view.leave();
   }
 
-  /** Resolves once all that the views have is on disk, and rejects if that cannot be. */
-  async flush(): Promise<void> {
+  /** Resolves once all that the views have, of one group or any, is on disk. It rejects if that cannot be. */
+  async flush(group = ''): Promise<void> {
     if (this.reading.size > 0) await Promise.allSettled(this.reading.keys());
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
     await this.call('flush');
     await this.call('flush');
-    const stored = [...this.views.values()].map((view) => view.store());
+    const stored = [...this.views.values()]
+      .filter(({ board }) => board.startsWith(group))
+      .map((view) => view.store());
     // Nothing is cut short because something else has failed. The last call covers views that have gone meanwhile.
     await Promise.allSettled(stored);
     if (this.isStoring()) await this.call('flush');

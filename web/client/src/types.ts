@@ -1,5 +1,7 @@
 /** Ids are hexadecimal text. A user's id is its public key. */
 export type BoardId = string;
+/** That of a group, which also names its first board. */
+export type SpaceId = string;
 export type UserId = string;
 export type DeviceId = string;
 export type AttachmentId = string;
@@ -76,10 +78,23 @@ export interface SalvagedBoard {
   whole: boolean;
 }
 
-export interface BoardInfo {
+interface BoardSummary {
   id: BoardId;
   /** Written by other users: show it as text. */
   title: string;
+  /** When it was last edited, by the word of relays. In milliseconds, as for `Date`, or 0 if that is unknown. */
+  updatedAt: number;
+  /** No tab has it open, and it has another device's edit that the app has not seen. */
+  unread: boolean;
+}
+
+/** One of a space's boards. */
+export interface ListedBoard extends BoardSummary {
+  keptCurrent: boolean;
+}
+
+/** A group, and its first board. */
+export interface BoardInfo extends BoardSummary {
   access: Exclude<Access, 'none'>;
   /** The board has taken up rules that this release cannot follow. The device keeps its work until it is upgraded. */
   needsUpgrade: boolean;

@@ -2,9 +2,9 @@
 
 use js_sys::Function;
 use serde_bytes::ByteBuf;
-use tessellate_device::BoardState;
 use tessellate_device::membership::Status;
-use tessellate_wire::{BoardId, GroupId};
+use tessellate_device::{BoardState, subdocument_board};
+use tessellate_wire::BoardId;
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
@@ -184,9 +184,10 @@ impl Core {
     }
 }
 
-/// Relays take only a group's first board, so edits of another could never be saved.
-fn parse_board(id: &str) -> Result<BoardId> {
-    Ok(id.parse::<GroupId>()?.first_board())
+/// A page names a subdocument by its group, a slash and its guid, since it has no hash function.
+pub(crate) fn parse_board(id: &str) -> Result<BoardId> {
+    let Some((group, guid)) = id.split_once('/') else { return Ok(id.parse()?) };
+    Ok(subdocument_board(group.parse()?, guid))
 }
 
 fn not_open() -> JsError {

@@ -36,8 +36,11 @@ struct Terms {
 
 #[wasm_bindgen]
 impl Core {
-    pub fn groups(&self) -> Result<JsValue> {
-        to_js(&self.device.membership().confirmed_groups().map(views::Group::from).collect::<Vec<_>>())
+    pub fn groups(&mut self) -> Result<JsValue> {
+        let groups = Vec::from_iter(self.device.membership().confirmed_groups().cloned());
+        to_js(&Vec::from_iter(
+            groups.iter().map(|info| views::Group::of(info, self.device.first_board(info.group))),
+        ))
     }
 
     /// Whether `groups` or `changes` differ since the last call. Not every difference has an event.

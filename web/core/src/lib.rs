@@ -5,6 +5,7 @@ mod changes;
 mod groups;
 mod pages;
 mod salvage;
+mod spaces;
 mod store;
 mod views;
 

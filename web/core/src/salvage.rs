@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use tessellate_device::{BoardState, Salvage};
-use tessellate_wire::{BlobId, GroupId};
+use tessellate_wire::{BlobId, BoardId};
 use wasm_bindgen::prelude::*;
 
 use crate::store::Rows;
@@ -11,7 +11,7 @@ use crate::{Result, to_js};
 
 #[derive(Serialize)]
 struct Board {
-    id: GroupId,
+    id: BoardId,
     update: ByteBuf,
     attachments: Vec<Attachment>,
     whole: bool,
@@ -27,7 +27,7 @@ struct Attachment {
 impl Rows {
     #[wasm_bindgen(js_name = boardsToSalvage)]
     pub fn boards_to_salvage(&self) -> Result<Vec<String>> {
-        Ok(Salvage::of(&self.0).groups()?.iter().map(ToString::to_string).collect())
+        Ok(Salvage::of(&self.0).boards()?.iter().map(ToString::to_string).collect())
     }
 
     /// `late` has its refused edits as release 0.4.0 kept them, beside the rows.
@@ -36,18 +36,18 @@ impl Rows {
         id: &str,
         #[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] late: JsValue,
     ) -> Result<JsValue> {
-        let (salvage, group) = (Salvage::of(&self.0), id.parse()?);
+        let (salvage, board_id) = (Salvage::of(&self.0), id.parse::<BoardId>()?);
         let late: Vec<ByteBuf> = serde_wasm_bindgen::from_value(late)?;
-        let (board, unsent) = (salvage.board(group)?, salvage.unsent_attachments(group)?);
+        let (board, unsent) = (salvage.board(board_id)?, salvage.unsent_attachments(board_id)?);
         let updates = late.iter().map(|update| &update[..]).chain([&board.update[..]]);
         let update = BoardState::default().encode_with(&updates.collect::<Vec<_>>());
         let mut attachments = Vec::new();
-        for &id in unsent.iter().filter(|id| salvage.is_at_hand(group, **id)) {
+        for &id in unsent.iter().filter(|id| salvage.is_at_hand(board_id, **id)) {
             attachments
-                .extend(salvage.attachment(group, id)?.map(|it| Attachment { id, content: it.into() }));
+                .extend(salvage.attachment(board_id, id)?.map(|it| Attachment { id, content: it.into() }));
         }
         let whole = board.is_whole && attachments.len() == unsent.len();
-        to_js(&Board { id: group, update: update.into(), attachments, whole })
+        to_js(&Board { id: board_id, update: update.into(), attachments, whole })
     }
 
     #[wasm_bindgen(js_name = forgetValues)]

@@ -51,6 +51,13 @@ pub enum Event {
     Changed {
         board: BoardId,
     },
+    Listed {
+        group: GroupId,
+    },
+    Refreshed {
+        board: BoardId,
+        update: ByteBuf,
+    },
     Presence {
         board: BoardId,
         user: Option<UserId>,
@@ -105,16 +112,18 @@ pub enum Role {
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Group {
     id: GroupId,
     title: String,
     access: &'static str,
     leaving: bool,
-    #[serde(rename = "needsUpgrade")]
     needs_upgrade: bool,
     role: Option<Role>,
     epoch: u64,
     fingerprint: Hash,
+    updated_at: f64,
+    unread: bool,
 }
 
 #[derive(Serialize)]
@@ -202,6 +211,8 @@ impl Event {
             Membership(membership::Event::Outcome { change, result, .. }) => Event::outcome(change, result),
             Rebuilt { board } => Event::Rebuilt { board },
             Changed { board } => Event::Changed { board },
+            Listed { group } => Event::Listed { group },
+            Refreshed { board, update } => Event::Refreshed { board, update: ByteBuf::from(update) },
             Presence { board, device, state } => Event::Presence {
                 board,
                 user: core.with_membership(|membership, host| membership.user_of(host, board.group, device)),
@@ -252,8 +263,8 @@ impl From<Role> for membership::Role {
     }
 }
 
-impl From<&GroupInfo> for Group {
-    fn from(info: &GroupInfo) -> Group {
+impl Group {
+    pub fn of(info: &GroupInfo, first_board: Option<device::BoardInfo>) -> Group {
         let access = match info.status {
             Status::Creating => "creating",
             Status::Joining => "joining",
@@ -272,6 +283,8 @@ impl From<&GroupInfo> for Group {
             role: role.map(Role::from),
             epoch,
             fingerprint,
+            updated_at: first_board.as_ref().map_or(0.0, |board| board.updated_unix_s as f64 * 1e3),
+            unread: first_board.is_some_and(|board| board.is_unread),
         }
     }
 }

@@ -1,5 +1,6 @@
 // What a tab can ask of the device.
 
+import { failureOf } from '../errors.js';
 import type { Contents, News } from '../protocol.js';
 import type {
   AttachmentId,
@@ -12,10 +13,12 @@ import type {
   Recovery,
   Revoking,
   Role,
+  SpaceId,
   Standing,
 } from '../types.js';
-import type { Change, Core, Started } from './core.js';
+import { type Change, type Core, type Started, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
+import type { Lists } from './lists.js';
 import type { OpenBoard } from './open-board.js';
 import type { Once } from './started-calls.js';
 
@@ -24,8 +27,9 @@ export type Calls = ReturnType<ReturnType<typeof makeCalls>>;
 /** Each call may come again after a change of host. What must not happen twice goes through `once`. */
 export function makeCalls(
   driver: Driver,
+  lists: Lists,
   openBoard: (id: BoardId) => OpenBoard,
-  dropBoard: (id: BoardId) => void,
+  dropBoards: (group: SpaceId) => void,
   tellAll: (news: News) => void,
   awaitsEdits: () => boolean,
 ) {
@@ -39,8 +43,14 @@ export function makeCalls(
     await driver.outcome(change);
     return result;
   };
-  /** Attachments on their way in. A `Blob` takes a while to read. */
+  /** Work on its way in. A `Blob` takes a while to read, and so do a space's stored titles. */
   const reading = new Set<Promise<unknown>>();
+  const awaited = <T>(work: Promise<T>) => {
+    reading.add(work);
+    return work.finally(() => reading.delete(work));
+  };
+  const withTitles = <T>(space: SpaceId, once: Once, call: (core: Core) => T) =>
+    awaited(lists.follow(space).then(() => stored(() => once(call))));
   return (once: Once, callerGone: AbortSignal) => ({
     flush: async () => {
       await Promise.allSettled(reading);
@@ -101,12 +111,39 @@ export function makeCalls(
     clearBoard: async (board: BoardId) => {
       await stored((core) => {
         core.clearGroup(board);
-        dropBoard(board);
+        dropBoards(board);
+        lists.handleChange(board);
       });
       await driver.disk.database.shred();
     },
     exportBoard: (board: BoardId) => openBoard(board).export(),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
+
+    followList: async (space: SpaceId) => {
+      await lists.follow(space);
+      lists.tell(space);
+    },
+    syncList: (space: SpaceId) => lists.sync(space),
+    flushSpace: (space: SpaceId) => lists.flush(space),
+    createBoards: (space: SpaceId, titles: string[]) =>
+      withTitles(space, once, (core) =>
+        titles.map((title) => {
+          try {
+            return core.createBoard(space, title);
+          } catch (error) {
+            rethrowTrap(error);
+            return failureOf(error);
+          }
+        }),
+      ),
+    renameBoard: async (board: BoardId, space: SpaceId, title: string) => {
+      await withTitles(space, once, (core) => core.renameBoard(board, title));
+      lists.tell(space);
+    },
+    keepCurrent: (board: BoardId, isKept: boolean) => stored((core) => core.keepCurrent(board, isKept)),
+    discardRefusedInSpace: async (space: SpaceId) => {
+      await Promise.all(driver.core.boardsWithWork(space).map((board) => openBoard(board).discardRefused()));
+    },
 
     storeDocument: (board: BoardId, contents: Contents) => openBoard(board).storeDocument(contents),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
@@ -118,9 +155,7 @@ export function makeCalls(
         const bytes = content instanceof Blob ? bytesOf(await content.arrayBuffer()) : bytesOf(content);
         return once((core) => core.addAttachment(board, bytes));
       };
-      const added = openBoard(board).store(add());
-      reading.add(added);
-      return added.finally(() => reading.delete(added));
+      return awaited(openBoard(board).store(add()));
     },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
       openBoard(board).store(once((core) => core.removeAttachment(board, id))),

@@ -1,7 +1,7 @@
 // The shapes that cross into and out of the WebAssembly core. `core/src/views.rs` is their other half.
 
 import type { KeyRange, Write } from '../../wasm/core.js';
-import type { BoardId, Role, UserId } from '../types.js';
+import type { BoardId, Role, SpaceId, UserId } from '../types.js';
 
 export { Core, Rows, default as loadCore } from '../../wasm/core.js';
 export type { KeyRange, Write };
@@ -43,6 +43,8 @@ export type CoreEvent =
   | { type: 'devices' }
   | { type: 'token-wanted' }
   | { type: 'changed'; board: BoardId }
+  | { type: 'listed'; group: SpaceId }
+  | { type: 'refreshed'; board: BoardId; update: Uint8Array }
   | { type: 'delayed'; reason: string }
   | { type: 'failed'; reason: string };
 

@@ -10,6 +10,7 @@ import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { Inbox } from './inbox.js';
 import { EVERY_KEY } from './keys.js';
+import { Lists } from './lists.js';
 import { OpenBoard } from './open-board.js';
 import { loadDevice } from './rows.js';
 import { StartedCalls } from './started-calls.js';
@@ -42,6 +43,7 @@ export class Host {
   private readonly driver: Driver;
   private readonly calls: ReturnType<typeof makeCalls>;
   private readonly inbox: Inbox;
+  private readonly spaces: Lists;
   private readonly started: StartedCalls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
@@ -101,10 +103,17 @@ export class Host {
     );
     this.inbox = new Inbox(this.driver, (id) => !!this.boards.get(id)?.isLoaded);
     this.started = new StartedCalls(this.driver, (tab) => locks.includes(names.tab(start.device, tab)));
+    this.spaces = new Lists(
+      this.driver,
+      (news) => this.tellAll(news),
+      () => this.tellFirstBoards(),
+    );
     this.calls = makeCalls(
       this.driver,
+      this.spaces,
       (id) => this.openBoard(id),
-      (id) => this.dropBoard(id),
+      (group) =>
+        [...this.boards.keys()].filter((id) => id.startsWith(group)).forEach((id) => this.dropBoard(id)),
       (news) => this.tellAll(news),
       () => [...this.boards.values()].some((board) => board.awaitsEdits),
     );
@@ -230,7 +239,8 @@ export class Host {
     }
   }
 
-  private openBoard(id: BoardId): OpenBoard {
+  private openBoard(name: BoardId): OpenBoard {
+    const id = this.core.boardId(name);
     const board = this.boards.get(id) ?? new OpenBoard(this.driver, id);
     this.boards.set(id, board);
     this.closeIfUnused(board);
@@ -272,8 +282,11 @@ export class Host {
       if (event.type === 'failed') throw new Error(event.reason);
       if (event.type === 'connectivity') {
         this.tellAll({ type: 'connectivity', connectivity: this.core.connectivity() as Connectivity });
+      } else if (event.type === 'listed') {
+        this.spaces.handleChange(event.group);
       } else if (
         event.type === 'delayed' ||
+        event.type === 'refreshed' ||
         event.type === 'changed' ||
         event.type === 'devices' ||
         event.type === 'token-wanted'
@@ -295,6 +308,10 @@ export class Host {
       this.storedChange = Math.max(this.storedChange, newest);
       this.tellAll({ type: 'boards', ...this.lists() });
     });
+  }
+
+  private tellFirstBoards(): void {
+    this.tellAll({ type: 'first-boards', list: this.driver.act((core) => core.groups() as BoardInfo[]) });
   }
 
   private newestChange(): number {

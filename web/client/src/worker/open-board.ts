@@ -64,10 +64,7 @@ export class OpenBoard {
   constructor(
     private readonly driver: Driver,
     readonly id: BoardId,
-  ) {
-    // This throws for a malformed id.
-    this.status();
-  }
+  ) {}
 
   get hasLiveViews(): boolean {
     return this.liveViews().length > 0;

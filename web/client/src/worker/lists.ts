@@ -1,0 +1,83 @@
+// Keeps the tabs' lists of boards current, and waits for whole spaces.
+
+import type { News } from '../protocol.js';
+import type { ListedBoard, SpaceId } from '../types.js';
+import type { BoardStatus, Core } from './core.js';
+import type { Driver } from './driver.js';
+
+/** A list that keeps changing is sent again after this long, or after so many times as long as it took to make. */
+const PAUSE_MS = 50;
+const PAUSE_PER_WORK = 5;
+
+export class Lists {
+  private readonly followed = new Set<SpaceId>();
+  private readonly changed = new Set<SpaceId>();
+  private pausedUntilMs = 0;
+
+  constructor(
+    private readonly driver: Driver,
+    private readonly tellAll: (news: News) => void,
+    /** Sends the list of groups, whose entries describe their first boards. */
+    private readonly tellGroups: () => void,
+  ) {}
+
+  handleChange(space: SpaceId): void {
+    if (this.changed.size === 0)
+      setTimeout(() => this.tellChanged(), Math.max(0, this.pausedUntilMs - performance.now()));
+    this.changed.add(space);
+  }
+
+  /** Resolves once the stored titles are loaded. */
+  async follow(space: SpaceId): Promise<void> {
+    const isLoaded = () => this.driver.act((core) => core.followList(space));
+    if (!isLoaded()) await this.driver.until((core) => core.followList(space) || undefined);
+    this.followed.add(space);
+  }
+
+  tell(space: SpaceId): void {
+    this.tellAll({
+      type: 'space',
+      space,
+      list: this.driver.act((core) => core.boards(space) as ListedBoard[]),
+    });
+  }
+
+  async sync(space: SpaceId): Promise<void> {
+    await this.follow(space);
+    this.driver.act((core) => core.syncList(space));
+    const isSynced = (core: Core) => {
+      if (statusOf(core, space).standing === 'outsider')
+        throw new Error('this device is not a member of the space');
+      return core.isListSynced(space) || undefined;
+    };
+    do {
+      await this.driver.until(isSynced);
+      this.tell(space);
+    } while (!this.driver.core.isListSynced(space));
+  }
+
+  async flush(space: SpaceId): Promise<void> {
+    const boards = this.driver.core.boardsWithWork(space);
+    const unsaved = [...boards];
+    const isSaved = (status: BoardStatus) => status.unsaved === 0 && !status.creating;
+    await this.driver.until((core) => {
+      for (let last; (last = unsaved.at(-1)) && isSaved(statusOf(core, last));) unsaved.pop();
+      return unsaved.length === 0 || undefined;
+    });
+    if (boards.some((board) => statusOf(this.driver.core, board).refused > 0))
+      throw new Error('some edits were refused');
+  }
+
+  private tellChanged(): void {
+    const [beganMs, spaces] = [performance.now(), [...this.changed]];
+    this.changed.clear();
+    for (const space of spaces) if (this.followed.has(space)) this.tell(space);
+    this.tellGroups();
+    const nowMs = performance.now();
+    this.pausedUntilMs = nowMs + Math.max(PAUSE_MS, PAUSE_PER_WORK * (nowMs - beganMs));
+  }
+}
+
+function statusOf(core: Core, board: string): BoardStatus {
+  return core.boardStatus(board) as BoardStatus;
+}

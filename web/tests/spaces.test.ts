@@ -1,0 +1,180 @@
+// Groups with many boards, and subdocuments. These run in Chromium, and through `spaces-node.test.ts` in Node.js.
+
+import assert from 'node:assert/strict';
+import { after, afterEach, test } from 'node:test';
+
+import type * as Y from 'yjs';
+
+import { type User, buildHarness, createBoard, invite, newUser, save, shows } from './support/harness.js';
+import { World, becomes, eventually, openTab } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => world.closeProfiles());
+after(() => world.stop());
+
+/** Ada's space has two boards with an edit each, and Bo is an editor. */
+async function team() {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  await bo.page.evaluate(() => client.published());
+  const ids = await ada.page.evaluate(async (hire) => {
+    const space = client.space(await client.createSpace('Team'));
+    const [plan, notes] = await Promise.all([space.createBoard('Plan'), space.createBoard('Notes')]);
+    for (const board of [notes, plan]) {
+      lib.open(board);
+      map.set('title', space.boards.find(({ id }) => id === board)?.title);
+    }
+    await space.flush();
+    await space.add([hire], 'editor');
+    return { space: space.id, plan, notes };
+  }, bo.id);
+  return { ada, bo, ...ids };
+}
+
+/** An unread board's title ends in a star. */
+function lists({ page }: Pick<User, 'page'>, space: string, expected: string[]): Promise<void> {
+  const titles = (id: string) =>
+    client.space(id).boards.map(({ title, unread }) => title + (unread ? '*' : ''));
+  return eventually(async () => assert.deepEqual((await page.evaluate(titles, space)).sort(), expected));
+}
+
+test('a hire lists every board, with marks that follow edits and visits', async () => {
+  const { ada, bo, space, plan } = await team();
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+  await bo.page.evaluate((plan) => lib.open(plan), plan);
+  await shows(bo.page, { title: 'Plan' });
+  await becomes(bo.page, () => provider.access, 'member');
+  await bo.page.evaluate(() => provider.board.rename('Roadmap').then(() => client.close()));
+
+  const again = { page: await openTab(bo) };
+  await again.page.evaluate(() => lib.start());
+  await lists(again, space, ['Notes*', 'Roadmap', 'Team']);
+  await lists(ada, space, ['Notes', 'Roadmap', 'Team']);
+  await save(ada.page, 'later', 'edit');
+  await lists(again, space, ['Notes*', 'Roadmap*', 'Team']);
+  await ada.page.evaluate((space) => lib.open(space), space);
+  await save(ada.page, 'on', 'the first board');
+  await becomes(again.page, () => client.boards.map(({ unread, updatedAt }) => [unread, updatedAt > 0]), [
+    [true, true],
+  ]);
+});
+
+test('calls about members reject on a further board, and bad titles spoil no other', async () => {
+  const { ada, bo, space, plan } = await team();
+  const outcomes = await ada.page.evaluate(
+    async ({ space, plan, user }) => {
+      const calls = [client.board(plan), client.space(plan)].flatMap((board) => [
+        board.remove(user),
+        board.add([user], 'admin'),
+        board.createInvite('viewer'),
+        board.members(),
+        board.leave(),
+        board.delete(),
+        board.clear(),
+      ]);
+      const made = ['x'.repeat(1025), 'Fine'].map((title) => client.space(space).createBoard(title));
+      const settled = await Promise.allSettled([...calls, ...made]);
+      return settled.map((one) => (one.status === 'rejected' ? String(one.reason) : 'done'));
+    },
+    { space, plan, user: bo.id },
+  );
+  assert.equal(outcomes.pop(), 'done');
+  assert.match(outcomes.pop() ?? '', /1024 bytes/);
+  for (const outcome of outcomes) assert.match(outcome, /takes the space's own id/);
+  await lists(ada, space, ['Fine', 'Notes', 'Plan', 'Team']);
+});
+
+test('a board that is kept current is given to the app, and can be read offline', async () => {
+  const { ada, bo, space, plan } = await team();
+  await bo.page.evaluate((plan) => {
+    client.on('refreshed', (_, update) => {
+      const doc = new lib.Y.Doc();
+      lib.Y.applyUpdate(doc, update);
+      lib.variables.map = doc.getMap('board');
+    });
+    return client.board(plan).keepCurrent();
+  }, plan);
+  await shows(bo.page, { title: 'Plan' });
+  await save(ada.page, 'later', 'edit');
+  await shows(bo.page, { title: 'Plan', later: 'edit' });
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+  bo.line.cut();
+  await bo.page.evaluate((plan) => lib.open(plan), plan);
+  await shows(bo.page, { title: 'Plan', later: 'edit' });
+});
+
+test('after one dismissal, late work on any board is refused, and the space can be cleared', async () => {
+  const { ada, bo, space } = await team();
+  await bo.page.evaluate((space) => client.space(space).sync(), space);
+  bo.line.cut();
+  await ada.page.evaluate(({ space, user }) => client.space(space).remove(user), { space, user: bo.id });
+  await bo.page.evaluate(async (space) => {
+    lib.open(await client.space(space).createBoard('Late'));
+    map.set('key', 'value');
+    provider.destroy();
+  }, space);
+  bo.line.mend();
+  const flush = () => bo.page.evaluate((space) => client.space(space).flush(), space);
+  await assert.rejects(flush(), /refused/);
+  await assert.rejects(
+    bo.page.evaluate((space) => client.space(space).sync(), space),
+    /not a member/,
+  );
+  await bo.page.evaluate((space) => client.space(space).discardRefused(), space);
+  await flush();
+  await bo.page.evaluate((space) => client.space(space).clear(), space);
+  await lists(bo, space, []);
+  assert.equal((await ada.page.evaluate((space) => client.space(space).sync(), space)).length, 3);
+});
+
+test('subdocuments sync once they are loaded, at any depth, and `whenSaved` covers them', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, 'editor');
+  for (const { page } of [ada, bo])
+    await page.evaluate((board) => {
+      provider.destroy();
+      lib.variables.provider = new lib.TessellateProvider(client, board, new lib.Y.Doc(), { subdocs: true });
+      lib.variables.map = provider.doc.getMap('board');
+    }, board);
+
+  await ada.page.evaluate(async () => {
+    for (const guid of ['Page/1', 'unloaded', 'apart'])
+      map.set(guid, new lib.Y.Doc({ guid, shouldLoad: false }));
+    await provider.whenSaved();
+  });
+  ada.line.cut();
+  await ada.page.evaluate(async () => {
+    const page = (guid: string) => map.get(guid) as Y.Doc;
+    page('Page/1').load();
+    page('Page/1').getMap<Y.Doc>().set('inner', new lib.Y.Doc()).getText().insert(0, 'deep');
+    page('unloaded').getText().insert(0, 'kept');
+    page('unloaded').destroy();
+    new lib.TessellateProvider(client, await client.createBoard(), page('apart'));
+    page('apart').getText().insert(0, 'private');
+  });
+  await becomes(ada.page, () => provider.saveState, 'local');
+  ada.line.mend();
+  await ada.page.evaluate(() => provider.whenSaved());
+  ada.line.cut();
+
+  await becomes(
+    bo.page,
+    () => [...map.values()].map((page) => (page as Y.Doc).store.clients.size),
+    [0, 0, 0],
+  );
+  const texts = await bo.page.evaluate(async () => {
+    const load = async (page: unknown) => {
+      (page as Y.Doc).load();
+      await (page as Y.Doc).whenSynced;
+      return page as Y.Doc;
+    };
+    const pages = [
+      (await load(map.get('Page/1'))).getMap().get('inner'),
+      map.get('unloaded'),
+      map.get('apart'),
+    ];
+    return (await Promise.all(pages.map(load))).map((page) => page.getText().toJSON());
+  });
+  assert.deepEqual(texts, ['deep', 'kept', '']);
+});
