@@ -93,6 +93,13 @@ impl<S: Store> Shared<S> {
         (boards, next)
     }
 
+    /// In the order of their keys.
+    pub(super) fn boards_after(&self, group: GroupId, after: Option<BoardId>, limit: usize) -> Vec<BoardId> {
+        let id = after.map_or(group.0.to_vec(), |board| Topic::Board(board).key().to_vec());
+        let rows = Table::Boards.scan_group(&self.store, group, &[&id[..], &[0]].concat(), limit);
+        rows.iter().filter_map(|(key, _)| Topic::from_key(&key[1..])?.board()).collect()
+    }
+
     pub(super) fn list_at_next_edit(&mut self, board: BoardId) {
         self.topics.entry(Topic::Board(board)).and_modify(|state| state.listed_until = Default::default());
     }

@@ -6,6 +6,7 @@ use tessellate_storage::Store;
 use tessellate_wire::{BoardKey, DeviceId, GroupId, Topic};
 
 use super::shared::Shared;
+use super::space::closed_boards::Search;
 use super::space::quota::Promise;
 use super::space::usage::UncountedTopics;
 use crate::epochs::{Access, Standing};
@@ -20,6 +21,7 @@ pub struct GroupState {
     pub is_over_quota: Option<bool>,
     /// To each writer that is held up from a snapshot, until anything is freed.
     pub room_promised: BTreeMap<(BoardKey, DeviceId), Promise>,
+    pub search: Search,
 }
 
 impl GroupState {

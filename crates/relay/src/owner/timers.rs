@@ -70,6 +70,8 @@ pub const CURSOR_BURST: Duration = Duration::from_millis(500);
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A writer is asked again for a snapshot. On a board that stays quiet it doubles a few times.
 pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
+/// A full group's next closed board that may free space gets a snapshot.
+pub const FREE_EVERY: Duration = Duration::from_secs(1);
 /// No writer with the board open has confirmed a small snapshot: one with it closed is asked.
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
 /// A writer is asked to answer a viewer's second objection. It about doubles with each further one. Writers that cannot

@@ -14,6 +14,7 @@ use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::link::{LinkFrame, Up};
 use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::{Head, Heads, LogId, Records, Run};
+use tessellate_wire::news::{Known, NewsMark};
 use tessellate_wire::peer::{BatchEntry, PeerMessage, PledgeMessage, RemovalMark};
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::{Cut, Fence, Header, Kind, Record, SnapshotNotice};
@@ -23,7 +24,7 @@ use tessellate_wire::*;
 use crate::arena::{Arena, LIAR, entry, page};
 use crate::rig::node;
 
-const QUICK_SEEDS: Range<u64> = 0..16;
+const QUICK_SEEDS: Range<u64> = 0..20;
 const ATTACKS: usize = 80;
 const NUMBERS: [u64; 12] =
     [0, 0, 1, 2, 33, 1 << 16, 1 << 32, (1 << 40) - 2, 1 << 40, 1 << 63, u64::MAX - 1, u64::MAX];
@@ -60,7 +61,11 @@ fn attack(seed: u64) {
         Topic::Blob(group.first_board(), BlobId::Long([1; 32])),
         arena.keys(),
     ];
-    let topics = vec![arena.board(), others[seed as usize / 2 % others.len()]];
+    let mut topics = vec![arena.board(), others[seed as usize / 2 % others.len()]];
+    if seed % 20 >= 16 {
+        topics[0] = Topic::Board(BoardId { group, key: BoardKey([1; 16]) });
+        topics.push(Topic::Group(group));
+    }
     let mut attacker = Attacker { arena, topics, places: Vec::new() };
     attacker.places = (0..3).map(|_| (attacker.log(), attacker.new_head())).collect();
     for _ in 0..ATTACKS {
@@ -211,9 +216,23 @@ impl Attacker {
         self.arena.submit(topic, records);
     }
 
+    fn known(&mut self) -> Vec<Known> {
+        let mark = Some(NewsMark { boot: self.number(), position: self.number() });
+        let own = Known { group: self.arena.group, epoch: Some(self.number()), mark };
+        let unknown =
+            (0..self.count(2_000)).map(|_| Known { group: GroupId(self.arena.rig.rng.random()), ..own });
+        let mut groups: Vec<Known> = unknown.collect();
+        groups.extend(vec![own; self.count(2)]);
+        groups.sort_by_key(|known| known.group);
+        groups
+    }
+
     fn request(&mut self, topic: Topic) -> Request {
         let (group, user, nonce) = (self.arena.group, self.arena.mal.identity.user(), self.number());
         match self.pick(&[0, 1, 2, 3, 4, 5, 6, 7]) {
+            3..7 if matches!(topic, Topic::Group(_)) => {
+                Request::AskNews { relay: self.pick(&RelayId::ALL), nonce, groups: self.known() }
+            }
             0 => Request::Subscribe { topic, interest: self.pick(&[Interest::Live, Interest::Hint]) },
             1 => Request::Fetch { topic, cursor: self.heads(topic, 50_000), max_bytes: self.number() as u32 },
             2 => Request::AskWitnesses {
@@ -284,6 +303,9 @@ impl Attacker {
     fn tell_as_peer(&mut self, topic: Topic) {
         let (id, group) = (self.number(), self.arena.group);
         let message = match self.pick(&[0, 0, 1, 2, 3, 4, 5, 6, 7]) {
+            4.. if matches!(topic, Topic::Group(_)) => {
+                PeerMessage::AskNews { session: id, nonce: id, groups: self.known() }
+            }
             0 => {
                 let heads = self.heads(topic, 50_000);
                 self.arena.witness(topic, heads)

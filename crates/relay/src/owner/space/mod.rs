@@ -1,6 +1,7 @@
 //! Bounding what is stored: quotas, the reserve on the disk, and the snapshots that let logs be trimmed.
 
 pub mod allowances;
+pub mod closed_boards;
 pub mod cut_queue;
 mod cuts;
 mod endorsements;

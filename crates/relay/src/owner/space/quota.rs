@@ -39,6 +39,7 @@ impl<S: Store> Owner<S> {
         };
         let group = board.group;
         self.shared.end_waiting(board);
+        self.free_closed_boards(group);
         if !self.shared.is_over_quota(board.group) {
             return Ok(());
         }

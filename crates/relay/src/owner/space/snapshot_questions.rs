@@ -32,7 +32,7 @@ const BURST: u64 = 4;
 /// A proposal and its confirmation.
 const NOTICES: u64 = 2;
 /// Of a group's closed boards, each of which a confirmer must read.
-const PROPOSALS_AT_ONCE: usize = 4;
+pub(super) const PROPOSALS_AT_ONCE: usize = 4;
 
 /// The boards for which a snapshot is being taken or confirmed. Each has one timer, which outlasts its cache entry.
 #[derive(Default)]
@@ -133,6 +133,9 @@ impl SnapshotQuestions {
 
     /// A member has come, or has confirmed a snapshot, and may be the second writer that closed boards wait for.
     pub fn consider_proposed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        if shared.audiences.listeners(&Topic::Group(group)).is_empty() {
+            return;
+        }
         let mut rows = Table::Proposed.scan_group(&shared.store, group, &group.0, PROPOSALS_AT_ONCE + 1);
         if rows.len() > PROPOSALS_AT_ONCE {
             // The first few may be ones that nobody here can confirm.
@@ -148,6 +151,20 @@ impl SnapshotQuestions {
                 None => shared.store.delete(key),
             }
         }
+    }
+
+    /// Returns whether a writer has been asked for a snapshot of the board, though none here has it open.
+    pub fn ask_about_closed(&mut self, shared: &mut Shared<impl Store>, board: BoardId) -> bool {
+        let is_due = !self.open.contains_key(&board)
+            && shared.audiences.listeners(&Topic::Board(board)).iter().all(|(_, seat)| *seat != Seat::Live)
+            && !shared.audiences.listeners(&Topic::Group(board.group)).is_empty()
+            && !shared.heavy_reads.are_spent_on(board.group.0)
+            && weigh_snapshots(shared, board).left == 0;
+        let asked = is_due.then(|| ask_a_writer(shared, board, None, |seat| seat != Seat::Waiting)).flatten();
+        if asked.is_some() {
+            self.open(board, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
+        }
+        asked.is_some()
     }
 
     pub fn inspect_chunk(
@@ -186,9 +203,7 @@ impl SnapshotQuestions {
     pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
         self.open(board, Stage::Answered, None, shared.cx.now(), SNAPSHOT_WITHIN);
         self.consider(shared, board);
-        if !shared.audiences.listeners(&Topic::Group(board.group)).is_empty() {
-            self.consider_proposed(shared, board.group);
-        }
+        self.consider_proposed(shared, board.group);
     }
 
     /// Whatever was asked for before would only build on the doubted snapshot.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Setup, World, ms, nth_board, relay};
 use tessellate_wire::device::{Interest, Request, ToDevice};
@@ -112,6 +113,33 @@ fn a_member_who_listens_only_to_the_group_confirms_what_was_proposed_before_it_c
     world.run_for(ms(2000));
     world.send_as(bob, Request::Subscribe { topic: Topic::Group(group), interest: Interest::Hint });
     boards.into_iter().for_each(|board| snapshots::await_trim(&mut world, board));
+}
+
+#[test]
+fn a_full_group_frees_an_attachment_that_was_removed_from_a_board_that_nobody_has_open() {
+    let mut world = with_quota(1_000_000);
+    let ([ann, bob], group) = team(&mut world);
+    let [closed, open] = [1, 2].map(|number| nth_board(group, number));
+    let attach = |world: &mut World, device: Dev, board: BoardId, bytes: usize| {
+        let blob = world.act(device, |core| core.add_attachment(board, &vec![7; bytes])).unwrap();
+        world.run_until("it is saved", |world| {
+            world.events(device).contains(&Event::AttachmentSaved { board, blob })
+        });
+        blob
+    };
+    let blob = attach(&mut world, bob, closed, 900_000);
+    world.act(bob, |core| core.remove_attachment(closed, blob)).unwrap();
+    world.run_for(ms(1000));
+    world.destroy(bob);
+    remove(&mut world, ann, group, bob);
+    world.open(ann, open);
+    [400_000, 300_000].into_iter().for_each(|bytes| _ = attach(&mut world, ann, open, bytes));
+    assert!(
+        world
+            .store(world.federation().owner(relay(0), group.shard()))
+            .logs(&Topic::Blob(closed, blob))
+            .is_empty()
+    );
 }
 
 #[test]

@@ -1,0 +1,57 @@
+//! Freeing a full group's space on the boards that nobody has open.
+//!
+//! A board's own readers and records call for its snapshots. What was deleted from a board that has since been closed
+//! would so keep the group's other boards from taking edits.
+
+use tessellate_storage::Store;
+use tessellate_wire::{BlobId, BoardId, GroupId, Time, Topic};
+
+use super::snapshot_questions::PROPOSALS_AT_ONCE;
+use super::usage::NEGLIGIBLE_BYTES;
+use crate::owner::timers::FREE_EVERY;
+use crate::owner::{Owner, Shared};
+use crate::rows::Table;
+
+const BOARDS_PER_STEP: usize = 256;
+
+/// Goes round a group's boards for as long as it is full and somebody writes to it.
+#[derive(Default)]
+pub struct Search {
+    after: Option<BoardId>,
+    next_step: Time,
+}
+
+impl<S: Store> Owner<S> {
+    /// Asks for one snapshot at most.
+    pub(super) fn free_closed_boards(&mut self, group: GroupId) {
+        let (now, shared) = (self.shared.cx.now(), &mut self.shared);
+        let search = &mut shared.group(group).search;
+        if now < search.next_step {
+            return;
+        }
+        search.next_step = now + FREE_EVERY;
+        let after = search.after;
+        // Snapshots that nobody confirms only take more space.
+        let waiting = Table::Proposed.scan_group(&shared.store, group, &group.0, PROPOSALS_AT_ONCE).len();
+        self.snapshot_questions.consider_proposed(shared, group);
+        let boards = shared.boards_after(group, after, BOARDS_PER_STEP);
+        let asked = boards.iter().find(|board| {
+            shared.end_waiting(**board);
+            waiting < PROPOSALS_AT_ONCE
+                && shared.may_shrink(**board)
+                && self.snapshot_questions.ask_about_closed(shared, **board)
+        });
+        shared.group(group).search.after = asked.or(boards.get(BOARDS_PER_STEP - 1)).copied();
+    }
+}
+
+impl<S: Store> Shared<S> {
+    fn may_shrink(&self, board: BoardId) -> bool {
+        let has_blob = |[first, _]: [BlobId; 2]| {
+            let next = self.store.topics(&Topic::Blob(board, first).key(), 1).pop();
+            next.is_some_and(|topic| topic.board() == Some(board))
+        };
+        self.topic_usage(Topic::Board(board)).charged >= NEGLIGIBLE_BYTES
+            || BlobId::SPANS.into_iter().any(has_blob)
+    }
+}
