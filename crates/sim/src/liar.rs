@@ -10,12 +10,13 @@ use tessellate_wire::epoch::{
 use tessellate_wire::epoch::{Incarnations, Promise, Promised, Trimmed, Value, Voted};
 use tessellate_wire::listing::{Listed, Listing};
 use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::news::News;
 use tessellate_wire::peer::{BatchEntry, PeerMessage};
 use tessellate_wire::receipt::{SavedProof, Stored, Taken};
-use tessellate_wire::record::{Cut, Record};
+use tessellate_wire::record::{Cut, Header, Record};
 use tessellate_wire::repair::{RepairMessage, TopicPage};
 use tessellate_wire::{
-    DeviceId, GroupId, Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, encode, merkle,
+    BoardId, DeviceId, GroupId, Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, encode, merkle,
 };
 
 use crate::{Fate, Message, Packet, Place, World};
@@ -26,7 +27,7 @@ pub enum Lie {
     FakeSaved,
     /// Drops a proposal and answers "chosen", with its own vote three times.
     FakeChosen,
-    /// Keeps records, epochs and witnesses from devices and peers.
+    /// Keeps records, epochs, witnesses and news from devices and peers.
     Withhold,
     /// Sends old messages again, to anyone.
     Replay,
@@ -48,6 +49,8 @@ pub enum Lie {
     FakeTrimmed,
     /// Cuts its logs of intents at their ends, and says the same of the others' logs.
     CutTooSoon,
+    /// Puts edits, fences, pledges and notices of a group's other boards into its own log of a board.
+    MixBoards,
 }
 
 struct Liar {
@@ -57,6 +60,8 @@ struct Liar {
     rng: Rng,
     sent: Vec<Packet>,
     records: Map<Topic, Vec<Vec<u8>>>,
+    /// The same of each group's boards, in order.
+    board_records: Map<GroupId, Vec<(BoardId, Vec<u8>)>>,
     directories: Vec<Records>,
     /// For each topic, the names to swap. Empty if it is honest about that topic's.
     misnamed: Map<Topic, Vec<LogId>>,
@@ -83,6 +88,7 @@ impl World {
             directories,
             misnamed,
             incarnations,
+            board_records: Map::default(),
             checkpoints: Map::default(),
             devices: self
                 .devices()
@@ -186,12 +192,22 @@ impl Liar {
                 runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience))
             }
             ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
+            ToDevice::News(news) => self.hide_news(news),
+            ToDevice::Changed { topic: Topic::Group(_) } => {}
             ToDevice::Directory(listing) => self.relist(listing),
             ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. } => self.hide_votes(promise),
             ToDevice::Epoch { .. } | ToDevice::Witness(_) | ToDevice::Saved(_) | ToDevice::Receipt(_) => {}
             _ => return false,
         }
         true
+    }
+
+    /// Moves the mark on, and names no board.
+    fn hide_news(&mut self, news: &mut RelaySigned<News>) {
+        if news.relay == self.signer.relay && self.tells(Lie::Withhold) {
+            news.statement.groups.iter_mut().for_each(|page| page.boards.clear());
+            *news = self.signer.sign(news.statement.clone());
+        }
     }
 
     /// Puts its own signature on an older directory, or another user's.
@@ -208,6 +224,7 @@ impl Liar {
     fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
         match message {
             PeerMessage::Listing { listing, .. } => self.relist(listing),
+            PeerMessage::News { news, .. } => self.hide_news(news),
             PeerMessage::Batch(batch) => {
                 let mut digests = Vec::new();
                 for BatchEntry { topic, run, .. } in &mut batch.entries {
@@ -323,7 +340,27 @@ impl Liar {
             let byte = self.rng.random_range(0..records[index].len());
             records[index][byte] ^= 1;
         }
+        if let Topic::Board(board) = *topic
+            && let Some(foreign) = self.record_of_another_board(board, &run.records)
+            && run.log.relay == self.signer.relay
+        {
+            records[index] = foreign;
+        }
         run.records = records.into_iter().collect();
+    }
+
+    /// By preference one that relays have signed.
+    fn record_of_another_board(&mut self, board: BoardId, passing: &Records) -> Option<Vec<u8>> {
+        let seen = self.board_records.entry(board.group).or_default();
+        seen.extend(passing.iter().map(|record| (board, record.to_vec())));
+        if !self.tells(Lie::MixBoards) || self.rng.random_ratio(3, 4) {
+            return None;
+        }
+        let weight = |(of, record): &(BoardId, Vec<u8>)| {
+            u32::from(*of != board) * if Header::of(record).is_none() { 10 } else { 1 }
+        };
+        let (_, record) = self.board_records[&board.group].choose_weighted(&mut self.rng, weight).ok()?;
+        Some(record.clone())
     }
 
     fn is_inconvenient(&self, promise: &Promise) -> bool {

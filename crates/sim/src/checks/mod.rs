@@ -5,6 +5,7 @@ mod edits;
 mod epochs;
 mod keys;
 mod logs;
+mod news;
 mod removal;
 mod secrecy;
 mod servers;
@@ -27,6 +28,8 @@ use self::epochs::Epochs;
 use self::keys::Keys;
 pub use self::keys::held_keys;
 use self::logs::Logs;
+use self::news::Listings;
+pub use self::news::NEWS_NONCE;
 use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
@@ -51,6 +54,7 @@ pub struct Checks {
     pub trims: Trims,
     pub dials: Dials,
     pub synced: Synced,
+    pub listings: Listings,
     keys: Keys,
     logs: Logs,
 }
@@ -70,6 +74,7 @@ impl Checks {
             trims: Trims::default(),
             dials: Dials::default(),
             synced: Synced::default(),
+            listings: Listings::default(),
             keys: Keys::default(),
             logs: Logs::default(),
         }
@@ -100,6 +105,7 @@ impl Checks {
                 })),
                 Place::Device(device),
             ) => self.synced.see_asked(device, *board, *nonce),
+            (Message::ToDevice(ToDevice::News(news)), _) => self.listings.see(news, self.edits.made.len()),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {

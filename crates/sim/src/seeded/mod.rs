@@ -1,5 +1,6 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
 
+mod boards;
 mod erasing;
 mod faults;
 mod forgery;
@@ -49,7 +50,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let rng = &mut Rng::seed_from_u64(!seed);
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
-    let mut work = Work::begin(&plan, &mut world);
+    let mut work = Work::begin(seed, &plan, &mut world);
     let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);

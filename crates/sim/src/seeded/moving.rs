@@ -18,7 +18,7 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
     let faults = some(rng, &[Kill, KillMidStep, ShutDown, PowerOff, Pause, Partition, Weather], 0.5);
     let plan = Plan { faults, liar: None, ..Plan::of(seed) };
     let mut world = build_world(&plan, seed, is_tracing, rng);
-    let mut work = Work::begin(&plan, &mut world);
+    let mut work = Work::begin(seed, &plan, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let (mut operators, wipe_at) =
         (Operators { skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{RelayId, Rng};
 
+use super::boards::Boards;
 use super::faults::Fault;
 use super::work::Task;
 use super::{pick, some};
@@ -43,7 +44,10 @@ impl Plan {
     pub fn of(seed: u64) -> Plan {
         let rng = &mut Rng::seed_from_u64(seed);
         rng.set_stream(1);
-        let (faults, lies) = draw_faults(rng);
+        let (faults, mut lies) = draw_faults(rng);
+        if !lies.is_empty() && Boards::of(seed).are_several() {
+            lies.push(Lie::MixBoards);
+        }
         let liar = (!lies.is_empty()).then(|| Lying {
             relay: pick(rng, &RelayId::ALL),
             lies,

@@ -6,6 +6,7 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, LinkTerms, Role};
 use tessellate_wire::{BoardId, GroupId, RelayId, Rng, Topic, UserId};
 
+use super::boards::Boards;
 use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World, ms};
@@ -17,6 +18,7 @@ pub struct Work {
     /// Stays out until the end, and must then be able to read everything.
     latecomer: Dev,
     pub groups: Vec<GroupId>,
+    boards: Boards,
     links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
     /// The share of steps that are tasks and not edits.
@@ -46,7 +48,7 @@ const MAX_DEVICES: usize = 7;
 const MAX_GROUPS: usize = 2;
 
 impl Work {
-    pub fn begin(plan: &Plan, world: &mut World) -> Work {
+    pub fn begin(seed: u64, plan: &Plan, world: &mut World) -> Work {
         let [founder, second, third, outsider, latecomer] = world.add_users();
         // It has nothing to do until the end.
         world.kill(latecomer);
@@ -56,6 +58,7 @@ impl Work {
             users: vec![second, third, outsider],
             latecomer,
             groups: vec![group],
+            boards: Boards::of(seed),
             links: Vec::new(),
             tasks: plan.tasks.clone(),
             task_share: if plan.absence_from.is_some() { 0.4 } else { 0.25 },
@@ -78,14 +81,16 @@ impl Work {
 
     pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
         let group = pick(rng, &self.groups);
+        let board = self.boards.pick(group);
+        self.boards.step(world, self.founder, self.groups[0]);
         let awake: Vec<_> = world.devices().into_iter().filter(|device| world.is_awake(*device)).collect();
         let Some(&device) = awake.choose(rng) else { return };
         if world.group(device, group).is_some() {
-            world.open(device, group);
+            world.open(device, board);
         }
         match self.tasks.choose(rng).copied().filter(|_| rng.random_bool(self.task_share)) {
-            Some(task) => self.perform(task, device, group, world, rng),
-            None => (0..pick(rng, &[1, 1, 1, 3])).for_each(|_| edit(world, device, group, rng, 1)),
+            Some(task) => self.perform(task, device, board, world, rng),
+            None => (0..pick(rng, &[1, 1, 1, 3])).for_each(|_| edit(world, device, board, rng, 1)),
         }
     }
 
@@ -118,28 +123,28 @@ impl Work {
         world.settle();
         erasing::check(world, self.latecomer, waits[0]);
         self.fetch_attachments(world);
+        self.boards.check_news(world, self.founder, self.groups[0]);
     }
 
     fn fetch_attachments(&self, world: &mut World) {
         let events = self.users.iter().chain([&self.founder]).flat_map(|device| world.events(*device));
         let saved = events.filter_map(|event| match event {
-            Event::AttachmentSaved { board: BoardId { group, .. }, blob } => Some((*group, *blob)),
+            Event::AttachmentSaved { board, blob } => Some((*board, *blob)),
             _ => None,
         });
-        for (group, blob) in saved.collect::<Vec<_>>() {
-            let fetch = |world: &mut World| {
-                world.act(self.latecomer, |core| core.attachment(group.first_board(), blob))
-            };
+        for (board, blob) in saved.collect::<Vec<_>>() {
+            let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(board, blob));
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));
                 fetch(world).is_ok_and(|content| content.as_deref() == Some(PLAINTEXT.as_bytes()))
             });
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
-            world.await_copies(Topic::Blob(group.first_board(), blob));
+            world.await_copies(Topic::Blob(board, blob));
         }
     }
 
-    fn perform(&mut self, task: Task, device: Dev, group: GroupId, world: &mut World, rng: &mut Rng) {
+    fn perform(&mut self, task: Task, device: Dev, board: BoardId, world: &mut World, rng: &mut Rng) {
+        let group = board.group;
         let user = world.user(pick(rng, &self.users));
         let role = pick(rng, &[Role::Admin, Role::Editor, Role::Editor, Role::Viewer]);
         let is_founder = world.user(device) == world.user(self.founder);
@@ -172,11 +177,9 @@ impl Work {
                 }
             }
             Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),
-            Task::Attach => {
-                _ = world.act(device, |core| core.add_attachment(group.first_board(), PLAINTEXT.as_bytes()))
-            }
-            Task::Reopen => world.close(device, group),
-            Task::PasteLargeEdit => edit(world, device, group, rng, 8_000),
+            Task::Attach => _ = world.act(device, |core| core.add_attachment(board, PLAINTEXT.as_bytes())),
+            Task::Reopen => world.close(device, board),
+            Task::PasteLargeEdit => edit(world, device, board, rng, 8_000),
             Task::Invite => {
                 world.note(format_args!("{admin:?} INVITES to {group:?}"));
                 let lasts_s = pick(rng, &[3, 1_000_000]);
@@ -207,9 +210,9 @@ impl Work {
     }
 }
 
-fn edit(world: &mut World, device: Dev, group: GroupId, rng: &mut Rng, words: usize) {
-    if world.device(device).document(group.first_board()).is_some() {
+fn edit(world: &mut World, device: Dev, board: BoardId, rng: &mut Rng, words: usize) {
+    if world.device(device).document(board).is_some() {
         let value = format!("{}{}", PLAINTEXT.repeat(words), rng.random::<u16>());
-        _ = world.try_set(device, group, pick(rng, &["a", "b", "c"]), &value);
+        _ = world.try_set(device, board, pick(rng, &["a", "b", "c"]), &value);
     }
 }
