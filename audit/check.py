@@ -189,6 +189,37 @@ def attachments_are_kept(_: History, team: TeamHistory) -> Problems:
             yield f"{name(call)} was saved, and a newcomer did not get the same bytes"
 
 
+def boards_are_listed(history: History, team: TeamHistory) -> Problems:
+    made = {call["out"]: call for call in team.of("make_board", "create")}
+    saved = [call for call in team.of("make_board") if call["exit"] == 0]
+    for call in (call for call in team.of("boards") if call["exit"] == 0):
+        titles, owed = {entry["id"]: entry["title"] for entry in call["printed"]}, history.owed_before(call)
+        yield from (f"{name(call)} lists {board}, which nobody made" for board in titles.keys() - made.keys())
+        for making in saved:
+            if making["end"] < owed and titles.get(making["out"]) != making["title"]:
+                yield f"{name(call)} lacks the board of {making['device']}, or its title"
+
+
+def side_boards_are_kept(history: History, team: TeamHistory) -> Problems:
+    glances = [call for call in team.of("glance") if call["exit"] == 0 and "copy" not in call]
+    for jot in (jot for jot in team.of("jot") if jot["exit"] == 0):
+        later = [call for call in glances if call["board"] == jot["board"]]
+        later = [call for call in later if is_final(call) or jot["end"] < history.owed_before(call)]
+        yield from (f"{name(call)} lacks {name(jot)}" for call in later if jot["device"] not in call["printed"])
+        if not any(map(is_final, later)):
+            yield f"no newcomer could read the board of {name(jot)}"
+
+
+def removed_read_no_side_board(_: History, team: TeamHistory) -> Problems:
+    """Only the admin who has removed a guest writes on its board, so no exception applies."""
+    jots = {(jot["board"], jot["device"]): jot for jot in team.of("jot")}
+    for call in team.of("glance"):
+        for author in call.get("printed", {}):
+            jot = jots.get((call["board"], author))
+            if not jot or (author != call["device"] and jot["start"] > team.visit(call).removed):
+                yield f"{name(call)} read an edit of {author} that it had no right to, or of another board"
+
+
 def no_plaintext(history: History) -> Problems:
     scans = history.of("scan")
     yield from (f"{path} holds plaintext" for scan in scans for path in scan["leaks"])
@@ -253,6 +284,9 @@ TEAM_CHECKS: list[Callable[[History, TeamHistory], Problems]] = [
     faults_cost_only_time,
     rights_are_enforced,
     attachments_are_kept,
+    boards_are_listed,
+    side_boards_are_kept,
+    removed_read_no_side_board,
 ]
 
 

@@ -72,6 +72,8 @@ class Device:
             event |= self._difference(out)
         elif out and op == "status":
             event["status"] = json.loads(out)
+        elif out and op in ("glance", "boards"):
+            event["printed"] = json.loads(out)
         elif op == "fetch":
             event["digest"] = digest(out)
         elif op not in ("link", "invite"):

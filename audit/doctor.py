@@ -47,6 +47,18 @@ def removed_read_nothing(scene: Scene) -> None:
     print_edit(scene.guest_export, scene.secret)
 
 
+def boards_are_listed(scene: Scene) -> None:
+    scene.listing["printed"][0]["title"] = ""
+
+
+def side_boards_are_kept(scene: Scene) -> None:
+    scene.member_glance["printed"].clear()
+
+
+def removed_read_no_side_board(scene: Scene) -> None:
+    scene.guest_glance["printed"][scene.jot["device"]] = CANARY
+
+
 def revoked_reads(scene: Scene) -> None:
     print_edit(scene.phone_export, scene.secret)
 
@@ -287,6 +299,11 @@ def untested(history: History) -> Iterator[str]:
         ("a saved attachment", "attach", lambda _, call: call["exit"] == 0),
         ("a forbidden call", "forbidden", lambda _, call: True),
     ]
+    if history.of("make_board"):
+        cases += [
+            ("a removed guest's side board", "jot", lambda _, call: call["exit"] == 0 and "guest" in call["device"]),
+            ("a removed guest's copy of a side board", "glance", lambda _, call: "copy" in call and "printed" in call),
+        ]
     for what, op, fits in cases:
         if not any(fits(team, call) for team in history.teams for call in team.of(op)):
             yield what

@@ -10,6 +10,7 @@ from device import Setting
 from errands import TeamWithErrands
 from fragile import FragileTeam
 from members import PLATFORMS, Host, PackageTeam
+from spaces import SpaceTeam
 from team import Team
 
 
@@ -39,10 +40,13 @@ def main() -> None:
     def found(number: int) -> Team:
         if number < args.teams:
             return kind(setting, number, args.writers, args.pause)
+        if number == args.teams + len(hosts):
+            return SpaceTeam(setting, number, args.writers, args.pause)
         return PackageTeam(setting, number, args.writers, args.pause, hosts[number - args.teams])
 
-    with ThreadPoolExecutor(args.teams + len(hosts)) as pool:
-        teams = list(pool.map(found, range(args.teams + len(hosts))))
+    count = args.teams + len(hosts) + (args.other_program is None)
+    with ThreadPoolExecutor(count) as pool:
+        teams = list(pool.map(found, range(count)))
         print(f"load starts at {time.time():.1f}", flush=True)
         plays = [pool.submit(team.play, time.time() + args.seconds) for team in teams]
         while not all(play.done() for play in plays):

@@ -8,6 +8,8 @@ from history import History, is_final
 
 # Seconds between the scene's calls, which is longer than any grace that a rule gives.
 PAUSE = 10
+# A run of mixed releases has none of these to take as models.
+SIDE_BOARD_CALLS = ("make_board", "boards", "jot", "glance")
 
 
 class Scene:
@@ -39,6 +41,11 @@ class Scene:
         self.forbidden = self._call("forbidden", member, exit=1, out="")
         self.attach = self._call("attach", member, out="file", digest="same")
         self._call("fetch", member, attachment="file", digest="same")
+        self._call("make_board", member, out="side", title="Side")
+        self.listing = self._call("boards", member, printed=[{"id": "side", "title": "Side"}])
+        self.jot = self._call("jot", member, board="side")
+        self.member_glance = self._call("glance", member, board="side", printed={member: CANARY}, phase="final")
+        self.guest_glance = self._call("glance", "guest", board="side", printed={}, copy="own")
 
     def outage(self, seats: list[int], start: float, end: float, kind: str = "down") -> None:
         fault = {"op": "fault", "name": "forged", "play": start, "kind": kind, "relays": seats}
@@ -54,5 +61,5 @@ class Scene:
     def _call(self, op: str, device: str, **facts: Any) -> Event:
         start = self.later()
         usual = {"device": device, "team": self._team, "phase": "scene", "start": start, "end": start + 0.1, "exit": 0}
-        self.events.append(self._models[op] | usual | facts)
+        self.events.append(({"op": op} if op in SIDE_BOARD_CALLS else self._models[op]) | usual | facts)
         return self.events[-1]

@@ -29,9 +29,14 @@ class Team:
         self.group: str = founder.call("create", ["group", "create", "--title", CANARY])["out"]
         founder.call("found", ["group", "add", self.group, self.admins[1].user, "--role", "admin"])
         founder.call("found", ["group", "add", self.group, *(device.user for device in self.others)])
+        self.board = self.busy_board()
         for device in [*self.admins, *self.writers, self.reader, self.viewer]:
-            if not until(partial(device.show, self.group), time.time() + PATIENCE):
+            if not until(partial(device.show, self.board), time.time() + PATIENCE):
                 raise SystemExit(f"{device.name} could not join its group")
+
+    def busy_board(self) -> str:
+        """The board that the team edits and watches."""
+        return self.group
 
     def enrol(self, name: str) -> Device:
         return self.make(f"t{self.number}-{name}")
@@ -42,7 +47,7 @@ class Team:
     def play(self, end: float) -> None:
         self.end = end
         self.enter("load")
-        self.viewer.start_watching(self.group)
+        self.viewer.start_watching(self.board)
         try:
             together(self.jobs())
             self.finish()
@@ -70,12 +75,12 @@ class Team:
         if draw < 0.10:
             return writer.status(self.group)
         if draw < 0.25:
-            return writer.edit(self.group, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
-        return writer.edit(self.group, CANARY)
+            return writer.edit(self.board, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
+        return writer.edit(self.board, CANARY)
 
     def read(self) -> None:
         while time.time() < self.end:
-            self.reader.show(self.group)
+            self.reader.show(self.board)
             self.reader.status(self.group)
             time.sleep(self.pause)
 
@@ -102,18 +107,18 @@ class Team:
 
     def visit(self, guest: Device, remove: Callable[[], bool]) -> None:
         """A guest reads from nothing, writes, is removed while watching or away, and then tries again."""
-        guest.show(self.group)
-        guest.edit(self.group, CANARY)
+        guest.show(self.board)
+        guest.edit(self.board, CANARY)
         if guest.random.random() < 0.5:
-            guest.start_watching(self.group)
+            guest.start_watching(self.board)
         time.sleep(1)
         if remove():
             time.sleep(1.5)
             guest.stop_watching()
             if guest.random.random() < 0.5:
-                guest.edit(self.group, CANARY)
-            guest.show(self.group)
-            guest.export(self.group)
+                guest.edit(self.board, CANARY)
+            guest.show(self.board)
+            guest.export(self.board)
         guest.stop_watching()
 
     def commit(self, admin: Device, op: str, guest: Device, *options: str) -> bool:
@@ -151,7 +156,7 @@ class Team:
         members = [*newcomers, *self.admins, *self.others]
         deadline = time.time() + PATIENCE
         for device in members:
-            until(partial(device.show, self.group), deadline)
+            until(partial(device.show, self.board), deadline)
         for device in members:
             until(partial(device.status, self.group), deadline)
         self.inspect(newcomers)
