@@ -11,12 +11,15 @@ use crate::network::added::WriteNumber;
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::Region;
 
-/// One group's part of the record. No promise spans groups, so each is checked alone.
+/// One board's part of the record, with its group's changes. No promise spans boards, so each is checked alone.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GroupHistory {
     pub name: String,
     pub seats: Vec<Seat>,
     pub changes: Vec<Change>,
+    /// They are measured with another board of the group.
+    #[serde(default)]
+    pub repeats_changes: bool,
 }
 
 /// One device in one group.
@@ -61,6 +64,12 @@ pub struct Seat {
     pub catch_ups: Vec<Span>,
     /// From the request to add it until the edit that it made on joining was saved.
     pub first_edit: Option<Span>,
+    /// From each request to add it to a group with many boards, until it had listed them and read one.
+    #[serde(default)]
+    pub looks_around: Vec<Span>,
+    /// What it then found missing.
+    #[serde(default)]
+    pub lacked_in_space: Vec<String>,
     /// A digest of a full device's board at the end.
     pub board: Option<Hash>,
     /// When it moved its cursor, and what it was shown of others'. Kept for full devices.
@@ -197,6 +206,8 @@ impl Seat {
             arrivals: None,
             catch_ups: Vec::new(),
             first_edit: None,
+            looks_around: Vec::new(),
+            lacked_in_space: Vec::new(),
             board: None,
             cursor_moves: Vec::new(),
             cursors_shown: Vec::new(),

@@ -98,3 +98,14 @@ fn devices_that_go_home_late_are_waited_for_and_each_fault_has_its_windows() {
     assert!(figure("/links/wired/longest_stall_ms") == figure("/longest_stall_ms"));
     assert!(figure("/seen_excess_ms/p50") < figure("/seen_gross_excess_ms/p50"));
 }
+
+#[test]
+fn a_company_changes_its_members_once_for_all_boards_and_each_hire_looks_around() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(COMPANY, scratch.path(), "run", &["--report=report.json"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+
+    let report = json(&scratch.path().join("report.json"));
+    assert_eq!((&report["groups"], &report["changes_committed"]), (&1.into(), &6.into()));
+    assert_eq!(report["look_around_ms"]["count"], 2);
+}

@@ -60,9 +60,9 @@ impl Group {
     /// For load generators: the same on the wire, but nothing that arrives is checked, decrypted, merged or
     /// stored. Write to it with [`Board::apply_update`]. Unless `is_live`, nothing arrives.
     #[cfg(feature = "light")]
-    pub fn open_light_board(&self, is_live: bool) -> Result<Board> {
-        Board::open(self.clone(), BoardKey::FIRST, |device| {
-            device.open_light_board(self.id.first_board(), is_live);
+    pub fn open_light_board(&self, key: BoardKey, is_live: bool) -> Result<Board> {
+        Board::open(self.clone(), key, |device| {
+            device.open_light_board(BoardId { group: self.id, key }, is_live);
             Ok(())
         })
     }

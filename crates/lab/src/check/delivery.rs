@@ -65,3 +65,20 @@ pub fn endless_catch_up(group: &Group) -> Option<Finding> {
     })?;
     Some((Promise::Progress, format!("device {device} has been catching up since {began} µs")))
 }
+
+pub fn missing_board(group: &Group) -> Option<Finding> {
+    group.seats.iter().enumerate().find_map(|(device, seat)| {
+        let lacked = seat.lacked_in_space.first()?;
+        Some((Promise::SavedIsDelivered, format!("device {device} was synced without {lacked}")))
+    })
+}
+
+pub fn endless_look_around(group: &Group) -> Option<Finding> {
+    group.viewers().find_map(|(device, seat)| {
+        let asked = seat.looks_around.iter().find(|span| span.end == NEVER)?.start;
+        Some((
+            Promise::Progress,
+            format!("device {device}, hired at {asked} µs, has yet to list and read the boards"),
+        ))
+    })
+}

@@ -55,6 +55,7 @@ pub fn check(history: &GroupHistory, network: &Network) -> Vec<Violation> {
         epochs::fork(&group),
         epochs::step_back(&group),
         delivery::invented_edit(&group),
+        delivery::missing_board(&group),
         delivery::edit_turned_down(&group),
         removal::leak(&group, network),
         outages::commit_without_majority(&group, network),
@@ -83,6 +84,7 @@ impl<'a> Group<'a> {
             delivery::missing_edit,
             delivery::different_boards,
             delivery::endless_catch_up,
+            delivery::endless_look_around,
         ];
         rules.into_iter().filter_map(|rule: fn(&Group) -> Option<Finding>| rule(self))
     }

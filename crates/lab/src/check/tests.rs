@@ -48,7 +48,12 @@ pub fn honest() -> GroupHistory {
     enter(&mut seat, 1, 0);
     let (kind, outcome) = (ChangeKind::Remove(CAROL), Outcome::Committed { epoch: 2 });
     let removal = Change { asker: ALICE, kind, asked: 20 * SECOND, ended: 21 * SECOND, outcome };
-    let mut history = GroupHistory { name: "test".into(), seats: vec![seat; 3], changes: vec![removal] };
+    let mut history = GroupHistory {
+        name: "test".into(),
+        seats: vec![seat; 3],
+        changes: vec![removal],
+        repeats_changes: false,
+    };
     edit(&mut history, ALICE, 5 * SECOND, 1, &[BOB, CAROL]);
     enter(&mut history.seats[ALICE], 2, 21 * SECOND);
     enter(&mut history.seats[BOB], 2, 22 * SECOND);
@@ -256,4 +261,11 @@ fn what_never_ends_is_caught() {
     assert_eq!(broken("", |history| history.seats[BOB].start_catching_up(SECOND)), [Promise::Progress]);
     assert_eq!(broken("", |history| history.changes[0].outcome = Outcome::Waiting), [Promise::Progress]);
     assert_eq!(broken("", |history| history.seats[BOB].edits_turned_down.push(1)), [Promise::Progress]);
+}
+
+#[test]
+fn a_hire_must_find_every_board_of_its_group() {
+    let lacks = |history: &mut GroupHistory| history.seats[0].lacked_in_space.push("a board".into());
+    assert_eq!(broken("", lacks), [Promise::SavedIsDelivered]);
+    assert_eq!(broken("", |history| history.seats[0].looks_around.push(SECOND..NEVER)), [Promise::Progress]);
 }

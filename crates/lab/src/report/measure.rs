@@ -48,12 +48,17 @@ impl<'a> Measurer<'a> {
             if let Some(span) = &seat.first_edit {
                 self.record(Wait::FirstEdit, seat.region, span.start, span.end);
             }
+            for span in &seat.looks_around {
+                self.record(Wait::LookAround, seat.region, span.start, span.end);
+            }
             for span in &seat.catch_ups {
                 self.record(Wait::CatchUp, seat.region, span.start, span.end);
                 self.needs(&group, device, seat, span.start);
             }
         }
-        self.changes(history);
+        if !history.repeats_changes {
+            self.changes(history);
+        }
     }
 
     fn edits(&mut self, group: &Group, device: usize, seat: &Seat) {

@@ -76,6 +76,7 @@ pub enum Wait {
     Commit,
     Join,
     FirstEdit,
+    LookAround,
     CatchUp,
     Repair,
     GeneratorLag,
@@ -278,7 +279,7 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 20] = [
+    pub const ALL: [Wait; 21] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
@@ -296,6 +297,7 @@ impl Wait {
         Wait::Commit,
         Wait::Join,
         Wait::FirstEdit,
+        Wait::LookAround,
         Wait::CatchUp,
         Wait::Repair,
         Wait::GeneratorLag,

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_sdk::{MemberInfo, Pending, Role};
 
 use super::team::{Team, TeamGroup};
-use super::{edits, lock};
+use super::{edits, lock, space};
 use crate::history::{Change, ChangeKind, Outcome};
 use crate::plan::{Arrivals, derive_seed};
 use crate::time::{self, Micros, NEVER};
@@ -84,6 +84,9 @@ pub fn ask(
     due: Micros,
 ) -> impl Future<Output = ()> + use<> {
     let entry = note(team, group, asker, kind.clone(), due);
+    if let (ChangeKind::Add(hires), true) = (&kind, team.class().one_group) {
+        hires.clone().for_each(|hire| drop(tokio::spawn(space::look_around(team.clone(), hire, due))));
+    }
     let (pending, clock) = (request(team, group, asker, kind), team.run.clock.clone());
     let group = team.groups[group].clone();
     async move {
@@ -109,13 +112,16 @@ fn ask_in_event(
 
 fn request(team: &Team, group: usize, asker: usize, kind: ChangeKind) -> Result<Pending> {
     let id = team.groups[group].id;
-    let handle = team.devices[asker].client.group(id);
+    let handle = team.devices[asker].client.group(id.group);
     Ok(match kind {
         ChangeKind::Rotate => handle.rotate()?,
         ChangeKind::Remove(device) => handle.remove(team.devices[device].client.user())?,
         ChangeKind::Add(devices) => {
-            for device in devices.clone() {
-                team.devices[device].open(id, team.opening(group, device))?;
+            let boards = if team.class().one_group { 0..team.groups.len() } else { group..group + 1 };
+            for (device, board) in
+                devices.clone().flat_map(|device| boards.clone().map(move |it| (device, it)))
+            {
+                team.devices[device].open(team.groups[board].id, team.opening(board, device))?;
             }
             let users: Vec<_> = team.devices[devices].iter().map(|device| device.client.user()).collect();
             handle.add(&users, Role::Editor)?
@@ -126,7 +132,9 @@ fn request(team: &Team, group: usize, asker: usize, kind: ChangeKind) -> Result<
 fn note(team: &Team, group: usize, asker: usize, kind: ChangeKind, asked: Micros) -> usize {
     let group = &team.groups[group];
     if let ChangeKind::Remove(device) = kind {
-        team.devices[device].recorder.with_seat(group.id, |seat| seat.arrivals.get_or_insert_default().len());
+        team.devices[device]
+            .recorder
+            .with_seats(group.id.group, |seat| _ = seat.arrivals.get_or_insert_default());
     }
     let mut changes = lock(&group.changes);
     changes.push(Change { asker, kind, asked, ended: NEVER, outcome: Outcome::Waiting });
@@ -183,7 +191,7 @@ async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_c
 }
 
 fn cut_off_committer(team: &Team, witness: usize) {
-    let info = team.devices[witness].client.group(team.groups[0].id).info().ok().flatten();
+    let info = team.devices[witness].client.group(team.groups[0].id.group).info().ok().flatten();
     let committer = info.and_then(|info| info.committer);
     let device = team.devices.iter().find(|device| Some(device.client.device()) == committer);
     device.expect("a committed epoch has an author in the team").cut_off();
@@ -193,14 +201,14 @@ fn cut_off_committer(team: &Team, witness: usize) {
 async fn revoke(team: Arc<Team>, at: Micros) {
     let (owner, second) = (&team.devices[0].client, team.plan.regions.len());
     let lost = team.devices[second].client.device();
-    let groups = 0..team.plan.groups.len();
+    let groups = 0..if team.class().one_group { 1 } else { team.plan.groups.len() };
     let entries: Vec<_> = groups.map(|group| note(&team, group, 0, ChangeKind::Remove(second), at)).collect();
     // A revoked device is told nothing more, so only what it is handed can be checked.
     team.devices[second].mark_away();
     let revoked = async { owner.revoke_device(lost)?.await }.await;
     let now = team.run.clock.now();
     for (group, entry) in team.groups.iter().zip(entries) {
-        let handle = owner.group(group.id);
+        let handle = owner.group(group.id.group);
         let is_listed =
             |members: Vec<MemberInfo>| members.iter().any(|member| member.devices.contains(&lost));
         // A revocation that failed or missed a group is left waiting, which the checker reports.

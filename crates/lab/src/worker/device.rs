@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, Socket};
-use tessellate_wire::{GroupId, Map};
+use tessellate_wire::{BoardId, Map};
 
 use super::recorder::{Recorder, cursor_state};
 use super::{Run, background, edits, lock};
@@ -21,7 +21,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Device {
     pub client: Client,
     pub recorder: Arc<Recorder>,
-    boards: Mutex<Map<GroupId, Arc<Board>>>,
+    boards: Mutex<Map<BoardId, Arc<Board>>>,
 }
 
 /// How a device has a board open.
@@ -82,31 +82,35 @@ impl Device {
     /// It stays open, even while the device is out of the group.
     pub fn open(
         &self,
-        group: GroupId,
+        id: BoardId,
         Opening { is_full, is_writer, is_viewer }: Opening,
     ) -> Result<Arc<Board>> {
-        if let Some(board) = self.board(group) {
+        if let Some(board) = self.board(id) {
             return Ok(board);
         }
-        self.recorder.with_seat(group, |seat| {
+        self.recorder.with_seat(id, |seat| {
             // The SDK has no way to keep a document without following it.
             (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
             seat.arrivals = seat.arrivals.take().or(is_full.then(Vec::new));
         });
-        let handle = self.client.group(group);
-        let board = Arc::new(if is_full { handle.open_board() } else { handle.open_light_board(is_viewer) }?);
-        self.recorder.note_held(group, &board.merged_edits()?);
-        lock(&self.boards).insert(group, board.clone());
+        let handle = self.client.group(id.group);
+        let board = Arc::new(if is_full {
+            handle.board(id.key)
+        } else {
+            handle.open_light_board(id.key, is_viewer)
+        }?);
+        self.recorder.note_held(id, &board.merged_edits()?);
+        lock(&self.boards).insert(id, board.clone());
         self.recorder.boards.fetch_add(1, Relaxed);
         self.recorder.full_boards.fetch_add(is_full.into(), Relaxed);
         Ok(board)
     }
 
     /// Nothing more is expected of the board, until it is opened again.
-    pub fn close(&self, group: GroupId) {
-        let Some(_board) = lock(&self.boards).remove(&group) else { return };
+    pub fn close(&self, id: BoardId) {
+        let Some(_board) = lock(&self.boards).remove(&id) else { return };
         let now = self.recorder.access.clock.now();
-        let was_full = self.recorder.with_seat(group, |seat| {
+        let was_full = self.recorder.with_seat(id, |seat| {
             seat.is_viewer = false;
             seat.stop_watching(now);
             seat.is_full
@@ -117,9 +121,9 @@ impl Device {
 
     /// On an open board that is complete, since nobody points at one that is loading. `index` is the device's in its team.
     pub fn move_cursor(&self, index: usize, due: Micros) {
-        let open = lock(&self.boards).iter().next().map(|(group, board)| (*group, board.clone()));
-        let Some((group, board)) = open else { return };
-        let is_watching = self.recorder.with_seat(group, |seat| {
+        let open = lock(&self.boards).iter().next().map(|(id, board)| (*id, board.clone()));
+        let Some((id, board)) = open else { return };
+        let is_watching = self.recorder.with_seat(id, |seat| {
             seat.cursor_moves.extend((seat.is_full && seat.is_watching()).then_some(due));
             seat.is_watching()
         });
@@ -128,15 +132,14 @@ impl Device {
         }
     }
 
-    pub fn board(&self, group: GroupId) -> Option<Arc<Board>> {
-        lock(&self.boards).get(&group).cloned()
+    pub fn board(&self, id: BoardId) -> Option<Arc<Board>> {
+        lock(&self.boards).get(&id).cloned()
     }
 
-    pub fn record_board(&self, group: GroupId) {
-        if let Some(board) = self.board(group).filter(|_| self.recorder.with_seat(group, |seat| seat.is_full))
-        {
+    pub fn record_board(&self, id: BoardId) {
+        if let Some(board) = self.board(id).filter(|_| self.recorder.with_seat(id, |seat| seat.is_full)) {
             let digest = board.read(edits::digest).ok();
-            self.recorder.with_seat(group, |seat| seat.board = digest);
+            self.recorder.with_seat(id, |seat| seat.board = digest);
         }
     }
 
@@ -157,8 +160,8 @@ impl Device {
         self.mark_away();
     }
 
-    pub fn is_away(&self, group: GroupId) -> bool {
-        self.recorder.with_seat(group, |seat| seat.is_away)
+    pub fn is_away(&self, id: BoardId) -> bool {
+        self.recorder.with_seat(id, |seat| seat.is_away)
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -59,19 +59,19 @@ pub async fn write(team: Arc<Team>, device: usize) {
 
 /// A newcomer that edits as soon as it is a member. Its add was asked for at `asked`.
 pub async fn write_on_joining(team: Arc<Team>, device: usize, asked: Micros) -> Option<()> {
-    let (clock, newcomer, group) = (&team.run.clock, &team.devices[device], team.groups[0].id);
-    let note = |saved| newcomer.recorder.with_seat(group, |seat| seat.first_edit = Some(asked..saved));
+    let (clock, newcomer, board) = (&team.run.clock, &team.devices[device], team.groups[0].id);
+    let note = |saved| newcomer.recorder.with_seat(board, |seat| seat.first_edit = Some(asked..saved));
     note(NEVER);
     // Waiting with `joined` would make it press the relay, as the other newcomers do not.
     let mut events = newcomer.client.events();
-    while newcomer.client.group(group).info().ok()?.is_none_or(|info| info.status != Status::Member) {
+    while newcomer.client.group(board.group).info().ok()?.is_none_or(|info| info.status != Status::Member) {
         if let Err(RecvError::Closed) = events.recv().await {
             return None;
         }
     }
     let mut writer = Writer::new(team.clone(), device, derive_seed(team.plan.seed, "first edit", device));
     let edit = writer.edit_alone(0, clock.now())?;
-    newcomer.board(group)?.saved(edit).await.ok()?;
+    newcomer.board(board)?.saved(edit).await.ok()?;
     note(clock.now());
     Some(())
 }

@@ -8,6 +8,7 @@ mod gate;
 mod gestures;
 mod person;
 mod recorder;
+mod space;
 mod team;
 
 use std::collections::BTreeMap;

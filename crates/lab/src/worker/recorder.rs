@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, Status};
-use tessellate_wire::{GroupId, Map, NodeId, RelayId, StreamId};
+use tessellate_wire::{BoardId, GroupId, Map, NodeId, RelayId, StreamId};
 use tokio::sync::Notify;
 
 use super::lock;
@@ -37,7 +37,7 @@ pub struct Recorder {
 pub struct Record {
     /// For looking up fingerprints. It keeps the device running until it is taken out.
     pub client: Option<Client>,
-    pub seats: Map<GroupId, Seat>,
+    pub seats: Map<BoardId, Seat>,
     node: Option<NodeId>,
     stay: Option<Stay>,
 }
@@ -69,23 +69,37 @@ impl Recorder {
             && self.record().node.is_some_and(|node| node.relay != self.access.region)
     }
 
-    pub fn with_seat<T>(&self, group: GroupId, change: impl FnOnce(&mut Seat) -> T) -> T {
+    pub fn with_seat<T>(&self, board: BoardId, change: impl FnOnce(&mut Seat) -> T) -> T {
         let Record { seats, stay, .. } = &mut *self.record();
         change(
-            seats.entry(group).or_insert_with(|| Seat { stays: Vec::from_iter(*stay), ..self.empty_seat() }),
+            seats.entry(board).or_insert_with(|| Seat { stays: Vec::from_iter(*stay), ..self.empty_seat() }),
         )
+    }
+
+    /// Those of all the group's boards.
+    pub fn with_seats(&self, group: GroupId, change: impl FnMut(&mut Seat)) {
+        self.with_seat(group.first_board(), |_| ());
+        let seats = &mut self.record().seats;
+        seats.iter_mut().filter(|(board, _)| board.group == group).map(|(_, seat)| seat).for_each(change);
+    }
+
+    /// Begins a further board's record with what the device has heard of its group.
+    pub fn share_seat(&self, board: BoardId) {
+        self.with_seat(board.group.first_board(), |_| ());
+        let seats = &mut self.record().seats;
+        seats.insert(board, seats[&board.group.first_board()].clone());
     }
 
     /// The entries for these edits of the device's own. Whoever is first to name one, it counts as unsaved from then on.
     pub fn with_sent(
         &self,
-        group: GroupId,
+        board: BoardId,
         stream: StreamId,
         sequences: Range<u32>,
         change: impl FnMut(&mut Sent),
     ) {
         let now = self.access.clock.now();
-        self.with_seat(group, |seat| {
+        self.with_seat(board, |seat| {
             let known = seat.sent.get(&stream).map_or(0, Vec::len);
             self.unsaved.fetch_add((sequences.end as usize).saturating_sub(known) as i64, Relaxed);
             seat.sent_mut(stream, sequences, now).iter_mut().for_each(change);
@@ -98,52 +112,58 @@ impl Recorder {
 
     pub fn observe(&self, event: &Event) {
         let now = self.access.clock.now();
-        match event {
+        let board = |group: &GroupId| match event {
+            Event::OfBoard { board, .. } => *board,
+            _ => group.first_board(),
+        };
+        match event.inner() {
             Event::Merged { group, edits, epoch, .. } => {
-                self.receive(*group, edits, *epoch, now, self.added_to_last_read())
+                self.receive(board(group), edits, *epoch, now, self.added_to_last_read())
             }
-            Event::SnapshotMerged { group, streams } => self.note_held(*group, streams),
+            Event::SnapshotMerged { group, streams } => self.note_held(board(group), streams),
             Event::Sent { group, edits, .. } => {
                 let write = self.timed_relay().and_then(|relay| self.access.added().last_write(relay));
-                self.with_sent(*group, edits.first.stream, sequences(edits), |edit| {
+                self.with_sent(board(group), edits.first.stream, sequences(edits), |edit| {
                     edit.write = edit.write.or(write).filter(|_| edit.saved == NEVER);
                 });
             }
-            Event::Edits { group, edits, state: EditState::Saved } => self.saved(*group, edits, now),
+            Event::Edits { group, edits, state: EditState::Saved } => self.saved(board(group), edits, now),
             Event::Edits { group, edits, state: EditState::Refused } => {
                 let mut refused = Vec::new();
-                self.with_sent(*group, edits.first.stream, sequences(edits), |edit| refused.push(edit.made));
-                self.with_seat(*group, |seat| seat.edits_refused.extend(refused));
+                self.with_sent(board(group), edits.first.stream, sequences(edits), |edit| {
+                    refused.push(edit.made)
+                });
+                self.with_seat(board(group), |seat| seat.edits_refused.extend(refused));
             }
             Event::Presence { group, state, .. } => {
                 if let Some((author, moved)) = parse_cursor(state) {
                     let shown = CursorShown { author, moved, at: now, added: self.added_to_last_read() };
-                    self.with_seat(*group, |seat| seat.cursors_shown.push(shown));
+                    self.with_seat(board(group), |seat| seat.cursors_shown.push(shown));
                 }
             }
-            Event::Rebuilt { group } => self.with_seat(*group, |seat| seat.got.clear()),
-            Event::Synced { group } => self.with_seat(*group, |seat| seat.synced(now)),
+            Event::Rebuilt { group } => self.with_seat(board(group), |seat| seat.got.clear()),
+            Event::Synced { group } => self.with_seat(board(group), |seat| seat.synced(now)),
             Event::Connectivity(connectivity) => self.connectivity(*connectivity, now),
             Event::Membership(MembershipEvent::Joined { group } | MembershipEvent::Epoch { group, .. }) => {
                 self.entered(*group, now);
             }
-            Event::Membership(MembershipEvent::Removed { group, .. }) => self.with_seat(*group, |seat| {
+            Event::Membership(MembershipEvent::Removed { group, .. }) => self.with_seats(*group, |seat| {
                 seat.is_member = false;
                 seat.stop_watching(now);
             }),
             Event::Membership(MembershipEvent::Forked { group, epoch }) => {
-                self.with_seat(*group, |seat| seat.forked_in = Some(*epoch));
+                self.with_seats(*group, |seat| seat.forked_in = Some(*epoch));
             }
             _ => {}
         }
     }
 
     /// Edits that came with a snapshot, or that the device merged while the board was closed.
-    pub fn note_held(&self, group: GroupId, streams: &[Edits]) {
-        streams.iter().for_each(|edits| self.receive(group, edits, 0, self.access.clock.now(), 0));
+    pub fn note_held(&self, board: BoardId, streams: &[Edits]) {
+        streams.iter().for_each(|edits| self.receive(board, edits, 0, self.access.clock.now(), 0));
     }
 
-    fn receive(&self, group: GroupId, edits: &Edits, epoch: u64, at: Micros, added: Micros) {
+    fn receive(&self, board: BoardId, edits: &Edits, epoch: u64, at: Micros, added: Micros) {
         let arrival = Arrival {
             stream: edits.first.stream,
             sequences: sequences(edits),
@@ -151,12 +171,12 @@ impl Recorder {
             at,
             added,
         };
-        self.deliveries.fetch_add(self.with_seat(group, |seat| seat.receive(arrival)).into(), Relaxed);
+        self.deliveries.fetch_add(self.with_seat(board, |seat| seat.receive(arrival)).into(), Relaxed);
     }
 
-    fn saved(&self, group: GroupId, edits: &Edits, now: Micros) {
+    fn saved(&self, board: BoardId, edits: &Edits, now: Micros) {
         let added_to_receipt = self.added_to_last_read();
-        self.with_sent(group, edits.first.stream, sequences(edits), |edit| {
+        self.with_sent(board, edits.first.stream, sequences(edits), |edit| {
             if edit.saved == NEVER {
                 self.unsaved.fetch_sub(1, Relaxed);
                 (edit.saved, edit.added_to_receipt) = (now, added_to_receipt);
@@ -180,7 +200,7 @@ impl Recorder {
         let client = self.record().client.clone();
         let info = client.and_then(|client| client.group(group).info().ok().flatten());
         let Some(info) = info.filter(|info| info.status == Status::Member) else { return };
-        self.with_seat(group, |seat| {
+        self.with_seats(group, |seat| {
             seat.is_member = true;
             if seat
                 .epochs
@@ -244,7 +264,7 @@ mod tests {
         for _ in 0..2 {
             recorder.observe(&Event::Edits { group, edits, state: EditState::Saved });
         }
-        recorder.with_sent(group, stream, 1..2, |edit| edit.due = 1);
+        recorder.with_sent(group.first_board(), stream, 1..2, |edit| edit.due = 1);
         assert_eq!(recorder.unsaved.load(Relaxed), 1);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Enrolment, Role, generate_recovery_key};
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{BoardId, GroupId, RelayId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -32,12 +32,15 @@ pub struct Team {
     pub devices: Vec<Arc<Device>>,
     /// Those with open boards, as in the plan, and then the idle ones.
     pub groups: Vec<Arc<TeamGroup>>,
+    /// Of a team with one group. They have no history of their own, and hires check them.
+    pub idle_boards: Vec<BoardId>,
     pub weights: Weights,
 }
 
+/// A board, and the changes of its group.
 pub struct TeamGroup {
-    pub id: GroupId,
-    pub changes: Mutex<Vec<Change>>,
+    pub id: BoardId,
+    pub changes: Arc<Mutex<Vec<Change>>>,
 }
 
 /// Holds `in_set_up` until the team is ready for the first phase.
@@ -91,7 +94,7 @@ impl Team {
 
     /// The first is the group's creator. Founders take turns at that, since one device works on one thread.
     pub fn admins(&self, group: usize) -> impl Iterator<Item = usize> + use<> {
-        let founders = self.plan.founders;
+        let (founders, group) = (self.plan.founders, if self.class().one_group { 0 } else { group });
         (group..group + self.class().admins.min(founders)).map(move |device| device % founders)
     }
 
@@ -108,13 +111,17 @@ impl Team {
     async fn set_up(run: Arc<Run>, plan: TeamPlan) -> Result<Team> {
         let _slot = run.team_slots.acquire().await?;
         let weights = Weights::new(&plan.groups);
-        let mut team = Team { run: run.clone(), plan, devices: Vec::new(), groups: Vec::new(), weights };
+        let (devices, groups, idle_boards) = Default::default();
+        let mut team = Team { run: run.clone(), plan, devices, groups, idle_boards, weights };
         let users = team.plan.regions.iter().enumerate();
         team.devices = try_join_all(users.map(|(device, region)| team.enrol(device, *region, None))).await?;
         let events = run.timeline.events_of(&team.class().name);
         if events.iter().any(|(_, event)| matches!(event.action, Action::Revoke {})) {
             let link = Enrolment::Link(team.devices[0].client.link_device()?);
             team.devices.push(team.enrol(team.devices.len(), team.plan.regions[0], Some(link)).await?);
+        }
+        if team.class().one_group {
+            return team.found_space().await.map(|()| team);
         }
         let groups = 0..team.plan.groups.len() + team.class().idle_groups;
         team.groups = try_join_all(groups.map(|group| run.founding.pass(team.found(group)))).await?;
@@ -138,6 +145,19 @@ impl Team {
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
+        let id = self.found_group(index).await?.first_board();
+        if index < self.plan.groups.len() {
+            let members = (0..self.plan.founders).chain(self.plan.regions.len()..self.devices.len());
+            try_join_all(members.map(|device| self.open_at_start(index, id, device))).await?;
+        } else {
+            let creator = &self.devices[self.admins(index).next().expect("a group has an admin")];
+            let board = creator.client.group(id.group).open_light_board(id.key, false)?;
+            step("saving a first edit", board.saved(board.apply_update(vec![0; 20])?)).await?;
+        }
+        Ok(Arc::new(TeamGroup { id, changes: Arc::default() }))
+    }
+
+    pub(super) async fn found_group(&self, index: usize) -> Result<GroupId> {
         let admins: Vec<usize> = self.admins(index).collect();
         let creator = admins[0];
         let nth_idle = index.checked_sub(self.plan.groups.len());
@@ -153,21 +173,20 @@ impl Team {
         ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
         let linked = (self.plan.regions.len()..self.devices.len()).filter(|_| founders.contains(&0));
         let members = founders.clone().chain(linked);
-        try_join_all(members.map(|device| self.join(index, group.id(), device))).await?;
-        if nth_idle.is_some() {
-            let board = group.open_light_board(false)?;
-            step("saving a first edit", board.saved(board.apply_update(vec![0; 20])?)).await?;
-        }
+        let join = |device: usize| {
+            let handle = self.devices[device].client.group(group.id());
+            step("joining a group", async move { handle.joined().await })
+        };
+        try_join_all(members.map(join)).await?;
         self.run.groups.fetch_add(1, Relaxed);
-        Ok(Arc::new(TeamGroup { id: group.id(), changes: Mutex::default() }))
+        Ok(group.id())
     }
 
-    async fn join(&self, index: usize, group: GroupId, device: usize) -> Result<()> {
-        step("joining a group", self.devices[device].client.group(group).joined()).await?;
+    pub(super) async fn open_at_start(&self, index: usize, id: BoardId, device: usize) -> Result<()> {
         let only_board = self.class().habits.as_ref().map(|habits| person::first_board(self, habits, device));
-        if index < self.plan.groups.len() && only_board.is_none_or(|only| only == index) {
+        if only_board.is_none_or(|only| only == index) {
             let opening = self.opening(index, device);
-            let board = self.devices[device].open(group, opening)?;
+            let board = self.devices[device].open(id, opening)?;
             if opening.is_viewer || opening.is_full {
                 let state =
                     || format!("{:?}, {:?}", board.status(), self.devices[device].client.connectivity());
@@ -186,12 +205,15 @@ impl Team {
         let auditor = self.devices.len();
         let region = elsewhere[self.plan.seed as usize % elsewhere.len()];
         self.devices.push(self.enrol(auditor, region, None).await?);
-        for group in audited {
+        for &group in &audited {
             let Some(asker) = self.admins(group).find(|admin| !self.devices[*admin].is_cut_off()) else {
                 continue;
             };
             let opening = Opening { is_full: true, is_writer: false, is_viewer: true };
             self.devices[auditor].open(self.groups[group].id, opening)?;
+            if self.class().one_group && audited.last() != Some(&group) {
+                continue;
+            }
             tokio::spawn(changes::ask(
                 self,
                 group,
@@ -221,7 +243,8 @@ impl Team {
                     record.seats.remove(&group.id).unwrap_or_else(|| device.recorder.empty_seat())
                 });
                 let name = format!("{}/{}/{}", self.class().name, self.plan.number, group.id);
-                GroupHistory { name, seats: seats.collect(), changes }
+                let repeats_changes = self.class().one_group && group.id != self.groups[0].id;
+                GroupHistory { name, seats: seats.collect(), changes, repeats_changes }
             });
             return histories.collect();
         }
@@ -252,22 +275,22 @@ impl Team {
         self.devices.iter().map(|device| device.recorder.record()).collect()
     }
 
-    fn is_settled(&self, group: GroupId, changes: &[Change], records: &[MutexGuard<Record>]) -> bool {
+    fn is_settled(&self, board: BoardId, changes: &[Change], records: &[MutexGuard<Record>]) -> bool {
         let outsider = Seat::new(self.plan.regions[0]);
-        let seats = records.iter().map(|record| record.seats.get(&group).unwrap_or(&outsider));
+        let seats = records.iter().map(|record| record.seats.get(&board).unwrap_or(&outsider));
         check::Group::new(seats.collect(), changes).outstanding().next().is_none()
     }
 
     /// An add can commit without its asker hearing of it. The added device's own word would prove nothing.
-    fn record_unreported_seats(&self, group: GroupId, changes: &[Change]) {
+    fn record_unreported_seats(&self, board: BoardId, changes: &[Change]) {
         let waiting = changes.iter().filter(|change| change.outcome == Outcome::Waiting);
         let is_added = |seat: &usize| waiting.clone().any(|change| change.adds(*seat));
         let was_removed = |seat: &usize| changes.iter().any(|change| change.removes(*seat));
         for seat in (0..self.devices.len()).filter(is_added).filter(was_removed) {
             let (added, id) = (&self.devices[seat], self.devices[seat].client.device());
             let others = self.devices.iter().filter(|other| other.client.device() != id);
-            let epoch = others.filter_map(|other| other.client.group(group).seated_in(id).ok()?).max();
-            added.recorder.with_seat(group, |seat| seat.seated_in = epoch);
+            let epoch = others.filter_map(|other| other.client.group(board.group).seated_in(id).ok()?).max();
+            added.recorder.with_seat(board, |seat| seat.seated_in = epoch);
         }
     }
 }

@@ -26,7 +26,10 @@ pub struct TeamClass {
     /// Further groups, which are created, edited once and left.
     #[serde(default)]
     pub idle_groups: usize,
-    /// The share of those that are personal notes, with their creator as the only member.
+    /// Whether those two count the boards of a single group, and not groups with a board each.
+    #[serde(default)]
+    pub one_group: bool,
+    /// The share of idle groups that are personal notes, with their creator as the only member.
     #[serde(default)]
     pub personal_share: f64,
     /// How many devices edit, counted from the first. All, guests included, if not given.
@@ -123,6 +126,11 @@ impl TeamClass {
         ensure!(0 < fewest && fewest <= most, "`devices` is [fewest, most], and a team needs one");
         ensure!(self.writers != Some(0) && self.admins > 0, "a team needs a writer and an admin");
         ensure!(self.full_devices != Some(0), "a full group needs a full device");
+        let has_boards = self.groups > 0 && self.idle_groups > 0 && self.personal_share == 0.0;
+        ensure!(
+            !self.one_group || has_boards,
+            "`one_group` needs open and idle boards, and no personal ones"
+        );
         ensure!(self.full_share >= 0.01, "at least 1% of groups must run full devices");
         for share in [self.full_share, self.audit_share, self.personal_share, self.spanning] {
             ensure!((0.0..=1.0).contains(&share), "a share of {share} is not between 0 and 1");
