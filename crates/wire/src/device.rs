@@ -320,6 +320,12 @@ pub enum ToDevice {
         board: BoardId,
         fenced: Box<Fenced>,
     },
+    /// Asks a writer of a full group for a snapshot of a board that nobody has open. One of the board's signed records
+    /// shows that the relay has not made it up.
+    SpaceWanted {
+        board: BoardId,
+        proof: Bytes,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -19,7 +19,12 @@ use crate::{Document, Edits, Event, Store};
 const AT_ONCE: usize = 4;
 
 impl<S: Store, D: Document> Device<S, D> {
-    pub(super) fn handle_snapshot_wanted(&mut self, id: BoardId, confirm: Option<Bytes>) {
+    pub(super) fn handle_snapshot_wanted(
+        &mut self,
+        id: BoardId,
+        confirm: Option<Bytes>,
+        proof: Option<Bytes>,
+    ) {
         let context = &mut self.core.context;
         if !context.config.takes_snapshots {
             return;
@@ -33,7 +38,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if let Some(board) = self.boards.get_mut(&id) {
             board.handle_snapshot_wanted(&mut self.core, confirm.as_deref());
-        } else if self.core.standing(id.group) == Standing::Writer && self.is_real(id, confirm.as_deref()) {
+        } else if self.core.standing(id.group) == Standing::Writer && self.is_real(id, proof.as_deref()) {
             self.snapshot_wishes.insert(id, confirm);
         }
     }

@@ -212,7 +212,10 @@ impl<S: Store, D: Document> Device<S, D> {
                     .into_iter()
                     .for_each(|board| board.handle_presence(core, &records));
             }
-            ToDevice::SnapshotWanted { board, confirm } => self.handle_snapshot_wanted(board, confirm),
+            ToDevice::SnapshotWanted { board, confirm } => {
+                self.handle_snapshot_wanted(board, confirm.clone(), confirm)
+            }
+            ToDevice::SpaceWanted { board, proof } => self.handle_snapshot_wanted(board, None, Some(proof)),
             ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),
             ToDevice::Invitations(groups) => {
                 groups

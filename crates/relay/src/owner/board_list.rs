@@ -127,8 +127,8 @@ impl<S: Store> Shared<S> {
         Table::Boards.get(&self.store, &group.0).unwrap_or(0)
     }
 
-    /// A lying relay could otherwise use up the group's boards.
-    fn is_by_writer(&mut self, board: BoardId, edit: &[u8]) -> bool {
+    /// Whether the record shows that no lying relay has made the board up.
+    pub(super) fn is_by_writer(&mut self, board: BoardId, edit: &[u8]) -> bool {
         let Ok(Record::Authored(edit)) = Record::parse(edit) else { return false };
         let (group, author) = (board.group, edit.header.author);
         let has_written = self.access(group, author) == Access::Write

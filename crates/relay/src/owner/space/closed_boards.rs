@@ -3,12 +3,16 @@
 //! A board's own readers and records call for its snapshots. What was deleted from a board that has since been closed
 //! would so keep the group's other boards from taking edits.
 
+use bytes::Bytes;
 use tessellate_storage::Store;
+use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::record::Header;
 use tessellate_wire::{BlobId, BoardId, GroupId, Time, Topic};
 
 use super::snapshot_questions::PROPOSALS_AT_ONCE;
 use super::usage::NEGLIGIBLE_BYTES;
 use crate::owner::timers::FREE_EVERY;
+use crate::owner::vetting::SPARE_LOGS;
 use crate::owner::{Owner, Shared};
 use crate::rows::Table;
 
@@ -46,6 +50,19 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
+    /// The first that a device has signed in one of the board's logs.
+    pub(super) fn writers_record(&mut self, board: BoardId) -> Option<Bytes> {
+        let topic = Topic::Board(board);
+        self.store.logs(&topic).iter().take(SPARE_LOGS).find_map(|span| {
+            let records = self.store.read(&topic, span.log, span.base.position, MAX_RECORD_BYTES)?.records;
+            let first = records
+                .iter()
+                .find(|record| Header::of(record).is_some())
+                .filter(|record| self.is_by_writer(board, record))?;
+            Some(records.0.slice_ref(first))
+        })
+    }
+
     fn may_shrink(&self, board: BoardId) -> bool {
         let has_blob = |[first, _]: [BlobId; 2]| {
             let next = self.store.topics(&Topic::Blob(board, first).key(), 1).pop();

@@ -160,11 +160,15 @@ impl SnapshotQuestions {
             && !shared.audiences.listeners(&Topic::Group(board.group)).is_empty()
             && !shared.heavy_reads.are_spent_on(board.group.0)
             && weigh_snapshots(shared, board).left == 0;
-        let asked = is_due.then(|| ask_a_writer(shared, board, None, |seat| seat != Seat::Waiting)).flatten();
-        if asked.is_some() {
-            self.open(board, Stage::Asked(1), asked, shared.cx.now(), SNAPSHOT_WITHIN);
+        if is_due
+            && let Some(session) = pick_a_writer(shared, board, None, |seat| seat != Seat::Waiting)
+            && let Some(proof) = shared.writers_record(board)
+        {
+            shared.audiences.links.reply(session, Pace::Soon, &ToDevice::SpaceWanted { board, proof });
+            self.open(board, Stage::Asked(1), Some(session), shared.cx.now(), SNAPSHOT_WITHIN);
+            return true;
         }
-        asked.is_some()
+        false
     }
 
     pub fn inspect_chunk(
@@ -399,7 +403,19 @@ fn ask_a_writer(
     unconfirmed: Option<&Snapshot>,
     is_fit: fn(Seat) -> bool,
 ) -> Option<u64> {
-    let topic = Topic::Board(board);
+    let session = pick_a_writer(shared, board, unconfirmed, is_fit)?;
+    let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
+    shared.audiences.links.reply(session, Pace::Soon, &ToDevice::SnapshotWanted { board, confirm });
+    shared.topic(&Topic::Board(board)).snapshots.is_quiet |= unconfirmed.is_none();
+    Some(session)
+}
+
+fn pick_a_writer(
+    shared: &mut Shared<impl Store>,
+    board: BoardId,
+    unconfirmed: Option<&Snapshot>,
+    is_fit: fn(Seat) -> bool,
+) -> Option<u64> {
     let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
     let fit = listeners(shared, board).into_iter().filter(|(_, seat)| is_fit(*seat));
     let mut callers: Vec<_> = fit.map(|(caller, _)| caller).collect();
@@ -409,11 +425,7 @@ fn ask_a_writer(
         callers.retain(|caller| may_second(caller.device));
     }
     shared.prefer_for_new_round(board, unconfirmed, &mut callers);
-    let caller = callers.choose(&mut shared.cx.rng)?;
-    let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-    shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { board, confirm });
-    shared.topic(&topic).snapshots.is_quiet |= unconfirmed.is_none();
-    Some(caller.session)
+    callers.choose(&mut shared.cx.rng).map(|caller| caller.session)
 }
 
 impl SnapshotWatch {
