@@ -29,6 +29,7 @@ These are from the simulator, with five relays, in `a_removal_among_10000_boards
 
 The sweep writes nothing for a board that the leaver never edited, so it needs no stored place: after a restart it begins again. A further removal does not restart it, or a company that dismisses someone every second would never reach its last board.
 It signs at most 32 fences in a step, every 10 ms. We first priced a fence at two messages, which made 16 in a step and missed our own test's 5 s.
+At first a step served one group, and each pass ended the feed's era. Reading that again, we saw a ceiling of 100 removals a second, each of which would have listed every busy topic anew. Groups now share a step, and the era ends early only if a peer waits for it.
 
 ## What the first plan lacked
 

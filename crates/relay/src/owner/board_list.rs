@@ -86,8 +86,7 @@ impl<S: Store> Shared<S> {
         let mut boards: Vec<BoardNews> = rows.iter().map(|(_, row)| parse(row)).collect();
         boards.iter().for_each(|news| self.list_at_next_edit(BoardId { group, key: news.key }));
         // Earlier releases kept no list.
-        if from == 0 && limit > 0 && self.listed(group.first_board()).is_none() && self.has_first_board(group)
-        {
+        if from == 0 && self.listed(group.first_board()).is_none() && self.has_first_board(group) {
             boards.insert(0, BoardNews { key: BoardKey::FIRST, edited_unix_s: 0 });
         }
         (boards, next)

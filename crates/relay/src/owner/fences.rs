@@ -24,7 +24,7 @@ const MAX_AUTHORS: usize = 64;
 /// A node that is short of time signs fewer.
 const MOST_FENCES_PER_STEP: usize = 32;
 /// Looking at so many boards that need no fence costs no more than one that does.
-const BOARDS_PER_FENCE: usize = 8;
+const LOOKS_PER_FENCE: usize = 8;
 
 /// A further board's row.
 #[derive(Clone, Serialize, Deserialize)]
@@ -131,49 +131,46 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn sweep_fences(&mut self) {
-        let (now, sweep) = (self.shared.cx.now(), &mut self.shared.sweep);
-        let Some(mut pass) = sweep.passes.pop_front_if(|_| sweep.next_step <= now) else { return };
-        sweep.next_step = now + FENCE_EVERY;
-        let group = pass.group;
-        // A keeper tells its heir what is owed. The row stays in case the shard comes back.
-        if !self.shared.cx.owns(group.shard()) {
+        let now = self.shared.cx.now();
+        if self.shared.sweep.deadline().is_none_or(|due| now < due) {
             return;
         }
-        if self.origin.is_saturated() || self.disk_behind_since.is_some() || self.sweep_some(&mut pass) {
-            return self.shared.sweep.passes.push_back(pass);
+        self.shared.sweep.next_step = now + FENCE_EVERY;
+        let fences = (self.shared.cx.scheduler.quantum() / MESSAGE_BYTES).clamp(1, MOST_FENCES_PER_STEP);
+        let mut looks = fences * LOOKS_PER_FENCE;
+        while looks > 0
+            && !self.origin.is_saturated()
+            && self.disk_behind_since.is_none()
+            && let Some(mut pass) = self.shared.sweep.passes.pop_front()
+        {
+            // A keeper tells its heir what is owed. The row stays in case the shard comes back.
+            if !self.shared.cx.owns(pass.group.shard()) {
+                continue;
+            }
+            let next =
+                if self.sweep_some(&mut pass, &mut looks) { Some(pass) } else { self.shared.end_pass(&pass) };
+            self.shared.sweep.passes.extend(next);
         }
-        let mut later = self.shared.unswept_removals(group);
-        later.retain(|removal| *removal > pass.removal);
-        if later.is_empty() {
-            Table::Removals.delete(&mut self.shared.store, &group.0);
-        } else {
-            Table::Removals.put(&mut self.shared.store, &group.0, &later);
-            self.shared.sweep.passes.push_back(Pass::new(group, &later, Some(pass.began), now));
-        }
-        // Peers that repair are waiting for that.
-        self.feed.end_era(&mut self.shared);
     }
 
-    /// Returns whether the pass has further boards to look at.
-    fn sweep_some(&mut self, pass: &mut Pass) -> bool {
-        let most_fences = (self.shared.cx.scheduler.quantum() / MESSAGE_BYTES).clamp(1, MOST_FENCES_PER_STEP);
-        let most_boards = most_fences * BOARDS_PER_FENCE;
-        let rows = Table::Authors.scan_group(&self.shared.store, pass.group, &pass.from, most_boards);
-        let (last, mut fenced) = (self.shared.group(pass.group).last_revocation(), 0);
-        let mut never_removed = Set::default();
+    /// Returns whether the pass may have further boards to look at.
+    fn sweep_some(&mut self, pass: &mut Pass, looks: &mut usize) -> bool {
+        let rows = Table::Authors.scan_group(&self.shared.store, pass.group, &pass.from, *looks);
+        let (last, mut never_removed) = (self.shared.group(pass.group).last_revocation(), Set::default());
         for (key, row) in &rows {
             pass.from = [&key[1..], &[0]].concat();
-            if self.shared.last_loss(pass.group, &parse(row), last, &mut never_removed).is_some() {
+            let is_owed = self.shared.last_loss(pass.group, &parse(row), last, &mut never_removed).is_some();
+            if is_owed {
                 self.settle_further_board(
                     BoardId::from_bytes(&key[1..]).expect("a key holds its board's id"),
                 );
-                fenced += 1;
-                if fenced == most_fences {
-                    return true;
-                }
+            }
+            *looks = looks.saturating_sub(if is_owed { LOOKS_PER_FENCE } else { 1 });
+            if *looks == 0 {
+                return true;
             }
         }
-        rows.len() == most_boards
+        false
     }
 }
 
@@ -227,6 +224,18 @@ impl<S: Store> Shared<S> {
             .as_ref()
             .map_or(Some(last_revocation), |all| all.iter().filter_map(lost_in).max());
         last.filter(|epoch| *epoch > authors.checked)
+    }
+
+    /// Returns the next pass, if there have been removals since this one began.
+    fn end_pass(&mut self, pass: &Pass) -> Option<Pass> {
+        let mut later = self.unswept_removals(pass.group);
+        later.retain(|removal| *removal > pass.removal);
+        if later.is_empty() {
+            Table::Removals.delete(&mut self.store, &pass.group.0);
+            return None;
+        }
+        Table::Removals.put(&mut self.store, &pass.group.0, &later);
+        Some(Pass::new(pass.group, &later, Some(pass.began), self.cx.now()))
     }
 
     fn unswept_removals(&self, group: GroupId) -> Vec<u64> {

@@ -81,7 +81,10 @@ impl<S: Store> Owner<S> {
         let boards = self.shared.audiences.boards_of(group).into_iter().map(Topic::Board);
         for topic in boards.chain([Topic::Group(group)]) {
             for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
-                if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
+                if seat == Seat::Waiting && topic == Topic::Group(group) {
+                    // It may have asked for news since a suspension.
+                    self.shared.audiences.stop_awaiting_news(group, caller.session);
+                } else if seat != Seat::Waiting && is_out(&mut self.shared, caller.device) {
                     self.shared.audiences.seat(topic, caller, Seat::Waiting);
                     self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal.clone());
                 }

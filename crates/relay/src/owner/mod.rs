@@ -396,7 +396,7 @@ impl<S: Store> Owner<S> {
         self.shedding.tick(&mut self.shared.store);
         self.note_deferred_snapshots();
         self.snapshot_questions.tick(&mut self.shared);
-        if self.feed.is_era_over(now) {
+        if self.feed.is_era_over(&self.shared.sweep, now) {
             self.feed.end_era(&mut self.shared);
         }
     }

@@ -37,6 +37,8 @@ pub struct Feed {
     era_began: Time,
     /// All that was due by then is in the finished eras. `None` lies before the node's start.
     complete_at: Option<Time>,
+    /// A peer that repairs has asked for all up to then, and some fences were still owed.
+    awaited: Option<Time>,
     /// Rows before this belong to finished eras.
     finished: u64,
     rows: FeedRows,
@@ -85,6 +87,7 @@ impl Feed {
             era: 1,
             era_began: now,
             complete_at: Sweep::open(store, now).done_until(now),
+            awaited: None,
             finished: rows.next,
             rows,
             unwritten: Vec::new(),
@@ -107,8 +110,8 @@ impl Feed {
         self.rows.boot
     }
 
-    pub fn is_era_over(&self, now: Time) -> bool {
-        now - self.era_began >= ERA
+    pub fn is_era_over(&self, sweep: &Sweep, now: Time) -> bool {
+        now - self.era_began >= ERA || self.awaited.is_some() && self.awaited <= sweep.done_until(now)
     }
 
     /// A fence that is owed counts as a change, or peers could lose their disks in turn before it is raised.
@@ -116,6 +119,7 @@ impl Feed {
         let now = shared.cx.now();
         self.write(&mut shared.store);
         self.complete_at = shared.sweep.done_until(now);
+        self.awaited = self.awaited.filter(|at| Some(*at) > self.complete_at);
         (self.era, self.era_began, self.finished) = (self.era + 1, now, self.rows.next);
     }
 
@@ -139,6 +143,7 @@ impl Feed {
         fill: Fill,
     ) -> Listing {
         if ask.up_to_now {
+            self.awaited = Some(shared.cx.now());
             self.end_era(shared);
         }
         let (store, now) = (&shared.store, shared.cx.now());

@@ -55,6 +55,10 @@ impl Audiences {
         }
     }
 
+    pub fn stop_awaiting_news(&mut self, group: GroupId, session: u64) {
+        self.awaiting_news.remove(&(group, session));
+    }
+
     /// The board's own subscribers have no need of it.
     pub fn hint_at_news(&mut self, board: BoardId) {
         let is_elsewhere = |(_, session): &(GroupId, u64)| {
