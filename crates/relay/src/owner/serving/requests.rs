@@ -295,7 +295,7 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Later { retry_ms: 50 });
         }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
-        if self.shared.topic(&topic).is_released {
+        if matches!(topic, Topic::Blob(..)) && self.shared.topic(&topic).is_released {
             return Err(Refusal::Gone);
         }
         // Only what is taken counts against a group, or a stranger could use up its budget.
