@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, nth_board, relay};
+use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
 use tessellate_wire::news::{GroupNews, Known, News};
 use tessellate_wire::peer::PeerMessage;
@@ -172,6 +173,19 @@ fn a_mark_hides_nothing_after_a_power_cut_an_old_disk_an_empty_one_or_a_move() {
         assert!(edited.contains(&3), "fault {fault} has hidden a board: {edited:?}");
         assert_eq!(edited.contains(&1), fault >= 2, "only another disk calls for the whole list");
     }
+}
+
+#[test]
+fn a_first_board_that_an_earlier_release_has_stored_is_listed() {
+    let (mut world, [_, bob], group, mut asker) = quiet_team(Setup::new(7));
+    scribble_on(&mut world, bob, group, 0..1);
+    world.feed_node(world.federation().owner(relay(2), group.shard()), |core| {
+        let rows = core.store_mut().scan(&b"0"[..]..b"2", usize::MAX);
+        assert_eq!(rows.len(), 2);
+        rows.iter().for_each(|(key, _)| core.store_mut().delete(key));
+    });
+    assert_eq!(asker.edited(&mut world, relay(2)), [0]);
+    assert_eq!(asker.page(&mut world, relay(2)), None);
 }
 
 #[test]
