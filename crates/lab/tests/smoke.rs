@@ -7,6 +7,7 @@ use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/smoke.toml");
 const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml");
+const COMPANY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/company.toml");
 const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
 
 fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Message, Setup, World, ms, nth_board, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Fence, Record};
@@ -64,6 +65,28 @@ fn a_reader_that_comes_ahead_of_the_sweep_is_synced_with_the_saved_edit() {
         0,
         "it has waited for the sweep"
     );
+}
+
+/// A reader takes a witness that knows of the removal to name all of that relay's evidence.
+#[test]
+fn a_relay_that_bears_witness_ahead_of_the_sweep_raises_its_fence_first() {
+    let (mut world, [ann, _, eve], board) = slow_to_sweep(9);
+    remove(&mut world, ann, board.group, eve);
+    let relays = [relay(3)].into_iter().collect();
+    world.send_as(
+        ann,
+        Request::AskWitnesses { topic: Topic::Board(board), nonce: 0, relays, is_routine: false },
+    );
+    let logs = meter(&mut world, move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Witness { witness, .. })
+            if witness.statement.topic == Topic::Board(board) =>
+        {
+            witness.statement.heads.len()
+        }
+        _ => 0,
+    });
+    world.run_until("it has answered", |_| logs.get() > 0);
+    assert_eq!(logs.get(), 2, "the witness names the log of the edit, and that of its fence");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tessellate_sim::{Fate, World, ms, nth_board, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::log::{Head, LogId, Run};
-use tessellate_wire::record::Header;
+use tessellate_wire::record::{Header, Record};
 
 use super::{read, records_at, remove, save_and_close};
 use crate::liars::tell_in;
@@ -53,6 +53,17 @@ fn a_board_made_offline_and_saved_by_a_minority_outlasts_its_author_and_either_s
         world.destroy(eve);
         world.wipe(relay(wiped));
         world.end_faults();
+        // It must not wait for a review, since this signer's disk may be the next to go.
+        let has = |world: &mut World, is_wanted: fn(Record) -> bool| {
+            records_at(world, relay(7 - wiped), board)
+                .iter()
+                .any(|record| Record::parse(record).is_ok_and(is_wanted))
+        };
+        world.run_until("it is fenced", |world| has(world, |record| matches!(record, Record::Fence(_))));
+        assert!(
+            has(&mut world, |record| matches!(record, Record::Pledge(_))),
+            "the pledge has not come with the fence"
+        );
         world.open(bob, board);
         await_key(&mut world, bob, board, "late");
         world.settle();
