@@ -20,7 +20,7 @@ Only the last was built. What is said of the others is reasoning, and was not me
 
 ## Design
 
-Four tables hold all that grows with a board. They are read in only three places: when a board opens, when a closed board's edits are sent, and when its news is judged. An open board only writes them.
+Four tables hold all that grows with a board. They are read only when a board opens, when its waiting edits are sent or refused, and when a closed board's news is judged. Editing only writes them.
 So they stay in memory for one turn, even for an open board, which used to be there twice. Erasing a board that is not loaded deletes by prefix, in the same transaction as the rest of its turn.
 None of the four is covered by the census, and a board's rows were always checked as it opened, so damage is noticed as before.
 
@@ -30,7 +30,7 @@ Tabs' requests queue behind one that waits for its board, since closing relies o
 A read that was not announced would stop a device only in the package. So the simulator's stores fail every such read, and in a fifth of the seeds they also take time to load.
 The map in memory moved from the package's core to the device's crate, where a property test compares it with a whole store.
 
-`salvage()` lists all keys and then reads one board at a time. Its result can still be larger than memory, so it can be asked for in parts.
+`salvage()` reads one board at a time. Its result can still be larger than memory, so it can be asked for in parts. At first each part listed all keys, so that LevelDB read the whole store for each.
 
 ## What is left
 

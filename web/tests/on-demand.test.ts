@@ -27,38 +27,51 @@ async function storeBoards({ page, line }: User, count: number): Promise<string[
   return boards;
 }
 
-if (!IN_NODE)
+/** Starts the device again. Returns a call that says of which groups its worker has read rows in this table. */
+async function startWatched({ context, page }: User, table: string) {
+  const spy = `{
+    globalThis.groupsRead = new Set();
+    const { getAll, getAllKeys } = IDBObjectStore.prototype;
+    for (const call of [getAll, getAllKeys]) IDBObjectStore.prototype[call.name] = function (...args) {
+      if (this.name === 'rows') getAllKeys.apply(this, args).onsuccess = ({ target }) => {
+        for (const key of target.result.map((key) => [...new Uint8Array(key)]))
+          if (key[0] === ${table.charCodeAt(0)})
+            groupsRead.add(key.slice(1, 33).map((byte) => byte.toString(16).padStart(2, '0')).join(''));
+      };
+      return call.apply(this, args);
+    };
+  }`;
+  await context.route('**/browser-*.js', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: spy + (await response.text()) });
+  });
+  await page.reload();
+  await page.evaluate(() => lib.start());
+  return () => page.workers().at(-1)?.evaluate('[...groupsRead]');
+}
+
+if (!IN_NODE) {
   test('a start reads no board, and opening one reads no other', async () => {
     const ada = await newUser(world, root);
     const [board = ''] = await storeBoards(ada, 3);
-    // Notes the board of each row of a stored document that the worker gets.
-    const spy = `{
-      globalThis.boardsRead = new Set();
-      const { getAll, getAllKeys } = IDBObjectStore.prototype;
-      for (const call of [getAll, getAllKeys]) IDBObjectStore.prototype[call.name] = function (...args) {
-        if (this.name === 'rows') getAllKeys.apply(this, args).onsuccess = ({ target }) => {
-          for (const key of target.result.map((key) => new Uint8Array(key)))
-            if (key[0] === 98) boardsRead.add(key.slice(1, 33).toHex());
-        };
-        return call.apply(this, args);
-      };
-    }`;
-    await ada.context.route('**/browser-*.js', async (route) => {
-      const response = await route.fetch();
-      await route.fulfill({ response, body: spy + (await response.text()) });
-    });
-    await ada.page.reload();
-    await ada.page.evaluate(() => lib.start());
-    const read = () => ada.page.workers()[0]?.evaluate('[...boardsRead]');
+    const read = await startWatched(ada, 'b');
     assert.deepEqual(await read(), []);
     await ada.page.evaluate((board) => lib.open(board), board);
     await becomes(ada.page, () => map.get('text'), board.repeat(1000));
     assert.deepEqual(await read(), [board]);
   });
 
+  test('a start reads no roster of an idle group', { todo: 'a known issue' }, async () => {
+    const ada = await newUser(world, root);
+    await storeBoards(ada, 1);
+    const read = await startWatched(ada, 'M');
+    assert.deepEqual(await read(), []);
+  });
+}
+
 test('boards that are opened, edited and closed before any has loaded keep everything', async () => {
   const ada = await newUser(world, root);
-  const boards = await storeBoards(ada, 6);
+  const boards = await storeBoards(ada, 24);
   const found = await ada.page.evaluate(async (boards) => {
     await lib.start();
     for (const board of boards) {
@@ -68,7 +81,7 @@ test('boards that are opened, edited and closed before any has loaded keep every
     }
     await client.close();
     const found = [];
-    for (let part, after; (part = await lib.Tessellate.salvage({ after, limit: 4 })).length > 0;) {
+    for (let part, after; (part = await lib.Tessellate.salvage({ after, limit: 17 })).length > 0;) {
       after = part.at(-1)?.id;
       found.push(
         part.map(({ update }) => {
@@ -81,5 +94,5 @@ test('boards that are opened, edited and closed before any has loaded keep every
     return found;
   }, boards);
   const expected = boards.map((id) => ({ text: id.repeat(1000), later: id }));
-  assert.deepEqual(found, [expected.slice(0, 4), expected.slice(4)]);
+  assert.deepEqual(found, [expected.slice(0, 17), expected.slice(17)]);
 });

@@ -2,11 +2,11 @@
 
 use serde::Serialize;
 use serde_bytes::ByteBuf;
-use tessellate_device::{BoardState, Salvage};
+use tessellate_device::{BoardState, Mirror, Salvage};
 use tessellate_wire::{BlobId, BoardId};
 use wasm_bindgen::prelude::*;
 
-use crate::store::Rows;
+use crate::store::{Rows, ends};
 use crate::{Result, to_js};
 
 #[derive(Serialize)]
@@ -25,6 +25,16 @@ struct Attachment {
 
 #[wasm_bindgen]
 impl Rows {
+    #[wasm_bindgen(js_name = salvageRanges, unchecked_return_type = "KeyRange[]")]
+    pub fn salvage_ranges() -> Result<JsValue> {
+        to_js(&Mirror::salvage_ranges().into_iter().map(ends).collect::<Vec<_>>())
+    }
+
+    #[wasm_bindgen(js_name = boardsRange, unchecked_return_type = "KeyRange")]
+    pub fn boards_range(first: Option<String>) -> Result<JsValue> {
+        to_js(&ends(Mirror::boards_range(first.map(|id| id.parse()).transpose()?)))
+    }
+
     #[wasm_bindgen(js_name = boardsToSalvage)]
     pub fn boards_to_salvage(&self) -> Result<Vec<String>> {
         Ok(Salvage::of(&self.0).boards()?.iter().map(ToString::to_string).collect())

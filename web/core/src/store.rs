@@ -129,6 +129,6 @@ fn keys_of(keys: JsValue) -> Result<Vec<Vec<u8>>> {
     Ok(keys.into_iter().map(ByteBuf::into_vec).collect())
 }
 
-fn ends(range: KeyRange) -> (ByteBuf, ByteBuf) {
+pub fn ends(range: KeyRange) -> (ByteBuf, ByteBuf) {
     (range.start.into(), range.end.into())
 }

@@ -9,6 +9,8 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tessellate_wire::BoardId;
+
 use crate::rows::Table;
 use crate::{Batch, Pair, Store, StoreError, is_chunk_key, is_content_key};
 
@@ -63,14 +65,21 @@ impl Mirror {
         Table::Cursor.key()..Mirror::chunk_range().end
     }
 
+    /// Where the keys are that [`Salvage`](crate::Salvage) needs, besides those of the boards that it reads.
+    pub fn salvage_ranges() -> Vec<KeyRange> {
+        all_but(Table::CONTENT.into_iter())
+    }
+
+    /// Where the keys of this board are, and of all later ones.
+    pub fn boards_range(first: Option<BoardId>) -> KeyRange {
+        let all = range_of(&Table::Journal.key());
+        first.map_or(all.start, |board| Table::Journal.of_board(board))..all.end
+    }
+
     /// A device can be opened on it once it wants nothing more.
     pub fn for_device(chunk_keys: Vec<Key>) -> Mirror {
         let values = chunk_keys.iter().filter(|key| !is_chunk_key(key)).cloned().collect();
-        let left_out: BTreeSet<u8> =
-            Table::CONTENT.iter().chain(&[Table::Chunk]).map(|it| *it as u8).collect();
-        let starts = [Vec::new()].into_iter().chain(left_out.iter().map(|table| vec![table + 1]));
-        let ends = left_out.iter().chain(&[u8::MAX]).map(|table| vec![*table]);
-        let tables = starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty()).collect();
+        let tables = all_but(Table::CONTENT.into_iter().chain([Table::Chunk]));
         let wanted = RefCell::new(Load { values, tables, contents: BTreeSet::new() });
         Mirror { has_all_keys: false, wanted, ..Mirror::of_keys(chunk_keys) }
     }
@@ -273,6 +282,13 @@ impl Change {
             Change::DeleteAll(prefix) => rows.extract_if(range_of(&prefix), |_, _| true).for_each(drop),
         }
     }
+}
+
+fn all_but(tables: impl Iterator<Item = Table>) -> Vec<KeyRange> {
+    let left_out: BTreeSet<u8> = tables.map(|table| table as u8).collect();
+    let starts = [Vec::new()].into_iter().chain(left_out.iter().map(|table| vec![table + 1]));
+    let ends = left_out.iter().chain(&[u8::MAX]).map(|table| vec![*table]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty()).collect()
 }
 
 fn covers(prefixes: &BTreeSet<Key>, key: &[u8]) -> bool {

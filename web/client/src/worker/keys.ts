@@ -15,7 +15,7 @@ export function overlap([start, end]: KeyRange, [otherStart, otherEnd]: KeyRange
   return isBefore(start, otherEnd) && isBefore(otherStart, end);
 }
 
-function isBefore(key: Uint8Array, other: Uint8Array): boolean {
+export function isBefore(key: Uint8Array, other: Uint8Array): boolean {
   const index = other.findIndex((byte, index) => byte !== key[index]);
   return index >= 0 && (key[index] ?? -1) < (other[index] ?? -1);
 }

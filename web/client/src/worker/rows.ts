@@ -10,16 +10,11 @@ export async function loadDevice(database: Database, key: Uint8Array | undefined
   const rows = await unlock(database, Rows.forDevice(await database.readKeys(Rows.chunkRange())), key);
   if (rows.hasPlainRows()) {
     rows.free();
-    await encrypt(database, await listRows(database, key));
+    await encrypt(database, await unlock(database, Rows.ofKeys(await database.readKeys(EVERY_KEY)), key));
     return loadDevice(database, key);
   }
   await loading(database, rows, () => rows.prepareUpgrade());
   return rows;
-}
-
-/** Every key, and no values. */
-export async function listRows(database: Readable, key: Uint8Array | undefined): Promise<Rows> {
-  return unlock(database, Rows.ofKeys(await database.readKeys(EVERY_KEY)), key);
 }
 
 /** Repeats a call until it has had all the rows that it wanted. */
@@ -33,7 +28,7 @@ export async function loading<T>(database: Readable, rows: Rows, call: () => T):
   }
 }
 
-async function unlock(database: Readable, rows: Rows, key: Uint8Array | undefined): Promise<Rows> {
+export async function unlock(database: Readable, rows: Rows, key: Uint8Array | undefined): Promise<Rows> {
   if (!(await loading(database, rows, () => rows.unlock(key)))) throw wrongKey();
   return rows;
 }
