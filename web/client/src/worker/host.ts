@@ -251,6 +251,7 @@ export class Host {
   private dropBoard(id: BoardId): void {
     const board = this.boards.get(id);
     this.boards.delete(id);
+    board?.views.clear();
     for (const tab of this.tabs.values()) {
       for (const [view, viewed] of tab.views) {
         if (viewed !== board) continue;
@@ -264,7 +265,7 @@ export class Host {
   private closeView(tab: Guest, view: string): void {
     const board = tab.views.get(view);
     tab.views.delete(view);
-    board?.views.delete(view);
+    board?.removeView(view);
     if (board) this.closeIfUnused(board);
   }
 

@@ -14,6 +14,9 @@ const FORWARD_BYTES = 128 << 10;
 /** How long a device may be without a majority, as after its start, before an export makes do with its own copy. */
 const REACH_WITHIN_MS = 5000;
 const EMPTY_UPDATE_BYTES = 2;
+/** A smaller copy of a board costs little to send again, so it is stored at once. */
+const LARGE_COPY_BYTES = 64 << 10;
+const LONGEST_HOLD_MS = 30_000;
 const REUSED_IDS =
   'the board has other content under the ids of an edit, since two documents have shared a clientID';
 
@@ -38,6 +41,8 @@ interface View {
   owesCatchUp?: boolean;
   /** A viewer's catch-up, until the board is synced. What it adds may be other members' edits. */
   held?: Edit;
+  /** What is held is a writer's, and may be a copy of the board. It waits only while the board is being read. */
+  holdsCopy?: boolean;
   /** Its document holds an edit that is past a limit, or was discarded. */
   isRefused?: boolean;
   /** Its next catch-up only shows whether its document holds edits that were discarded. */
@@ -71,7 +76,7 @@ export class OpenBoard {
   }
 
   get awaitsEdits(): boolean {
-    return [...this.views.values()].some(({ hasUnsent }) => hasUnsent);
+    return [...this.views.values()].some(({ hasUnsent, holdsCopy }) => hasUnsent || holdsCopy);
   }
 
   get isBusy(): boolean {
@@ -98,9 +103,15 @@ export class OpenBoard {
     } else if (message.type === 'catch-up' && this.mayBeOthers(message)) {
       view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
+      if (this.mayBeCopy(view, message)) return this.holdCopy(view, message);
       if (view.held) this.take(view, view.held);
       this.take(view, message);
     }
+  }
+
+  removeView(id: string): void {
+    this.takeCopy(this.views.get(id));
+    this.views.delete(id);
   }
 
   handleEvent(event: BoardEvent): void {
@@ -112,7 +123,7 @@ export class OpenBoard {
   endTurn(): void {
     let status = this.status();
     for (const view of this.views.values()) {
-      if (!view.held || (!status.synced && status.standing === 'viewer')) continue;
+      if (!view.held || (!status.synced && (status.standing === 'viewer' || view.holdsCopy))) continue;
       this.take(view, view.held);
       status = this.status();
     }
@@ -151,6 +162,7 @@ export class OpenBoard {
 
   async discardRefused(): Promise<void> {
     if (this.status().refused === 0) return;
+    for (const view of this.views.values()) this.takeCopy(view);
     this.driver.act((core) => core.discardRefused(this.id));
     for (const view of this.views.values()) if (!view.isLive) view.send({ type: 'discarded', view: view.id });
     for (const view of this.liveViews().filter(({ owesCatchUp, held }) => !owesCatchUp || held)) {
@@ -283,6 +295,29 @@ export class OpenBoard {
     return standing === 'viewer' && !synced && this.isNews(contents);
   }
 
+  /** Whether the app has loaded much into a document whose board this device has never read. */
+  private mayBeCopy({ held, holdsCopy }: View, edit: Edit): boolean {
+    // A catch-up includes whatever came before it.
+    if (held) return !!holdsCopy && edit.type === 'catch-up';
+    if (edit.update.length < LARGE_COPY_BYTES || (edit.type === 'edit' && !edit.isApplied)) return false;
+    const { caughtUp, creating, standing } = this.status();
+    const isEmpty = this.driver.core.stateVector(this.id).length <= 1;
+    return isEmpty && !caughtUp && !creating && (standing === 'writer' || standing === 'joining');
+  }
+
+  private holdCopy(view: View, edit: Edit): void {
+    [view.held, view.holdsCopy] = [edit, true];
+    const timer = setTimeout(() => this.takeCopy(view), LONGEST_HOLD_MS);
+    void this.read().then(() => {
+      clearTimeout(timer);
+      this.takeCopy(view);
+    });
+  }
+
+  private takeCopy(view: View | undefined): void {
+    if (view?.held && view.holdsCopy && this.views.has(view.id)) this.take(view, view.held);
+  }
+
   private isNews({ update, unchecked }: Contents): boolean {
     try {
       if (this.driver.core.reusesIds(this.id, unchecked)) return true;
@@ -295,7 +330,7 @@ export class OpenBoard {
 
   private take(view: View, edit: Edit): void {
     const isCatchUp = edit.type === 'catch-up';
-    view.held = undefined;
+    view.held = view.holdsCopy = undefined;
     view.owesCatchUp &&= !isCatchUp;
     view.hasUnsent &&= !isCatchUp;
     if (isCatchUp && view.isSuspect) {
