@@ -43,6 +43,7 @@ export async function measureStore(world: World, root: string): Promise<void> {
       assert.equal(await page.evaluate(salvage, { name, bytes: BOARD_BYTES }), BOARDS),
     );
     await timed('shredding', () => shred(page, name));
+    await timed('taking a key', () => page.evaluate(takeKey, name));
     await page.evaluate((name) => lib.Tessellate.erase({ name }), name);
     await page.close();
   }
@@ -83,7 +84,7 @@ function markMemory(): Map<string, number> {
 
 function growth(before: Map<string, number>): number {
   return Math.round(
-    [...memoryMb('VmHWM')].reduce((sum, [id, peak]) => sum + peak - (before.get(id) ?? peak), 0),
+    [...memoryMb('VmHWM')].reduce((sum, [id, peak]) => sum + Math.max(0, peak - (before.get(id) ?? peak)), 0),
   );
 }
 
@@ -166,6 +167,11 @@ async function salvage({ name, bytes }: { name: string; bytes: number }): Promis
     whole += part.filter((board) => board.whole && board.update.length > bytes).length;
     after = part.at(-1)?.id ?? '';
   }
+}
+
+async function takeKey(name: string): Promise<void> {
+  await lib.start({ name, storageKey: new Uint8Array(32) });
+  await client.close();
 }
 
 function shred(page: Page, name: string): Promise<void> {

@@ -234,6 +234,34 @@ test('a host that does not know that it was replaced can write nothing', async (
   await shows(second, { news: 'for both hosts', still: 'one device' });
 });
 
+test('shredding gives up beside a frozen host, holds up no saving, and is done later', async () => {
+  const { ada, board, second } = await twoTabsAndAPeer();
+  // What a frozen host's worker holds.
+  await ada.page.evaluate(async () => {
+    const request = indexedDB.open('tessellate');
+    const thawed = new Promise((resolve) => addEventListener('thaw', resolve)).then(() =>
+      request.result.close(),
+    );
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    await new Promise<void>((resolve) => {
+      void navigator.locks.request('tessellate/tessellate/connected', { mode: 'shared' }, () => {
+        resolve();
+        return thawed;
+      });
+    });
+  });
+  await assert.rejects(
+    second.evaluate(() => client.confirmRecoveryKeyKept()),
+    /another tab is frozen/,
+  );
+  await ada.page.evaluate(() => client.close());
+  await save(second, 'still', 'saving');
+  await ada.page.evaluate(() => dispatchEvent(new Event('thaw')));
+  await second.reload();
+  await shows(await resume(second, board), { still: 'saving' });
+  await second.evaluate(() => client.confirmRecoveryKeyKept());
+});
+
 test('a host whose worker is busy for long is left alone', async () => {
   const { ada, second } = await twoTabsAndAPeer();
   await ada.page.workers()[0]?.evaluate(() => {
