@@ -24,6 +24,8 @@ Four tables hold all that grows with a board. They are read only when a board op
 So they stay in memory for one turn, even for an open board, which used to be there twice. Erasing a board that is not loaded deletes by prefix, in the same transaction as the rest of its turn.
 None of the four is covered by the census, and a board's rows were always checked as it opened, so damage is noticed as before.
 
+Chromium keeps a large value in a file of its own, and fails a whole range if one such file is gone. The range is then read row by row, and the lost row comes out empty, so that it counts as damaged. Leaving it out made `salvage()` call its board whole.
+
 A read does not wait for commits. The driver lays all later writes over its result, so a device whose storage is full can still open and export boards.
 Tabs' requests queue behind one that waits for its board, since closing relies on their order. Edits of open boards pass that queue.
 

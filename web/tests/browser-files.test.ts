@@ -2,12 +2,13 @@
 
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
+import { rmSync } from 'node:fs';
 import { after, test } from 'node:test';
 
 import type { Page } from 'playwright-core';
 
 import { filesWith, leavesFiles } from './support/files.js';
-import { buildHarness, createBoard, resume, save } from './support/harness.js';
+import { buildHarness, createBoard, invite, newUser, resume, save, shows } from './support/harness.js';
 import { World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
@@ -146,4 +147,47 @@ test('edits that are made during shredding are kept', async () => {
     Promise.all([...map.values()].map(async (id) => (await provider.board.attachment(id as string)).length)),
   );
   assert.deepEqual(new Set(sizes), new Set([5000]));
+});
+
+test('signing out in the middle of shredding leaves nothing', async () => {
+  const { page, secret } = await deviceWithSecret(1);
+  await page.evaluate(async () => {
+    // The copy cannot take over while this is held.
+    await navigator.locks.request('tessellate/tessellate/connected', { mode: 'shared' }, async () => {
+      const state = { isOver: false };
+      void client.confirmRecoveryKeyKept().catch(() => (state.isOver = true));
+      const isWaiting = ({ name = '' }: LockInfo) => name.endsWith('/connected');
+      while (!state.isOver && !(await navigator.locks.query()).pending?.some(isWaiting));
+      await client.signOut({ discardUnsaved: true });
+    });
+  });
+  await leavesFiles(world, secret);
+});
+
+test('a board and an attachment whose files the browser has lost are fetched again', async () => {
+  const visitor = await world.visitor(root, { isOnDisk: true });
+  const [page, text] = [await openTab(visitor), randomBytes(150_000).toString('base64')];
+  const board = await createBoard({ ...visitor, page, id: await page.evaluate(() => lib.start()) });
+  const writer = await newUser(world, root);
+  await invite({ ...visitor, page, id: '' }, writer, 'editor');
+  await save(writer.page, 'text', text);
+  const id = await writer.page.evaluate((text) => provider.board.addAttachment(new Blob([text])), text);
+  const hasAll = async () => {
+    await shows(page, { text });
+    assert.equal(
+      await page.evaluate(async (id) => (await provider.board.attachment(id)).length, id),
+      text.length,
+    );
+  };
+  await hasAll();
+  await page.evaluate(() => client.close());
+  const files = filesWith(world, text.slice(1000, 1020)).filter((file) => file.includes('.blob'));
+  assert.ok(files.length >= 2);
+  for (const file of files) rmSync(file, { force: true });
+  const salvaged = await page.evaluate(async () =>
+    (await lib.Tessellate.salvage()).map(({ whole }) => whole),
+  );
+  assert.deepEqual(salvaged, [false]);
+  await resume(page, board);
+  await hasAll();
 });

@@ -22,6 +22,7 @@ import { type KeyRange, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded, notShredded } from './disk.js';
 import { collectGarbage } from './garbage.js';
 import { Copy } from './indexed-db-copy.js';
+import { bounds, readRows } from './indexed-db-reads.js';
 import { rangeOf } from './keys.js';
 import { Turns } from './turns.js';
 
@@ -119,8 +120,8 @@ export class IndexedDb implements Database {
     return keys.map((key) => new Uint8Array(key as ArrayBuffer));
   }
 
-  async readRows(ranges: KeyRange[]): Promise<Write[]> {
-    return (await this.read(ranges)).filter(([, value]) => value);
+  readRows(ranges: KeyRange[]): Promise<Write[]> {
+    return readRows(this.database, ranges);
   }
 
   readLateEdits(): Promise<LateEdit[]> {
@@ -209,7 +210,7 @@ export class IndexedDb implements Database {
       await this.turns.take(() => Promise.resolve((this.copy = copy)));
       while (!copy.isWhole)
         await this.turns.take(async () => {
-          const step = await this.read([copy.rest], copy.stepRows);
+          const step = await readRows(this.database, [copy.rest], copy.stepRows);
           await copy.write((rows) => this.apply(step, rows));
           copy.endStep(step);
         });
@@ -236,19 +237,6 @@ export class IndexedDb implements Database {
     } finally {
       release();
     }
-  }
-
-  /** Like a write, it leaves no transaction open if the tab freezes. */
-  private async read(ranges: KeyRange[], limit?: number): Promise<Write[]> {
-    const transaction = this.database.transaction('rows');
-    const { store, done } = transaction;
-    const reads = ranges.map(bounds).map(async (range) => {
-      const [keys, values] = await Promise.all([store.getAllKeys(range, limit), store.getAll(range, limit)]);
-      return Promise.all(values.map((value, index) => rowOf(keys[index] as ArrayBuffer, value)));
-    });
-    transaction.commit();
-    const [rows] = await Promise.all([Promise.all(reads), done]);
-    return rows.flat();
   }
 
   /**
@@ -285,10 +273,6 @@ async function connectToRows(store: string, onLost?: () => void): Promise<[Conne
   return [await connect((await findDatabases(store)).inUse, onLost), release];
 }
 
-function bounds([start, end]: KeyRange): IDBKeyRange {
-  return IDBKeyRange.bound(start, end, false, true);
-}
-
 function everyKey(): IDBKeyRange {
   return IDBKeyRange.lowerBound(new Uint8Array());
 }
@@ -296,11 +280,4 @@ function everyKey(): IDBKeyRange {
 /** Chromium frees the room of a `Blob` at once. Deleting any other value may free none, and at first takes more. */
 function belongsInFile([key, value]: Write): boolean {
   return value !== undefined && value.length >= LEAST_FILE_BYTES && Rows.isChunk(key);
-}
-
-/** It has no value if the browser has lost the value's file, which the core treats as it does any damage. */
-async function rowOf(key: ArrayBuffer, value: Uint8Array | Blob): Promise<Write> {
-  if (!(value instanceof Blob)) return [new Uint8Array(key), value as Write[1], false];
-  const bytes = await value.arrayBuffer().catch(() => undefined);
-  return [new Uint8Array(key), bytes && new Uint8Array(bytes), false];
 }
