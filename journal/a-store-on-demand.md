@@ -34,6 +34,11 @@ The map in memory moved from the package's core to the device's crate, where a p
 
 `salvage()` reads one board at a time. Its result can still be larger than memory, so it can be asked for in parts. At first each part listed all keys, so that LevelDB read the whole store for each.
 
+## Results
+
+[The manual](../docs/web.md#working-on-the-package) has the figures, from a heavily loaded machine. A store of 4.5 GB starts in 0.3 to 0.6 s and about 110 MB. The time follows the number of boards and no longer their size: 10,000 boards take 0.5 to 1.2 s.
+Salvaging in parts of 200 MB took 48 s for 3 GB in Node.js while each part listed all keys, and then 37 s for 4.5 GB. The old commit was not measured again with this benchmark.
+
 ## What is left
 
 - **Groups' MLS states and epochs are still loaded at the start.** About 35 places read them, and take a failed load to mean that the device has no seat. Some would then skip a removal that the device owes.

@@ -39,6 +39,11 @@ In Chromium 156, after a worker had read and deleted a `Blob`:
 So shredding ends with such buffers, until a marker has been collected. The first version made a buffer and did nothing with it, and in a bundle the files then stayed for about 30 s. The buffer is now passed to a timer, so that no minifier can drop it.
 Ending the worker would free the files too, at the price of a new session and of loading every open board again.
 
+## Cost
+
+On a heavily loaded machine, one run each, Chromium took 16 s for 300 MB in 100 boards, 41 s for the same in 10,000 boards, and 222 s for 3 GB. Node.js took 2 s, 2 s and 14 s.
+A copy that is cut short starts again, so sessions that are all shorter than one copy never finish it.
+
 ## What it does not change
 
 A tab that is [frozen](a-frozen-tab.md) in the middle of a write still keeps the others from saving. Reads of values, which now happen at any time, are committed as soon as they are asked, so that they wait for nothing in the tab.
