@@ -43,7 +43,19 @@ The *interim* board takes all that the reading takes, and is stored, so it outla
 An edit may now build on a record that few relays hold, and that the rebuild has forgotten. So those records' updates are stored too, and are published ahead of the first own edit, if there is one.
 An edit can also build on something that a wrong snapshot has made up, as it could a moment before the rebuild.
 
-A board that must shed edits has no interim, since nothing may build on those. That case stays open.
+## A board that sheds edits
+
+Nothing may build on a refused edit, or on a removed writer's late one. So at first such a board had no interim, and was empty until it had been read.
+
+| Option | Verdict |
+|---|---|
+| Drop the refused updates from the stored list | The journal may have folded them into the board, and the app may have discarded them. |
+| Store the ids that they insert and delete, and take those out | Chosen (`document/shedding.rs`). The ids outlast a discard, and hold no content. |
+
+What a shed edit has deleted comes back if the device still has its content, so the stored board is not folded while an own edit is unsaved. Without the content it stays deleted until the board is read, but keeps its place, so a new value still replaces it.
+The app gets its reset at once, and a second only if the reading turns out to differ from the interim board.
+
+The board is still emptied if release 0.5 marked it, which stored no ids, or if it sheds a removed writer's large edit, whose update is no longer at hand. A viewer's is also emptied if the result would not be exact.
 
 ## The keys that a fold knows
 

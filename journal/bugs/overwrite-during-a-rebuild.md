@@ -17,4 +17,4 @@ The second value is then set in a document that lacks the first. So the two are 
 
 **Fix.** The app [keeps the board as it was](../reading-afresh.md#what-the-app-has-meanwhile) until the new reading is synced. The check is unchanged, since the second value now does delete the first. `a_value_that_is_set_during_a_rebuild_replaces_the_earlier_one` shows it.
 
-**Still open** for a board that is rebuilt to shed edits: `a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one`.
+A board that is rebuilt to shed edits [keeps the rest](../reading-afresh.md#a-board-that-sheds-edits): `a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one`.

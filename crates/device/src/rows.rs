@@ -118,7 +118,7 @@ pub(crate) enum Table {
     Version = b'v',
     /// Records that are read but not merged, by board.
     Waiting = b'w',
-    /// Marks a board whose document holds refused edits.
+    /// Marks a board whose document holds refused edits, and has their ids.
     Tainted = b'x',
     /// See [`crate::census`].
     Census = b'z',

@@ -46,6 +46,8 @@ pub(super) struct Content<D> {
     pub footing: Footing,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
+    /// The app had its reset as the interim board began, and needs another only if the reading differs from that.
+    pub has_shed: bool,
     /// How far snapshots have taken it since it was opened.
     pub skipped: Cursor,
     /// The latest few of those snapshots.
@@ -54,7 +56,7 @@ pub(super) struct Content<D> {
     pub is_caught_up: bool,
     /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
     has_broken_document: bool,
-    holds_lost_edits: bool,
+    pub holds_lost_edits: bool,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -129,6 +131,7 @@ impl<D: Document> Content<D> {
             dispute: core.context.rows.get(&Dispute::key(board)),
             footing: Footing::load(core, board),
             is_tainted,
+            has_shed: false,
             skipped: Cursor::default(),
             loaded: VecDeque::new(),
             is_caught_up: false,
@@ -172,15 +175,20 @@ impl<D: Document> Content<D> {
 
     /// Forgets the board, to read it afresh without what does not count.
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
+        let mut interim = self.begin_interim(core);
         Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
         self.footing.change(core, self.board, Footing::note_rebuild);
-        let interim = self.begin_interim(&mut core.context.rows);
-        if interim.is_none() {
+        let (has_shed, mut is_broken) = (self.is_tainted, false);
+        if has_shed || interim.is_none() {
             self.document.reset(core.context.rng.random());
             core.context.emit(Event::Rebuilt { board: self.board });
+            is_broken = interim.as_mut().is_some_and(|interim| !fill(&mut self.document, interim));
         }
-        Content::load_behind(core, outbox, self.board, self.document, interim)
+        let (mut content, cursor) = Content::load_behind(core, outbox, self.board, self.document, interim);
+        (content.has_shed, content.has_broken_document) =
+            (has_shed, content.has_broken_document || is_broken);
+        (content, cursor)
     }
 
     /// Whether everything that was read and counts is in the document.
@@ -385,7 +393,10 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        let is_due = self.journal.wants_folding() && self.dispute.is_none();
+        // An unsaved edit may have to be shed, which takes the content that it has deleted.
+        let is_unsaved =
+            || core.context.sending.get(&self.board.group).is_some_and(|(all, _)| all.contains(&self.board));
+        let is_due = self.journal.wants_folding() && !is_unsaved() && self.dispute.is_none();
         let state = (is_due && self.may_fold()).then(|| self.state.fold());
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();

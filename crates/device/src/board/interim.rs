@@ -1,15 +1,18 @@
 //! What the app sees and edits while its board is read afresh.
 //!
-//! A value replaces only those that its document holds. So unless the board has edits to shed, the app keeps it as it
-//! was, with all that arrives. This *interim* board gives way to the new reading once witnesses say that it is complete.
+//! A value replaces only those that its document holds. So the app keeps the board as it was, less any edits that are to
+//! be shed, and with all that arrives.
+//! This *interim* board gives way to the new reading once witnesses say that it is complete.
 //! No record is judged by it, and nothing of it goes into that reading.
 
-use tessellate_wire::{BoardId, Topic};
+use bytes::Bytes;
+use tessellate_wire::{BoardId, Set, Topic, decode};
 
 use super::Board;
 use super::content::Content;
 use crate::context::{Core, Standing};
 use crate::document::add_all;
+use crate::document::shedding::Footprint;
 use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::rows::{Rows, Table};
@@ -32,10 +35,32 @@ impl Row {
 
 /// The stored interim board, without what the new reading has stored.
 pub(super) fn load<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<BoardState> {
-    let (update, mut state) = (rows.get_bytes(&Row::Board.key(board))?, BoardState::default());
+    rows.get_bytes(&Row::Board.key(board)).map(state_of)
+}
+
+fn state_of(update: Bytes) -> BoardState {
+    let mut state = BoardState::default();
     add_all(&mut state, [update]);
     state.forgo_gaps();
-    Some(state)
+    state
+}
+
+/// Marks the stored board as holding these updates, on which nothing may be built.
+pub(crate) fn mark_to_shed<'a, S: Store>(
+    rows: &mut Rows<S>,
+    board: BoardId,
+    updates: impl IntoIterator<Item = &'a [u8]>,
+) {
+    if let Some(mut shed) = marked_to_shed(rows, board) {
+        shed.add(updates);
+        rows.put(Table::Tainted.of_board(board), &shed);
+    }
+}
+
+/// `None` if release 0.5 or earlier has marked the board, and so not said what to shed.
+fn marked_to_shed<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<Footprint> {
+    rows.get_bytes(&Table::Tainted.of_board(board))
+        .map_or(Some(Footprint::default()), |row| decode(&row).ok())
 }
 
 pub(super) fn erase<S: Store>(rows: &mut Rows<S>, board: BoardId) {
@@ -76,8 +101,13 @@ impl<D: Document> Content<D> {
     }
 
     /// Call it as the board is rebuilt. Returns the interim board, if there is to be one.
-    pub fn begin_interim<S: Store>(&mut self, rows: &mut Rows<S>) -> Option<BoardState> {
-        let Some(mut unconfirmed) = self.rebuilds_with.take().filter(|_| !self.is_tainted) else {
+    pub fn begin_interim<S: Store>(&mut self, core: &mut Core<S>) -> Option<BoardState> {
+        let start = match self.is_tainted {
+            true => self.shed(core),
+            false => self.rebuilds_with.take().map(|updates| (std::mem::take(self.shown_mut()), updates)),
+        };
+        let rows = &mut core.context.rows;
+        let Some((interim, mut unconfirmed)) = start else {
             erase(rows, self.board);
             return None;
         };
@@ -87,14 +117,43 @@ impl<D: Document> Content<D> {
             let merged = merge_updates(unconfirmed.iter().map(|update| &update[..]));
             rows.put_bytes(Row::Unconfirmed.key(self.board), merged.expect("each has been read"));
         }
-        rows.put_bytes(Row::Board.key(self.board), self.shown().encode());
-        Some(std::mem::take(self.shown_mut()))
+        rows.put_bytes(Row::Board.key(self.board), interim.encode());
+        Some(interim)
     }
 
     pub fn end_interim<S: Store>(&mut self, core: &mut Core<S>) {
-        if self.interim.take().is_some() {
+        if let Some(interim) = self.interim.take() {
             erase(&mut core.context.rows, self.board);
-            self.show_afresh(core);
+            if !(self.has_shed && interim.encode() == self.state.encode()) {
+                self.show_afresh(core);
+            }
         }
+    }
+
+    /// Call it before the copy from before the rebuild comes back for good, with the records under it forgotten.
+    pub fn mark_restored<S: Store>(&self, rows: &mut Rows<S>, copy: &[u8]) {
+        let Ok(shed) = self.shown().news_in(copy) else {
+            return rows.put(Table::Tainted.of_board(self.board), &());
+        };
+        let unconfirmed = rows.get_bytes(&Row::Unconfirmed.key(self.board));
+        mark_to_shed(rows, self.board, shed.as_deref().into_iter().chain(unconfirmed.as_deref()));
+    }
+
+    /// The board without what does not count, and the updates in it that no majority is known to hold.
+    fn shed<S: Store>(&self, core: &mut Core<S>) -> Option<(BoardState, Vec<Bytes>)> {
+        // Such a board has been published whole, and comes back from the outbox.
+        let mut shed = marked_to_shed(&core.context.rows, self.board).filter(|_| !self.holds_lost_edits)?;
+        let lost: Set<Bytes> =
+            self.kept.lost(core.context.now()).into_iter().map(|lost| lost.record).collect();
+        let may_edit = core.standing(self.board.group) != Standing::Reader;
+        let mut open = |record: &Bytes| self.replica.open_inline(core, &parse_authored(record)?);
+        let updates: Vec<Bytes> = lost.iter().map(&mut open).collect::<Option<_>>()?;
+        shed.add(updates.iter().map(|update| &update[..]));
+        let (board, is_exact) = self.shown().encode_without(shed);
+        let board = Some(Bytes::from(board)).filter(|_| is_exact || may_edit)?;
+        let kept: Option<Vec<Bytes>> =
+            self.kept.records(0..u64::MAX).filter(|it| !lost.contains(*it)).map(open).collect();
+        // A large edit is left only in the board.
+        Some((state_of(board.clone()), kept.unwrap_or(vec![board])))
     }
 }

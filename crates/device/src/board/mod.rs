@@ -38,6 +38,7 @@ use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 
 use self::content::Content;
 use self::full::Full;
+pub(crate) use self::interim::mark_to_shed;
 pub(crate) use self::journal::{Row as JournalRow, stored_streams};
 use self::kept::Kept;
 use self::offers::Offers;

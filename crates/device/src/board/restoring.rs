@@ -4,16 +4,15 @@ use bytes::Bytes;
 
 use super::Board;
 use crate::context::Core;
-use crate::rows::Table;
 use crate::{Document, Event, Store};
 
 impl<D: Document> Board<D> {
     /// Merges and stores the copy from before the rebuild, with what that was to shed. Returns whether it could.
     pub fn restore<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) -> bool {
         let Some(full) = &mut self.full else { return false };
+        full.content.mark_restored(&mut core.context.rows, &copy);
         full.content.add_and_store(core, copy, false);
         full.content.end_interim(core);
-        core.context.rows.put(Table::Tainted.of_board(self.id), &());
         core.context.emit(Event::SnapshotMerged { board: self.id, streams: Vec::new() });
         self.taint();
         self.checkpoint(core);

@@ -20,6 +20,7 @@ mod pairs;
 mod pruning;
 mod reader;
 mod rivals;
+pub(crate) mod shedding;
 mod spelling;
 mod state;
 #[cfg(all(test, feature = "yrs"))]

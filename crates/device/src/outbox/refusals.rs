@@ -7,11 +7,11 @@ use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
 use super::entry::Entry;
 use super::{Cargo, Outbox, RefusedEdit};
+use crate::board::mark_to_shed;
 use crate::context::{Core, Errand, Standing};
 use crate::link::Trouble;
 use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
-use crate::rows::Table;
 use crate::timers::REFUSAL_STANDS;
 use crate::{EditState, Event, Store, blob};
 
@@ -128,14 +128,18 @@ impl Outbox {
         {
             self.set_upload_aside(context, board, blob, &cargo);
         }
+        let mut refused = Vec::new();
         for cargo in cargo.drain(saved..) {
             let Cargo::Edits { edits, update, blob } = cargo else { continue };
             let release = blob.filter(|_| update.is_empty());
             let edit = RefusedEdit { edits, update, release, may_be_saved: has_joined };
             self.set_edit_aside(&mut context.rows, board, &edit);
-            context.rows.put(Table::Tainted.of_board(board), &());
+            refused.push(edit.update);
             context.errands.push_back(Errand::Taint(board));
             context.emit(Event::Edits { board, edits, state: EditState::Refused });
+        }
+        if !refused.is_empty() {
+            mark_to_shed(&mut context.rows, board, refused.iter().map(|update| &update[..]));
         }
         for proof in proofs.into_iter().filter(|_| !is_deleted) {
             self.push(

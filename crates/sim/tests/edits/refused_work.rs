@@ -7,7 +7,7 @@ use tessellate_device::{Document, EditId, EditState, Event, YrsDocument};
 use tessellate_sim::{Dev, Fate, World};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::{BlobId, GroupId};
-use yrs::{Map, ReadTxn, Transact};
+use yrs::{Map, ReadTxn, Text, Transact, WriteTxn};
 
 use crate::{await_key, count_events, message_to, relay_of, team};
 
@@ -202,20 +202,32 @@ fn a_saved_edit_behind_a_proof_is_still_saved_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier value has won")]
 fn a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one() {
-    let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(2);
-    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
-    world.run_until("Bob may write", |world| world.device(bob).check_writable(group.first_board()).is_ok());
-    go_offline(&mut world, bob);
-    world.open(bob, group);
-    // The lowest client id loses to every simultaneous value.
-    let mut copy = YrsDocument::new(0);
-    copy.apply(&world.device(bob).board_state(group.first_board()).unwrap().encode()).unwrap();
-    let (_, update) =
-        copy.edit(|edit| yrs::WriteTxn::get_or_insert_map(edit, "map").insert(edit, "owner", "Bob"));
-    world.act(bob, |core| core.apply_edit(group.first_board(), update.unwrap())).unwrap();
-    world.heal();
-    world.run_for(Duration::from_secs(60));
-    assert_eq!(world.board(ann, group)["owner"], "Bob", "the earlier value has won");
+    // Bob's refused edit has replaced the goal, and not the owner.
+    for (key, discards) in [("owner", false), ("goal", false), ("goal", true)] {
+        let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(2);
+        if discards {
+            world.act(bob, |core| core.discard_refused(group.first_board()));
+        }
+        world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+        world.run_until("Bob may write", |world| {
+            world.device(bob).check_writable(group.first_board()).is_ok()
+        });
+        go_offline(&mut world, bob);
+        world.open(bob, group);
+        assert_eq!(world.board(bob, group), world.board(ann, group));
+        // The lowest client id loses to every simultaneous value.
+        let mut copy = YrsDocument::new(0);
+        copy.apply(&world.device(bob).board_state(group.first_board()).unwrap().encode()).unwrap();
+        let (_, update) = copy.edit(|edit| {
+            edit.get_or_insert_map("map").insert(edit, key, "Bob");
+            edit.get_or_insert_text("text").push(edit, "mark ");
+        });
+        world.act(bob, |core| core.apply_edit(group.first_board(), update.unwrap())).unwrap();
+        world.heal();
+        world.run_for(Duration::from_secs(60));
+        assert_eq!(world.board(ann, group)[key], "Bob", "the earlier value has won");
+        assert_eq!(world.board(bob, group), world.board(ann, group));
+        assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Rebuilt { .. })), 1);
+    }
 }
