@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_wire::GroupId;
+use tessellate_wire::BoardId;
 
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World};
@@ -11,10 +11,10 @@ const ERASED: &str = "an erased plaintext";
 /// An add waits at least this long for a writer to confirm the snapshot. Then it may go ahead without.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 
-pub fn write_and_erase(world: &mut World, founder: Dev, group: GroupId) {
-    world.open(founder, group);
+pub fn write_and_erase(world: &mut World, founder: Dev, board: BoardId) {
+    world.open(founder, board);
     for value in [ERASED, PLAINTEXT] {
-        let edit = world.set(founder, group, "erased", value);
+        let edit = world.set(founder, board, "erased", value);
         world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
     }
 }

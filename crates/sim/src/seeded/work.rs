@@ -95,7 +95,7 @@ impl Work {
     }
 
     /// Every group must still take a newcomer and edits.
-    pub fn finish(&self, world: &mut World) {
+    pub fn finish(&mut self, world: &mut World) {
         // The founder knows nothing of a group if it crashed before storing it.
         world.run_until("every group is created", |world| {
             let is_created = |group: &GroupId| world.is_member(self.founder, *group);
@@ -105,7 +105,7 @@ impl Work {
             self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
         let groups: Vec<GroupId> = groups.into_iter().copied().collect();
-        erasing::write_and_erase(world, self.founder, groups[0]);
+        erasing::write_and_erase(world, self.founder, self.boards.pick(groups[0]));
         let mut waits = Vec::new();
         for group in groups {
             let users = vec![world.user(self.latecomer)];

@@ -1,6 +1,7 @@
 //! What relays do for a group with many boards.
 
 mod backlogs;
+mod delivery;
 mod fences;
 mod news;
 mod removal;
