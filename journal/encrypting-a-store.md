@@ -23,3 +23,4 @@ The price is that a key cannot be changed without rewriting every row, which is 
 
 An existing store is rewritten in steps of about 4 MiB, since it may not fit in memory. No progress is stored. A row that opens is encrypted already, and any other is taken for plain until the mark says that the pass is over.
 The pass ends with [shredding](shredding-in-a-browser.md). It refuses a store of a later release, and one whose account is not sound, which a wrong key would otherwise encrypt a second time.
+On a loaded machine, in one run each, 300 MB took a key in 10 s in Node.js and 38 s in Chromium.

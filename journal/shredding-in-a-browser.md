@@ -23,6 +23,7 @@ The rows go to a spare database and then back, which doubles the work. In return
 One row in the spare database says which of the two is in use, so a crash at any point leaves one whole store. Commits go to both between the steps of a copy, and wait for one step at most.
 
 A deletion waits for every open connection, and every later `open` waits behind it. A frozen tab could so keep all others out. Every connection therefore holds a shared lock, and the change of databases takes that lock alone or gives up after 5 s.
+It first queued for the lock, and a sign-out at that moment hung in about one run of 25. When a request leaves the queue, Chromium does not grant the shared ones behind it while any holder remains. The lock is now tried again and again, and never queued for.
 A second lock, which is never stolen, covers the whole shredding. Without it, a host that thawed could delete a database that its successor had moved into.
 
 ## The files of large values

@@ -156,8 +156,9 @@ test('signing out in the middle of shredding leaves nothing', async () => {
     await navigator.locks.request('tessellate/tessellate/connected', { mode: 'shared' }, async () => {
       const state = { isOver: false };
       void client.confirmRecoveryKeyKept().catch(() => (state.isOver = true));
-      const isWaiting = ({ name = '' }: LockInfo) => name.endsWith('/connected');
-      while (!state.isOver && !(await navigator.locks.query()).pending?.some(isWaiting));
+      // The worker gives up its own share once the copy is whole.
+      const isShare = ({ name = '' }: LockInfo) => name.endsWith('/connected');
+      while (!state.isOver && (await navigator.locks.query()).held?.filter(isShare).length !== 1);
       await client.signOut({ discardUnsaved: true });
     });
   });

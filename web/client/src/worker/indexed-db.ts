@@ -16,7 +16,7 @@ import {
   isFull,
   tabLocks,
 } from '../indexed-db-schema.js';
-import { takeLock } from '../locks.js';
+import { takeLock, takeLockOnceFree } from '../locks.js';
 import { type Start, type Term, names } from '../protocol.js';
 import { type KeyRange, Rows, type Write } from './core.js';
 import { type Database, type LateEdit, Superseded, notShredded } from './disk.js';
@@ -214,7 +214,7 @@ export class IndexedDb implements Database {
           await copy.write((rows) => this.apply(step, rows));
           copy.endStep(step);
         });
-      await this.turns.take(() => this.changeTo(copy));
+      await this.changeTo(copy);
     } finally {
       this.copy = undefined;
       const unused = this.database === old ? copy.database : old;
@@ -226,16 +226,18 @@ export class IndexedDb implements Database {
   /** Nobody else is connected meanwhile, so nobody can claim the old database or hold up its deletion. */
   private async changeTo(copy: Copy): Promise<void> {
     const lock = names.connected(this.store);
-    const alone = takeLock(lock, { signal: AbortSignal.timeout(FROZEN_AFTER_MS) });
-    const sharedAgain = takeLock(lock, { mode: 'shared' });
+    let release: (() => void) | undefined;
     this.disconnect();
-    const release = await alone.finally(() => (this.disconnect = () => void sharedAgain.then((it) => it())));
     try {
-      await this.commitNow([], false);
-      await copy.takeOver(this.database, names.spare(this.store));
-      [this.database, this.copy] = [copy.database, undefined];
+      release = await takeLockOnceFree(lock, FROZEN_AFTER_MS);
+      await this.turns.take(async () => {
+        await this.commitNow([], false);
+        await copy.takeOver(this.database, names.spare(this.store));
+        [this.database, this.copy] = [copy.database, undefined];
+      });
     } finally {
-      release();
+      release?.();
+      this.disconnect = await takeLock(lock, { mode: 'shared' });
     }
   }
 
