@@ -40,6 +40,11 @@ In Chromium 156, after a worker had read and deleted a `Blob`:
 So shredding ends with such buffers, until a marker has been collected. The first version made a buffer and did nothing with it, and in a bundle the files then stayed for about 30 s. The buffer is now passed to a timer, so that no minifier can drop it.
 Ending the worker would free the files too, at the price of a new session and of loading every open board again.
 
+## Chromium finishes in the background
+
+The tests first searched the files as soon as the call had resolved. Under a load of 145, 6 of 41 sign-outs still had a table with the secret then, and none had 3 s later. Chromium's log shows that it compacts on other threads.
+We found nothing that a page could wait for, so the four tests now wait until the files are clean, and the manual no longer promises that for the moment at which the call resolves.
+
 ## Cost
 
 On a heavily loaded machine, one run each, Chromium took 16 s for 300 MB in 100 boards, 41 s for the same in 10,000 boards, and 222 s for 3 GB. Node.js took 2 s, 2 s and 14 s.

@@ -43,13 +43,13 @@ for (const megabytes of [0, 8]) {
   test(`no file holds a device of ${megabytes} MB once it has signed out`, async () => {
     const { page, secret } = await deviceWithSecret(megabytes);
     await page.evaluate(() => client.signOut({ discardUnsaved: true }));
-    assert.deepEqual(filesWith(world, secret), []);
+    await leavesFiles(world, secret);
   });
 
   test(`no file of a device of ${megabytes} MB holds a board once it is cleared`, async () => {
     const { page, secret } = await deviceWithSecret(megabytes);
     await page.evaluate(() => provider.board.clear());
-    assert.deepEqual(filesWith(world, secret), []);
+    await leavesFiles(world, secret);
   });
 }
 

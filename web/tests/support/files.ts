@@ -17,7 +17,7 @@ export function filesWith({ folder }: World, secret: string): string[] {
   return filesIn(folder).filter(holds);
 }
 
-/** Chromium deletes the files of large values a few seconds late. */
+/** Chromium deletes files in the background, and tells no page when it has. */
 export function leavesFiles(world: World, secret: string): Promise<void> {
   return eventually(() => Promise.resolve(assert.deepEqual(filesWith(world, secret), [])));
 }
