@@ -48,3 +48,13 @@ At first a step served one group, and each pass ended the feed's era. Reading th
 | The rate of records | 10,000 times the limit | One budget for all boards |
 | A snapshot is asked of the board's listeners | A closed board has none | The group's listeners are asked too. A table names the boards with a proposal, so a member that comes online costs at most four looks. |
 | A full group asks for a snapshot of the board that is written to | An attachment that was removed from a closed board is never freed | It also goes round its closed boards, one a second, and stops while four proposals wait |
+
+## What the tests showed
+
+Three of twenty planted bugs got past our first tests. A subscription has every relay fence, which hid a witness that did not. A review publishes a pledge in the end, which hid one that was late.
+No seed noticed two boards with one name in shorthand. Each now has a script that looks at the messages or records themselves.
+
+`workloads/companies.toml` was played once, with debug builds, on a machine whose load was 50 to 140. It broke no guarantee, and the run was void, since its generator was over 0.8 s late. So we do not know yet what a company's changes cost other teams.
+With one company and no faults, in another void run, a hire took 5.1 s at the median to list the boards and read one. We suspect the add's wait for renewals of the busy boards, and have not measured that apart.
+
+The company's devices are all full. With light ones the lab reported saved edits as missing at a light newcomer, also in groups of one board. We think that it skips the renewal which a full admin makes for it.
