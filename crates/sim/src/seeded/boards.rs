@@ -35,6 +35,10 @@ impl Boards {
         if self.are_several() && world.is_awake(founder) {
             ask_for_news(world, founder, pick(&mut self.rng, &RelayId::ALL), group);
         }
+        if self.are_several() {
+            let board = self.pick(group);
+            super::lists::step(world, &mut self.rng, board);
+        }
         // So that removals meet boards which nobody has open.
         if self.are_several() && self.rng.random_ratio(1, 8) {
             let board = self.pick(group);

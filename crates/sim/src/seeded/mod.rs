@@ -4,6 +4,7 @@ mod boards;
 mod erasing;
 mod faults;
 mod forgery;
+mod lists;
 mod mischief;
 mod moving;
 mod narrowing;

@@ -123,6 +123,9 @@ impl Work {
         world.settle();
         erasing::check(world, self.latecomer, waits[0]);
         self.fetch_attachments(world);
+        if self.boards.are_several() {
+            super::lists::check(world, self.founder, self.latecomer, crate::nth_board(self.groups[0], 1));
+        }
         self.boards.check_news(world, self.founder, self.groups[0]);
     }
 

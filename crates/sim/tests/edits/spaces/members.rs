@@ -138,3 +138,20 @@ fn a_hire_gets_nothing_that_was_deleted_on_closed_boards_and_the_others_stay_clo
         assert_eq!(needless.get(), 0);
     }
 }
+
+#[test]
+fn what_has_yet_to_leave_a_closed_board_at_a_removal_is_sealed_again() {
+    let mut world = World::new(7);
+    let ([bob, ann, eve], group) = team(&mut world);
+    let board = nth_board(group, 1);
+    world.narrow(ann, 64, 64);
+    world.act(ann, |core| core.add_attachment(board, &[7; 200_000])).unwrap();
+    world.open(ann, board);
+    world.set(ann, board, "key", &"x".repeat(40_000));
+    world.close(ann, board);
+    world.commit(bob, group, Change::Remove { user: world.user(eve) });
+    // The checks see each record as its last part leaves.
+    await_settled(&mut world, ann, group);
+    world.run_until("it is uploaded", |world| world.device(ann).board_status(board).unsaved_attachments == 0);
+    world.settle();
+}
