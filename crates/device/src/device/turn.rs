@@ -161,6 +161,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn handle_membership_event(&mut self, event: membership::Event) {
         use membership::Event::{Epoch, Joined, Removed};
         if let Joined { group } | Epoch { group, .. } | Removed { group, .. } = event {
+            // The first board has the group's title.
+            self.note_list_change(group);
             let boards = self.touch_group(group);
             self.outbox.touch_uploads(&mut self.core.context);
             if matches!(event, Joined { .. }) {

@@ -86,7 +86,6 @@ impl<S: Store, D: Document> Device<S, D> {
             Listed::change(&mut context.rows, id, |listed| listed.unchecked = listed.listed_by);
         }
         self.spaces.checks.awaited = Some((id, context.now() + HEAD_START));
-        self.spaces.relisted.insert(id.group);
     }
 
     pub(in crate::device) fn start_board_checks(&mut self) {

@@ -136,6 +136,10 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    pub(in crate::device) fn note_list_change(&mut self, group: GroupId) {
+        self.spaces.relisted.insert(group);
+    }
+
     pub(in crate::device) fn report_lists(&mut self) {
         while let Some(group) = self.spaces.relisted.pop_first() {
             if self.is_in_a_list(group) {

@@ -107,6 +107,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.spaces.lists.handle_hint(&mut self.core.context, id.group);
             self.spaces.checks.queue(id);
         }
+        self.note_list_change(id.group);
     }
 
     pub(super) fn count_open(&self, group: GroupId) -> usize {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_device::membership::Role;
+use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event, YrsDocument};
 use tessellate_sim::{Dev, Fate, Message, World, ms, nth_board, relay};
 use tessellate_wire::device::{Request, ToDevice};
@@ -68,6 +68,14 @@ fn members_agree_on_a_title_that_two_gave_at_once_and_a_hire_gets_no_earlier_one
     assert!(world.events(bob)[told..].iter().filter(|event| **event == Event::Listed { group }).count() > 1);
     let agreed = titles(&mut world, ann, group);
     assert!(agreed[0].ends_with("'s") && agreed == titles(&mut world, bob, group));
+    world.run_for(3 * world.device_config.idle_check_every);
+    let told = world.events(bob).len();
+    world.commit(ann, group, Change::SetTitle { title: "a new name".into() });
+    world.run_for(ms(2_000));
+    assert!(
+        world.events(bob)[told..].contains(&Event::Listed { group }),
+        "the first board's title goes untold"
+    );
     let hire = add_member(&mut world, ann, group, 0, Role::Editor);
     assert_eq!(titles(&mut world, hire, group), agreed);
     assert!(!world.has_ever_stored(hire, "the layoffs"));
