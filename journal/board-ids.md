@@ -29,9 +29,9 @@ The Rust SDK keeps an `Event` of its own with a `group` field. Renaming the fiel
 We compared the whole traces of twelve seeds before and after. Five were equal line for line, and one more but for the order of a map in a debugging line. The other six drew different delays from some point on.
 The cause was in the store: it counts `size_of::<Topic>()` towards the size at which it flushes, and a topic has grown from 49 to 65 bytes. With that one size put back, all twelve were equal.
 
-## What is still tied to the first board
+## What was still tied to the first board
 
-Relays refuse further boards, from devices and from peers, until these are done:
+Relays refused further boards, from devices and from peers, until these were [done](spaces-on-devices.md):
 
 - A relay evicts listeners, raises fences and refreshes the standing only at `Topic::of_group`. Other cached topics have a copy of the standing from when they were loaded.
 - Deleting a group erases only its first board's snapshots and rows of usage.

@@ -61,8 +61,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly subdocuments: StrandedSubdocuments | SyncedSubdocuments;
   /** The same, if they are synced. */
   private readonly inner: SyncedSubdocuments | undefined;
-  /** The provider that has made this one for a subdocument. */
-  private outer: TessellateProvider | undefined;
+  /** Set if another provider has made this one for a subdocument. */
+  private outer: SyncedSubdocuments | undefined;
   private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
@@ -201,7 +201,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       connect: this.courier.isConnected,
       subdocs: true,
     });
-    provider.outer = this;
+    provider.outer = this.inner;
     // Cursors go through the outermost provider.
     provider.awareness.setLocalState(null);
     provider.on('sync', (synced) => subdoc.emit('sync', [synced, subdoc]));
@@ -271,7 +271,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.toldSaveState = this.saveState;
     this.writable = state?.writable ?? writable;
     this.endWaits();
-    if (this.toldSaveState !== toldSaveState) this.outer?.refresh();
+    if (this.toldSaveState !== toldSaveState) this.outer?.handleSaveState(this);
     // A document that cannot be encoded, or a client that has closed, is reported elsewhere.
     if (this.synced && this.undoneOrder.isDue) this.checkOrder().catch(() => undefined);
 

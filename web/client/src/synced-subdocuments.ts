@@ -8,12 +8,17 @@ import type { BoardId, SaveState, SpaceId } from './types.js';
 
 const WORST_FIRST: SaveState[] = ['refused', 'saving', 'local', 'saved'];
 
+function worseOf(one: SaveState, other: SaveState): SaveState {
+  return WORST_FIRST.indexOf(one) < WORST_FIRST.indexOf(other) ? one : other;
+}
+
 export class SyncedSubdocuments extends Subdocuments {
   readonly providers = new Map<Y.Doc, TessellateProvider>();
   /** The app may be about to give these providers of their own. */
   private readonly due = new Set<Y.Doc>();
   /** Destroyed providers whose edits are not saved. */
   private readonly leaving = new Set<TessellateProvider>();
+  private worst: { provider: TessellateProvider; state: SaveState } | undefined;
 
   constructor(
     doc: Y.Doc,
@@ -30,9 +35,24 @@ export class SyncedSubdocuments extends Subdocuments {
 
   /** The worst of this state and those of the subdocuments. */
   saveStateWith(own: SaveState): SaveState {
-    const states = new Set([own, this.due.size > 0 ? 'saving' : own]);
-    for (const { saveState } of [...this.providers.values(), ...this.leaving]) states.add(saveState);
-    return WORST_FIRST.find((state) => states.has(state)) ?? own;
+    this.worst = undefined;
+    for (const provider of [...this.leaving, ...this.providers.values()]) {
+      const state = provider.saveState;
+      if (worseOf(state, this.worst?.state ?? state) === state) this.worst = { provider, state };
+    }
+    return worseOf(own, worseOf(this.worst?.state ?? own, this.due.size > 0 ? 'saving' : own));
+  }
+
+  /** It changes nothing while another is still as far from saved, which spares a look at them all. */
+  handleSaveState(changed: TessellateProvider): void {
+    const { provider, state } = this.worst ?? {};
+    if (
+      provider === changed ||
+      !state ||
+      provider?.saveState !== state ||
+      worseOf(state, changed.saveState) !== state
+    )
+      this.onChange();
   }
 
   provideDue(): void {

@@ -10,13 +10,14 @@ import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { Inbox } from './inbox.js';
 import { EVERY_KEY } from './keys.js';
-import { Lists } from './lists.js';
+import { Lists, PAUSE_PER_WORK } from './lists.js';
 import { OpenBoard } from './open-board.js';
 import { loadDevice } from './rows.js';
 import { StartedCalls } from './started-calls.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
+const FEW_BOARDS = 32;
 
 /** What the host needs of the worker that it runs in. */
 export interface Surroundings {
@@ -49,6 +50,7 @@ export class Host {
   private readonly boards = new Map<BoardId, OpenBoard>();
   /** The newest change that is on disk. A later one is not listed as waiting, since a reload would lose it. */
   private storedChange: number;
+  private pause: { hasSkipped: boolean } | undefined;
 
   static async start(
     start: Start & { job: 'host' },
@@ -298,7 +300,23 @@ export class Host {
       }
     }
     if (this.core.haveGroupsChanged()) this.tellLists();
-    for (const board of this.boards.values()) board.endTurn();
+    this.tellViews();
+  }
+
+  /** To look at every board takes long if hundreds are open. Only the active ones are then looked at in each turn. */
+  private tellViews(): void {
+    const beganMs = performance.now();
+    for (const board of this.boards.values()) if (!this.pause || board.isActive) board.endTurn();
+    if (this.pause) {
+      this.pause.hasSkipped = true;
+    } else if (this.boards.size > FEW_BOARDS) {
+      this.pause = { hasSkipped: false };
+      const resume = () => {
+        if (this.pause?.hasSkipped) this.driver.requestTurn();
+        this.pause = undefined;
+      };
+      setTimeout(resume, PAUSE_PER_WORK * (performance.now() - beganMs));
+    }
   }
 
   private tellLists(): void {

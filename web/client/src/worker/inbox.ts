@@ -14,6 +14,9 @@ const OPENING = new Set<keyof Calls>([
   'attachment',
 ]);
 
+/** The boards of so many waiting requests are loaded together. */
+const LOADED_TOGETHER = 256;
+
 interface Entry {
   /** None for the host's own work. */
   request: Request | undefined;
@@ -35,13 +38,14 @@ export class Inbox {
     const mayGoAhead = viewed !== undefined && entry.request?.type !== 'open' && !this.waiting.some(isAhead);
     if (mayGoAhead) return entry.handle();
     this.waiting.push(entry);
-    this.advance();
+    if (this.waiting.length === 1) this.advance();
     if (this.waiting.length > 0) this.driver.requestTurn();
   }
 
   /** Call it whenever the store has loaded rows. */
   advance(): void {
     while (this.waiting[0] && this.isReady(this.waiting[0])) this.waiting.shift()?.handle();
+    for (const entry of this.waiting.slice(1, LOADED_TOGETHER)) this.isReady(entry);
   }
 
   private isReady({ request }: Entry): boolean {

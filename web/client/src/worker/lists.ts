@@ -7,7 +7,7 @@ import type { Driver } from './driver.js';
 
 /** A list that keeps changing is sent again after this long, or after so many times as long as it took to make. */
 const PAUSE_MS = 50;
-const PAUSE_PER_WORK = 5;
+export const PAUSE_PER_WORK = 5;
 
 export class Lists {
   private readonly followed = new Set<SpaceId>();

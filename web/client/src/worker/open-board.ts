@@ -58,6 +58,8 @@ interface View {
 
 export class OpenBoard {
   readonly views = new Map<string, View>();
+  /** An edit has come or gone since its views were last told. */
+  isActive = true;
   isLoaded = false;
   /** How much of any tab's work has yet to reach the disk. */
   private storing = 0;
@@ -86,6 +88,7 @@ export class OpenBoard {
   addView(id: string, stateVector: Uint8Array | undefined, send: Send): void {
     const view: View = { id, send, isLive: !!stateVector, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
     this.views.set(id, view);
+    this.isActive = true;
     if (!stateVector) return this.driver.requestTurn();
     // The first view gets the stored updates as they are loaded.
     if (this.isLoaded) view.unsent.push(this.driver.core.encodeSince(this.id, stateVector));
@@ -96,6 +99,7 @@ export class OpenBoard {
   receive(message: FromView): void {
     const view = this.views.get(message.view);
     if (!view) return;
+    this.isActive = true;
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
     } else if (message.type === 'unsent') {
@@ -121,6 +125,7 @@ export class OpenBoard {
 
   /** Tells each view what the turn has changed. */
   endTurn(): void {
+    this.isActive = this.isBusy;
     let status = this.status();
     for (const view of this.views.values()) {
       if (!view.held || (!status.synced && (status.standing === 'viewer' || view.holdsCopy))) continue;
@@ -250,6 +255,7 @@ export class OpenBoard {
   /** No view is `local` until the work is on disk. */
   private async whileStoring<T>(work: T | Promise<T>): Promise<T> {
     this.storing++;
+    this.isActive = true;
     try {
       const result = await work;
       await this.driver.durable();
@@ -280,6 +286,7 @@ export class OpenBoard {
     // What follows the author's own update has waited for it, and is news to the author too.
     const { author } = this;
     this.author = undefined;
+    this.isActive = true;
     for (const [id, view] of this.views) {
       if (view === author || !view.isLive) continue;
       view.unsent.push(update);
