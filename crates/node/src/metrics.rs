@@ -47,7 +47,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("records_taken_total", "Records taken from devices.", core.records_taken),
         (
             "records_repeated_total",
-            "Records that devices sent again, and were not stored again.",
+            "Records that devices recalled or sent again, and were not stored again.",
             core.records_repeated,
         ),
         ("records_copied_total", "Records copied live from other relays.", core.records_copied),

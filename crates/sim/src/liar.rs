@@ -225,7 +225,7 @@ impl Liar {
         match message {
             PeerMessage::Listing { listing, .. } => self.relist(listing),
             PeerMessage::News { news, .. } => self.hide_news(news),
-            PeerMessage::Batch(batch) => {
+            PeerMessage::Batch(batch) if !batch.is_outline => {
                 let mut digests = Vec::new();
                 for BatchEntry { topic, run, .. } in &mut batch.entries {
                     self.retell(topic, run, is_second_audience);

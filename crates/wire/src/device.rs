@@ -120,8 +120,8 @@ pub enum Request {
         group: GroupId,
         request: EpochRequest,
     },
-    /// Has relays sign again for the chunks that this one holds, as if they were submitted anew. Answered by
-    /// [`ToDevice::Recalled`], or refused as a submission would be.
+    /// Has relays sign again for the records that this one holds, as if they were submitted anew. For a blob it is
+    /// answered by [`ToDevice::Recalled`], and otherwise only by [`ToDevice::Lacks`]. It is refused as a submission would be.
     Recall {
         topic: Topic,
         stubs: Vec<Stub>,
@@ -164,18 +164,16 @@ pub enum Request {
 }
 
 /// Enough of a record for a relay to find it among a topic's latest.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
-    pub start: Bytes,
+    /// The start of its digest. Receipts name the whole, so a wrong match saves nothing.
+    pub digest: [u8; 12],
     pub bytes: u32,
 }
 
 impl Stub {
-    /// A record's header, which names it, and the start of its body.
-    pub const START_BYTES: usize = 96;
-
-    pub fn of(record: &Bytes) -> Stub {
-        Stub { start: record.slice(..record.len().min(Stub::START_BYTES)), bytes: record.len() as u32 }
+    pub fn of(digest: &Hash, record: &[u8]) -> Stub {
+        Stub { digest: *digest.0.first_chunk().expect("32 bytes"), bytes: record.len() as u32 }
     }
 }
 
@@ -325,6 +323,10 @@ pub enum ToDevice {
     SpaceWanted {
         board: BoardId,
         proof: Bytes,
+    },
+    /// The relay has not found all the records of a `Recall`.
+    Lacks {
+        topic: Topic,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]

@@ -26,6 +26,7 @@ pub mod merkle;
 pub mod news;
 mod notice;
 pub mod objection;
+pub mod outline;
 mod packed;
 pub mod parts;
 pub mod peer;

@@ -14,7 +14,7 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_FRAME_BYTES - 1024;
 /// Records under one receipt.
 pub const MAX_BATCH_RECORDS: usize = 1024;
 /// Chunks that a device may ask about at once.
-pub const MAX_RECALLED_CHUNKS: usize = 64;
+pub const MAX_RECALLED_RECORDS: usize = 64;
 /// Blobs that a snapshot frees, which keeps its notice well within one record.
 pub const MAX_RELEASES: usize = 1024;
 /// Records that a snapshot carries without their blobs, for the same reason.

@@ -268,6 +268,8 @@ pub struct Batch {
     pub taken: RelaySigned<Taken>,
     /// The relays nearest the origin, whose receipts will make the records saved. The others may take their time.
     pub hurried: RelaySet,
+    /// The records have been sent before, and each is given only as its [outline](crate::outline).
+    pub is_outline: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

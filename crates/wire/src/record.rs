@@ -15,7 +15,7 @@ use crate::{Federation, StreamId, Topic, codec};
 
 const DIGEST_PREFIX: &[u8] = b"r";
 /// The number of [`Record::Authored`].
-const AUTHORED: u32 = 0;
+pub(crate) const AUTHORED: u32 = 0;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
 pub enum Record<'a> {

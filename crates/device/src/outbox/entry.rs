@@ -70,6 +70,8 @@ pub(super) struct Parcel {
     pub record: Bytes,
     pub digest: Hash,
     pub signers: RelaySet,
+    /// The own relay should have it, so it is [recalled](super::recall) and not sent.
+    pub is_delivered: bool,
 }
 
 impl Entry {
@@ -134,6 +136,10 @@ impl Entry {
     /// Nothing builds on an empty edit, and a marker has no other in its stream.
     pub fn is_marker(&self) -> bool {
         matches!(&self.cargo, Cargo::Edits { edits, update, blob: None } if update.is_empty() && edits.first.sequence == 0)
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.parcel.as_ref().is_some_and(|parcel| parcel.is_delivered)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -217,6 +223,12 @@ impl Entry {
                 same.unwrap_or_else(|| core.seal(topic, header, *count, &plaintext, key))
             }
         };
-        Some(Parcel { epoch, digest: Record::digest(topic, &record), record, signers: RelaySet::default() })
+        Some(Parcel {
+            epoch,
+            digest: Record::digest(topic, &record),
+            record,
+            signers: RelaySet::default(),
+            is_delivered: false,
+        })
     }
 }

@@ -24,6 +24,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::encode;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
@@ -317,8 +318,10 @@ impl Outbox {
     /// A session has begun, and knows nothing of what was sent before.
     pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
         self.upload_window = UploadWindow::default();
+        let hears_majority = context.link.reachable().len() >= MAJORITY;
         self.groups.values_mut().for_each(|shared| shared.opinion.restart(context.now()));
         for queue in self.queues.values_mut() {
+            queue.assume_delivered(|_, entry| entry.has_receipts && hears_majority);
             queue.rewind();
             (queue.held, queue.has_sought_confirmation) = Default::default();
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
@@ -331,7 +334,7 @@ impl Outbox {
     /// The relay hears from more others. It may have given up on what it took meanwhile, and resends have backed off.
     pub fn retry_overdue<S: Store>(&mut self, context: &mut Context<S>) {
         for queue in self.queues.values_mut().filter(|queue| queue.failures > 0) {
-            queue.rewind();
+            queue.rewind_for_receipts();
             (queue.paused_until, queue.failures) = (context.now(), 0);
             context.agenda.touch(queue.topic);
         }

@@ -1,4 +1,4 @@
-//! One topic's unsettled records, sent in order and sent again until relays have signed for them.
+//! One topic's unsettled records, sent in order and recalled until relays have signed for them.
 
 use std::collections::VecDeque;
 
@@ -208,6 +208,15 @@ impl Queue {
         (self.recall, self.first_early) = Default::default();
     }
 
+    /// The same, but what has reached the relay is only recalled.
+    pub fn rewind_for_receipts(&mut self) {
+        let (sent, taken) = (self.sent, self.taken);
+        self.assume_delivered(|index, entry| {
+            entry.is_delivered() || (index < sent && (entry.submission < taken || entry.has_receipts))
+        });
+        self.rewind();
+    }
+
     /// Takes entries out, with their rows.
     pub fn remove<S: Store>(
         &mut self,
@@ -372,7 +381,7 @@ impl Queue {
                 self.progress_at = context.now();
                 context.agenda.touch(self.topic);
             } else {
-                self.rewind();
+                self.rewind_for_receipts();
             }
         }
     }
@@ -429,7 +438,7 @@ impl Queue {
     }
 
     pub fn send<S: Store>(&mut self, core: &mut Core<S>, clearance: Clearance) {
-        let (mut buffer, mut count) = (Vec::new(), 0);
+        let (mut buffer, mut count, mut stubs) = (Vec::new(), 0, Vec::new());
         while let Some(entry) = self.entries.get_mut(self.sent) {
             if entry.can_rest(&core.context.link) {
                 (self.sent, entry.submission, entry.sent_at) =
@@ -478,6 +487,10 @@ impl Queue {
             if is_held {
                 continue;
             }
+            if parcel.is_delivered {
+                stubs.push(parcel.stub());
+                continue;
+            }
             // Relays take a proof only alone. A chunk that has arrived alone outlasts the session.
             let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim() || entry.is_chunk());
             if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
@@ -488,6 +501,7 @@ impl Queue {
             count = if is_alone { MAX_BATCH_RECORDS } else { count + 1 };
         }
         self.submit(&mut core.context, &mut buffer);
+        self.ask_for_receipts(&mut core.context, &mut stubs);
     }
 
     pub fn own_edits(&self) -> impl Iterator<Item = (Edits, &Bytes, bool)> {

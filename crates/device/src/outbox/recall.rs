@@ -1,13 +1,19 @@
-//! Resuming an upload: before chunks are sent again, the relay is asked which of them it holds.
+//! Asking for receipts without sending the records again.
 //!
-//! A move, a restarted session or a refusal begins a new pass. Most of what the last one sent has reached other relays
-//! by then, and on a narrow line each chunk that goes twice costs seconds.
+//! A session is ordered and reliable, so its relay has whatever was sent and not refused. When receipts are overdue,
+//! the next pass only names those records. So does the first pass after a move, for records that are saved. Neither
+//! waits for an answer, and only a relay that lacks one gets them all again.
+//!
+//! Chunks are large, and most of an interrupted upload has reached other relays. So their pass first asks which ones
+//! the relay holds.
 
 use tessellate_wire::device::{Request, Stub};
-use tessellate_wire::limits::MAX_RECALLED_CHUNKS;
+use tessellate_wire::limits::MAX_RECALLED_RECORDS;
 use tessellate_wire::{Hash, Topic};
 
-use super::entry::Entry;
+use super::Outbox;
+use super::entry::{Entry, Parcel};
+use super::queue::Queue;
 use crate::Store;
 use crate::context::Context;
 use crate::membership::Host;
@@ -45,8 +51,8 @@ impl Recall {
             return;
         }
         let mut stubs = Vec::new();
-        for entry in unsent.filter(|entry| !entry.is_settled()).take(MAX_RECALLED_CHUNKS) {
-            stubs.extend(entry.parcel.as_ref().map(|parcel| Stub::of(&parcel.record)));
+        for entry in unsent.filter(|entry| !entry.is_settled()).take(MAX_RECALLED_RECORDS) {
+            stubs.extend(entry.parcel.as_ref().map(Parcel::stub));
             self.asked_until = entry.rows.end;
         }
         context.send(Request::Recall { topic, stubs });
@@ -57,6 +63,42 @@ impl Recall {
         if self.exchange.is_asked() {
             self.exchange.succeed();
             (self.answered_until, self.held) = (self.asked_until, held);
+        }
+    }
+}
+
+impl Parcel {
+    pub fn stub(&self) -> Stub {
+        Stub::of(&self.digest, &self.record)
+    }
+}
+
+impl Queue {
+    /// Says of each record whether the own relay should have it. An intent or an invitation has an effect there, and
+    /// is always sent.
+    pub fn assume_delivered(&mut self, is_delivered: impl Fn(usize, &Entry) -> bool) {
+        let can_recall = matches!(self.topic, Topic::Board(_) | Topic::Keys(_));
+        for (index, entry) in self.entries.iter_mut().enumerate() {
+            let is_delivered = can_recall && !entry.is_proof() && is_delivered(index, entry);
+            entry.parcel.iter_mut().for_each(|parcel| parcel.is_delivered = is_delivered);
+        }
+    }
+
+    pub fn ask_for_receipts<S: Store>(&self, context: &mut Context<S>, stubs: &mut Vec<Stub>) {
+        for some in std::mem::take(stubs).chunks(MAX_RECALLED_RECORDS) {
+            context.send(Request::Recall { topic: self.topic, stubs: some.to_vec() });
+        }
+    }
+}
+
+impl Outbox {
+    pub fn handle_lacks<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        if let Some(queue) =
+            self.queues.get_mut(&topic).filter(|it| it.entries.iter().any(Entry::is_delivered))
+        {
+            queue.assume_delivered(|_, _| false);
+            queue.rewind();
+            context.agenda.touch(topic);
         }
     }
 }

@@ -20,6 +20,7 @@ const PATIENCE: u32 = 6;
 
 impl Outbox {
     pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
+        self.queues.entry(topic).and_modify(|queue| queue.assume_delivered(|_, _| false));
         if matches!(refusal, Refusal::Quota(_)) && self.handle_over_quota(&mut core.context, topic) {
             return self.rewind(topic);
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 pub const PROBE_AFTER: Duration = Duration::from_millis(800);
 /// On a full network, later edits wait in the outbox and the window shrinks.
 pub const QUEUED_AFTER: Duration = Duration::from_millis(800);
-/// It is sent again. It doubles each time.
+/// It is recalled. It doubles each time.
 pub const RESEND_AFTER: Duration = Duration::from_secs(2);
-/// A saved record is sent again for its third receipt, which is lazy.
+/// A saved record is recalled for its third receipt, which is lazy.
 pub const SETTLE_WITHIN: Duration = Duration::from_secs(8);
 /// Resending stops waiting for a move to another relay.
 pub const MOVE_WITHIN: Duration = Duration::from_secs(1);

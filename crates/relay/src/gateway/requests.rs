@@ -94,7 +94,7 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
         _ if bytes > MAX_MESSAGE_BYTES => {
             Err(Refusal::TooLarge { what: "a request".into(), limit: MAX_MESSAGE_BYTES as u64 })
         }
-        // Relays have the same work with a recalled chunk as with one that is sent again. But a recall follows every
+        // Relays have the same work with a recalled record as with one that is sent again. But a recall follows every
         // refusal, so in one budget with the chunks it would leave them nothing.
         Request::Recall { stubs, .. } => {
             let recalled = stubs.iter().map(|stub| u64::from(stub.bytes)).sum();

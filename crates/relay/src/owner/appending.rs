@@ -77,7 +77,7 @@ impl<S: Store> Owner<S> {
             Some(span) => span.head = head,
             None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
         }
-        state.recent.note(run);
+        state.recent.note(run, digests);
         let likely_audience = state.likely_audience;
         self.feed.note_change(&mut self.shared, topic);
         let usage = self.shared.weigh(topic, &run.records, digests, author);

@@ -374,7 +374,7 @@ impl<S: Store> Owner<S> {
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
-        let pledges = self.pledges.tick(&mut self.shared, &self.follower);
+        let pledges = self.pledges.tick(&mut self.shared, &self.follower, self.origin.oldest_sent_at());
         self.publish_pledges(pledges);
         self.pulls.search_for_welcomes(&mut self.shared);
         self.pulls.expire(&mut self.shared, unread_for);

@@ -6,15 +6,19 @@ use crate::timers::LATE;
 
 /// A peer has left a batch unanswered: it is behind. One that is short of time notices first, and says so.
 pub const WINDOW: Duration = LATE.saturating_mul(2);
-/// An origin leaves a batch to repair, and its authors resend. Peers give up their copies a `WINDOW` sooner. Pledges
+/// An origin leaves a batch to repair, and its authors recall their records. Peers give up their copies a `WINDOW` sooner. Pledges
 /// stay open a `WINDOW` longer, so that no receipt outlasts them.
 pub const BATCH_LIFE: Duration = Duration::from_secs(5);
+/// The same while a full trunk still holds it. Its receipts will come, and would otherwise be wasted.
+pub const QUEUED_BATCH_LIFE: Duration = Duration::from_secs(30);
 /// Missing records are pulled, at the earliest. Mere reordering has sorted itself out by then.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(40);
 /// They are pulled at the latest, well within the time that a device gives its relay to deliver what a witness named.
 pub const MOST_PATIENCE: Duration = Duration::from_millis(700);
 /// They are pulled while this node's network is full, and its devices wait longer too.
 pub const CONGESTED_PATIENCE: Duration = Duration::from_secs(2);
+/// The same if no peer is down either, so that they can only be in a queue.
+pub const QUEUED_PATIENCE: Duration = Duration::from_secs(6);
 /// Peers are told which batches this node covers.
 pub const TELL_EVERY: Duration = Duration::from_millis(40);
 /// Batches queue this long, here or at a live peer: the brake goes on.

@@ -192,6 +192,7 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 revoked: Default::default(),
             };
             let frame = encode(&PeerMessage::Batch(Batch {
+                is_outline: false,
                 entries: vec![entry],
                 taken,
                 hurried: Default::default(),

@@ -243,8 +243,11 @@ impl Attacker {
             },
             3 => Request::Lookup { user, nonce, breadth: Breadth::Nearest },
             4 => {
-                let stub =
-                    Stub { bytes: self.number() as u32, ..Stub::of(&self.records(topic).remove(0).into()) };
+                let stub = {
+                    let record = self.records(topic).remove(0);
+                    let true_one = Stub::of(&Record::digest(&topic, &record), &record);
+                    Stub { bytes: [true_one.bytes, self.number() as u32][self.count(2) % 2], ..true_one }
+                };
                 Request::Recall { topic, stubs: vec![stub; self.count(64)] }
             }
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },

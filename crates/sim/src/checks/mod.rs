@@ -114,7 +114,7 @@ impl Checks {
             (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
-                self.logs.see_batch(node.relay, batch)
+                self.logs.see_batch(node.relay, packet.to, batch)
             }
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node)) => match message {
                 EpochPeerMessage::Vote(vote) if vote.relay == node.relay => {

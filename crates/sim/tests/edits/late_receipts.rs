@@ -108,6 +108,18 @@ fn nothing_is_sent_twice_while_it_waits_in_a_full_trunk() {
 }
 
 #[test]
+fn a_batch_that_has_waited_long_in_a_full_trunk_still_saves_its_edits() {
+    let mut world = World::new(2);
+    let ([ann, _], group) = team(&mut world);
+    crate::pin(&mut world, ann, relay(0));
+    world.run_for(Duration::from_secs(10));
+    congest(&mut world, &[0, 1, 2, 3, 4]);
+    delay_batches(&mut world, &[0], Duration::from_secs(7));
+    let edit = world.set(ann, group, "key", "1");
+    assert!(world.run_within(ms(7_500), |world| world.is_saved(edit)), "its receipts were wasted");
+}
+
+#[test]
 fn one_slow_relay_makes_no_other_congested_even_if_few_are_up() {
     let mut world = World::new(5);
     let ([ann, _], group) = team(&mut world);

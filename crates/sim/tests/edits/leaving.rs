@@ -72,6 +72,11 @@ fn a_relay_that_brings_no_third_receipt_is_left_without_being_sent_the_edit_once
             matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. }));
         usize::from(is_edit && packet.to.relay() == Some(relay(0)))
     });
+    let recalls = meter(&mut world, move |packet| {
+        let is_recall =
+            matches!(request_from(packet, ann), Some(Request::Recall { topic: Topic::Board(_), .. }));
+        usize::from(is_recall && packet.to.relay() == Some(relay(0)))
+    });
     world.tamper(move |packet| match packet.message {
         Message::ToDevice(ToDevice::Receipt(_)) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
         _ => Fate::Deliver,
@@ -79,7 +84,7 @@ fn a_relay_that_brings_no_third_receipt_is_left_without_being_sent_the_edit_once
     world.set(ann, group, "key", "1");
     let stay = stay(&mut world, ann, relay(0));
     assert!(stay < Duration::from_secs(17), "{stay:?}");
-    assert_eq!(submits.get(), 2);
+    assert_eq!((submits.get(), recalls.get()), (1, 1));
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except:
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except });
     let batch = Batch {
+        is_outline: false,
         entries: vec![BatchEntry { topic, run, builds_on: Default::default(), revoked: Default::default() }],
         taken,
         hurried: Default::default(),

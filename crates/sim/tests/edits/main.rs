@@ -47,6 +47,7 @@ mod restarts;
 mod restored_relays;
 mod resuming;
 mod returning_relays;
+mod sending_once;
 mod short_visits;
 mod signing_twice;
 mod slow_repair;

@@ -105,6 +105,7 @@ fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
     cut_from_peers(&mut world, relay(0));
     world.tamper(move |packet| if is_page_for(packet, ann) { Fate::Drop } else { Fate::Deliver });
     world.set(eve, group, "key", "earlier");
+    crate::await_key(&mut world, ann, group, "key");
     sign(&mut world, eve, group, 2, &setting(7, "a", "wins"));
     assert!(!world.device(ann).board_status(group.first_board()).is_caught_up);
     assert_eq!(world.board(ann, group)["key"], "earlier");

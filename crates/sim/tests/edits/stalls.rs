@@ -245,6 +245,9 @@ fn relays_that_return_catch_up_before_saved_edits_are_sent_again() {
         Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) if packet.from == resident => {
             records.iter().count()
         }
+        Message::ToRelay(ToRelay::Request(Request::Recall { stubs, .. })) if packet.from == resident => {
+            stubs.len()
+        }
         _ => 0,
     });
     office.strike(World::start, &[2, 3, 4]);

@@ -16,14 +16,16 @@ use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
+use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic, outline};
 
 use super::parked::{BatchId, Need, Slot};
 use super::pledges::Pledges;
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
-use crate::owner::timers::{BATCH_LIFE, CONGESTED_PATIENCE, LEAST_PATIENCE, MOST_PATIENCE, WINDOW};
+use crate::owner::timers::{
+    BATCH_LIFE, CONGESTED_PATIENCE, LEAST_PATIENCE, MOST_PATIENCE, QUEUED_BATCH_LIFE, QUEUED_PATIENCE, WINDOW,
+};
 
 const MAX_WITNESSED: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 128 << 20;
@@ -46,6 +48,7 @@ pub struct Copies {
 
 /// One batch, and how much of it this node can sign for.
 pub struct Copy {
+    pub is_outline: bool,
     from: NodeId,
     digests: Vec<Hash>,
     /// `None` once covered.
@@ -82,9 +85,18 @@ pub enum Kept {
 /// How long to wait for missing records before pulling them. While batches queue, they are probably in one.
 pub fn patience(cx: &Context) -> Duration {
     if cx.health.is_congested {
-        return CONGESTED_PATIENCE;
+        return if cx.peers.iter().all(|(_, peer)| peer.is_up) {
+            QUEUED_PATIENCE
+        } else {
+            CONGESTED_PATIENCE
+        };
     }
     MOST_PATIENCE.min(LEAST_PATIENCE + cx.peers.batch_lateness())
+}
+
+/// How long a batch is worth signing for.
+pub fn copy_life(is_congested: bool) -> Duration {
+    (if is_congested { QUEUED_BATCH_LIFE } else { BATCH_LIFE }) - WINDOW
 }
 
 impl Copies {
@@ -218,8 +230,8 @@ impl Copies {
     }
 
     pub fn expire(&mut self, shared: &mut Shared<impl Store>) {
-        let now = shared.cx.now();
-        while let Some((_, batch)) = self.to_drop.pop_front_if(|(at, _)| *at + (BATCH_LIFE - WINDOW) <= now) {
+        let (now, life) = (shared.cx.now(), copy_life(shared.cx.health.is_congested));
+        while let Some((_, batch)) = self.to_drop.pop_front_if(|(at, _)| *at + life <= now) {
             self.forget(shared, &batch);
         }
         assert!(self.pending.len() <= self.to_drop.len(), "every batch that is kept has a time to go");
@@ -263,7 +275,10 @@ impl Copy {
             }
             leaves.push(first as u16..records.len() as u16);
         }
-        let digests = Record::digests(records.into_iter());
+        let digests = match batch.is_outline {
+            true => records.iter().map(|(_, record)| outline::digest_in(record)).collect::<Option<_>>()?,
+            false => Record::digests(records.into_iter()),
+        };
         let (root, taken) = (Tree::new(digests.clone()).root(), &batch.taken);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
@@ -278,7 +293,16 @@ impl Copy {
         let chains = batch.entries.iter().zip(&leaves);
         let ends = Head::ends_of(chains.map(|(entry, leaves)| (entry.run.after, those(&digests, leaves))));
         let places = leaves.into_iter().zip(ends).map(|(leaves, end)| Place { leaves, end, is_held: false });
-        let copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
+        let copy = Copy {
+            is_outline: batch.is_outline,
+            from,
+            digests,
+            waiting: Vec::new(),
+            statement,
+            bytes: 0,
+            is_improved: true,
+            haste,
+        };
         Some((copy, places.collect()))
     }
 

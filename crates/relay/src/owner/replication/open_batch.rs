@@ -15,6 +15,8 @@ const PARTS_AHEAD: usize = 4;
 
 pub struct OpenBatch {
     pub peers: SmallVec<[NodeId; 4]>,
+    /// Its records have been in a batch before.
+    pub is_repeat: bool,
     /// Without their records, and each with its log's head after it.
     entries: Vec<(BatchEntry, Head)>,
     leaves: Vec<Leaf>,
@@ -47,9 +49,10 @@ pub struct Leaf {
 }
 
 impl OpenBatch {
-    pub fn new(peers: SmallVec<[NodeId; 4]>, expected: Size) -> OpenBatch {
+    pub fn new(peers: SmallVec<[NodeId; 4]>, expected: Size, is_repeat: bool) -> OpenBatch {
         OpenBatch {
             peers,
+            is_repeat,
             entries: Vec::with_capacity(expected.leaves),
             leaves: Vec::with_capacity(expected.leaves),
             records: Vec::with_capacity(expected.bytes),
@@ -129,7 +132,7 @@ mod tests {
     #[test]
     fn records_join_only_an_entry_that_they_continue_whatever_the_guess() {
         let head = |position| Head { position, hash: Hash::ZERO };
-        let mut batch = OpenBatch::new(SmallVec::new(), Size::default());
+        let mut batch = OpenBatch::new(SmallVec::new(), Size::default(), false);
         let mut push = |group: u8, position: u64, likely| {
             let log = LogId { relay: RelayId::ALL[0], run: 1 };
             let run = Run { log, after: head(position), records: Records::default() };

@@ -14,7 +14,7 @@ use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
-use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode};
+use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
@@ -23,7 +23,7 @@ use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
-use crate::owner::timers::{BATCH_LIFE, WINDOW};
+use crate::owner::timers::{BATCH_LIFE, QUEUED_BATCH_LIFE, WINDOW};
 use crate::peers::Peer;
 use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
 
@@ -31,7 +31,7 @@ const MAX_SENT_BYTES: usize = 256 << 20;
 
 pub struct Origin {
     log: LogId,
-    /// One for each set of peers, since every peer must get a batch whole to compute its root.
+    /// One for each set of peers, since every peer must get a batch whole to compute its root. Repeats have their own.
     open: Vec<OpenBatch>,
     /// Of the batch that was sealed last.
     last_size: Size,
@@ -51,6 +51,8 @@ struct SentBatch {
     /// The leaves that it would sign for and no peer has.
     unbacked: Vec<u16>,
     message: Bytes,
+    outline: Option<Bytes>,
+    sent_whole_to: RelaySet,
     sent_at: Time,
     peers: SmallVec<[NodeId; 4]>,
     /// Peers that have yet to answer, and when each was last sent the batch.
@@ -103,10 +105,14 @@ impl Origin {
         BatchNews { missed, late_ms: self.lateness(cx, peer).as_millis() as u16 }
     }
 
-    /// Gives up on old batches. Sends again those that were lost, and those that a peer missed and an author needs.
+    /// Gives up on old batches. Sends those that a peer missed and an author needs. One that seems lost may only be
+    /// late, so its outline asks for the receipt, and a peer that lacks the records pulls them.
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
-        while let Some((sent, root)) = self.sent_order.pop_front_if(|(sent, _)| now - *sent > BATCH_LIFE) {
+        while let Some(&(sent, root)) = self.sent_order.front()
+            && now - sent > self.life_of(&root)
+        {
+            self.sent_order.pop_front();
             let Some(batch) = self.sent.get(&root).filter(|batch| batch.sent_at == sent) else { continue };
             (0..batch.unsaved_authors()).for_each(|_| cx.counters.time_to_save.record(now - sent));
             for (peer, _) in batch.unanswered.iter().filter(|(_, sent_at)| sent_at.is_some()) {
@@ -117,6 +123,7 @@ impl Origin {
         self.progress.retain(|peer, _| cx.peers.get(*peer).is_some());
         for (node, progress) in &mut self.progress {
             progress.is_congested = cx.peers.is_trunk_full(*node);
+            progress.are_others_congested = cx.health.is_congested;
             if cx.peers.round_trip(*node).is_none() {
                 progress.start_over();
             }
@@ -146,9 +153,30 @@ impl Origin {
                     && progress.admit(now, round_trip, *root, batch.message.len())
                 {
                     *sent_at = Some(now);
-                    cx.send_encoded(*peer, Lane::Live, &batch.message);
+                    let message = match batch.sent_whole_to.insert(peer.relay) {
+                        true => &batch.message,
+                        false => batch.outline.get_or_insert_with(|| outline_of(&batch.message, &batch.tree)),
+                    };
+                    cx.send_encoded(*peer, Lane::Live, message);
                 }
             }
+        }
+    }
+
+    /// When the oldest batch was sent whose receipts may yet be passed on.
+    pub fn oldest_sent_at(&self) -> Option<Time> {
+        self.sent_order.front().map(|(sent_at, _)| *sent_at)
+    }
+
+    fn life_of(&self, root: &Hash) -> Duration {
+        let is_queued = |(peer, sent_at): &(NodeId, Option<Time>)| {
+            sent_at.is_some() && self.progress.get(peer).is_some_and(|progress| progress.is_congested)
+        };
+        let awaited = self.sent.get(root).filter(|batch| !batch.authors.is_empty());
+        if awaited.is_some_and(|batch| batch.unanswered.iter().any(is_queued)) {
+            QUEUED_BATCH_LIFE
+        } else {
+            BATCH_LIFE
         }
     }
 
@@ -182,6 +210,7 @@ impl Origin {
         let is_built_on = |span: &&LogSpan| {
             span.head.position > span.base.position && (span.log != run.log || span.head != run.after)
         };
+        let is_repeat = shared.topic(&topic).head(run.log) != run.after;
         let logs = shared.topic(&topic).logs.iter();
         let builds_on = logs.filter(is_built_on).map(|span| (span.log, span.head.position)).collect();
         let head = run.after.followed_by(digests);
@@ -195,7 +224,7 @@ impl Origin {
         });
         let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
-        let index = self.batch_with_room(shared, pledges, topic, digests.len());
+        let index = self.batch_with_room(shared, pledges, topic, digests.len(), is_repeat);
         let likely = shared.topic(&topic).likely_entry;
         shared.topic(&topic).likely_entry = self.open[index].push(entry, &run.records, head, leaves, likely);
         head
@@ -264,18 +293,21 @@ impl Origin {
         pledges: &mut Pledges,
         topic: Topic,
         leaves: usize,
+        is_repeat: bool,
     ) -> usize {
         let owners =
             shared.cx.id.relay.others().map(|relay| shared.cx.federation.owner(relay, topic.shard()));
         let peers: SmallVec<[NodeId; 4]> = owners.collect();
-        if let Some(index) = self.open.iter().position(|batch| batch.peers == peers) {
+        if let Some(index) =
+            self.open.iter().position(|batch| batch.peers == peers && batch.is_repeat == is_repeat)
+        {
             if self.open[index].has_room(leaves) {
                 return index;
             }
             let full = self.open.swap_remove(index);
             self.seal(shared, pledges, full);
         }
-        self.open.push(OpenBatch::new(peers, self.last_size));
+        self.open.push(OpenBatch::new(peers, self.last_size, is_repeat));
         self.open.len() - 1
     }
 
@@ -283,7 +315,7 @@ impl Origin {
         let now = shared.cx.now();
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
         let peers = shared.cx.peers.enough_of(batch.peers.iter().copied());
-        let size = batch.size();
+        let (size, is_repeat) = (batch.size(), batch.is_repeat);
         let (entries, leaves) = batch.close();
         self.last_size = size;
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
@@ -302,7 +334,8 @@ impl Origin {
         };
         let hurried = shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
         let taken = shared.cx.signer.sign(Taken { root, except: except.clone() });
-        let sealed = Batch { entries, taken, hurried };
+        let sealed = Batch { entries, taken, hurried, is_outline: false };
+        let sealed = if is_repeat { sealed.into_outline(tree.leaves()) } else { sealed };
         pledges.begin(&shared.cx, &mut shared.store, &sealed, tree.leaves());
         if except.is_empty() {
             pledges.announce_covered(&shared.cx, &mut shared.store, root);
@@ -351,12 +384,19 @@ impl Origin {
                 own,
                 unbacked,
                 message,
+                outline: None,
+                sent_whole_to: unanswered.iter().filter_map(|(peer, at)| at.map(|_| peer.relay)).collect(),
                 sent_at: now,
                 peers: unanswered.iter().map(|(peer, _)| *peer).collect(),
                 unanswered,
             },
         );
     }
+}
+
+fn outline_of(message: &[u8], tree: &Tree) -> Bytes {
+    let Ok(PeerMessage::Batch(batch)) = decode(message) else { unreachable!("this node has encoded it") };
+    encode(&PeerMessage::Batch(batch.into_outline(tree.leaves()))).into()
 }
 
 impl SentBatch {

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tessellate_wire::{Hash, Time};
 
-use crate::owner::timers::{BATCH_LIFE, WINDOW};
+use super::copies::copy_life;
+use crate::owner::timers::WINDOW;
 use crate::timers::{LATE, TICK, UNHURRIED_SYNC};
 
 /// Less than a trunk holds.
@@ -26,6 +27,8 @@ pub struct Progress {
     pub missed: u64,
     /// Its trunk is full. Pulls would then share that with the batches, and fetch what those carry once more.
     pub is_congested: bool,
+    /// So is the node, and nobody else will sign sooner.
+    pub are_others_congested: bool,
 }
 
 struct Flight {
@@ -39,7 +42,7 @@ impl Progress {
     pub fn lateness(&self, now: Time, round_trip: Duration) -> Option<Duration> {
         let age = self.in_flight.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
         let lateness = age.saturating_sub(round_trip + UNHURRIED_SYNC);
-        let window = if self.is_congested { BATCH_LIFE - WINDOW } else { WINDOW };
+        let window = if self.is_congested { copy_life(self.are_others_congested) } else { WINDOW };
         (lateness <= window && self.bytes < WINDOW_BYTES).then_some(lateness)
     }
 

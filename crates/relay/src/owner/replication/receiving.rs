@@ -3,15 +3,20 @@
 use std::collections::BTreeSet;
 
 use tessellate_storage::Store;
+use tessellate_wire::log::{LogId, Run};
 use tessellate_wire::peer::{Batch, BatchEntry};
+use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Holding, TopicPage};
-use tessellate_wire::{NodeId, Set, Topic};
+use tessellate_wire::{NodeId, Set, Topic, outline};
 
 use super::absorb::Absorbed;
 use super::copies::{Copy, Kept, Place, Waiting};
 use super::parked::{Need, Slot};
 use crate::owner::Owner;
 use crate::owner::repair::pulls::{self, Answer};
+use crate::scheduler::Class;
+
+const READ_BYTES: usize = 4096;
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
@@ -99,7 +104,7 @@ impl<S: Store> Owner<S> {
     fn try_cover(&mut self, copy: &mut Copy, entry: &BatchEntry, place: &mut Place) -> Option<Need> {
         let BatchEntry { topic, run, revoked, builds_on } = entry;
         if !place.is_held {
-            let is_origins = run.log.relay == copy.origin().relay;
+            let is_origins = run.log.relay == copy.origin().relay && !copy.is_outline;
             let absorbed = if self.reserve.turns_away(&mut self.shared, copy.origin().relay, *topic) {
                 Absorbed::Unverifiable
             } else if self.shared.awaits_revocation(copy.origin(), topic, *revoked) {
@@ -108,7 +113,12 @@ impl<S: Store> Owner<S> {
                 self.reserve.charge(copy.origin().relay, run);
                 self.absorb(topic, run, copy.digests_at(place), place.end)
             } else {
-                self.look_for(topic, run.log, place.end)
+                match self.look_for(topic, run.log, place.end) {
+                    Absorbed::Held if copy.is_outline && !self.is_true_outline(topic, run) => {
+                        Absorbed::Unverifiable
+                    }
+                    found => found,
+                }
             };
             match absorbed {
                 Absorbed::Held => place.is_held = true,
@@ -125,6 +135,29 @@ impl<S: Store> Owner<S> {
             return None;
         }
         copy.cover(&mut self.shared, entry, place)
+    }
+
+    /// The log's hash vouches only for the digests. False headers would get a removed writer's edit a receipt.
+    fn is_true_outline(&mut self, topic: &Topic, run: &Run) -> bool {
+        let logs: Vec<LogId> = self.shared.topic(topic).kin(run.log).map(|span| span.log).collect();
+        let is_in = |log| {
+            let (mut outlines, mut position) = (run.records.iter().peekable(), run.after.position);
+            while outlines.peek().is_some() {
+                let stored = self.shared.store.read(topic, log, position, READ_BYTES);
+                let Some(stored) = stored.filter(|stored| stored.after.position == position) else {
+                    return false;
+                };
+                self.shared.cx.scheduler.charge(Class::Copies, stored.records.0.len());
+                for (record, given) in stored.records.iter().zip(&mut outlines) {
+                    if outline::of(record, &Record::digest(topic, record)) != given {
+                        return false;
+                    }
+                    position += 1;
+                }
+            }
+            true
+        };
+        !matches!(topic, Topic::Board(_)) || logs.into_iter().any(is_in)
     }
 
     fn take_page(&mut self, from: NodeId, answer: &mut Answer, mut page: TopicPage) {

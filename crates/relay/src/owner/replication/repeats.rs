@@ -4,15 +4,13 @@
 //! and the next receipt need it, which would keep the overload up.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
 use smallvec::SmallVec;
 use tessellate_storage::Store;
-use tessellate_wire::Topic;
 use tessellate_wire::device::Stub;
-use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::{LogId, Records, Run};
-use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{Hash, Topic};
 
 use crate::epochs::Caller;
 use crate::owner::Owner;
@@ -38,7 +36,7 @@ struct Marks {
 }
 
 impl Recent {
-    pub fn note(&mut self, run: &Run) {
+    pub fn note(&mut self, run: &Run, digests: &[Hash]) {
         let index = self.logs.iter().position(|known| known.log == run.log).unwrap_or_else(|| {
             self.logs.push(Marks { log: run.log, end: 0, marks: VecDeque::new() });
             self.logs.len() - 1
@@ -47,11 +45,11 @@ impl Recent {
         if std::mem::replace(end, run.after.position) != run.after.position {
             marks.clear();
         }
-        for record in run.records.iter() {
+        for digest in digests {
             if marks.len() == REMEMBERED {
                 marks.pop_front();
             }
-            marks.push_back(mark_of(record));
+            marks.push_back(mark_of(&digest.0));
             *end += 1;
         }
     }
@@ -68,8 +66,8 @@ impl Recent {
     }
 
     /// Where the record probably lies.
-    fn find(&self, record: &[u8]) -> Option<(LogId, u64)> {
-        let mark = mark_of(record);
+    fn find(&self, stub: Stub) -> Option<(LogId, u64)> {
+        let mark = mark_of(&stub.digest);
         self.logs.iter().find_map(|Marks { log, end, marks }| {
             Some((*log, end - 1 - marks.iter().rev().position(|known| *known == mark)? as u64))
         })
@@ -87,7 +85,7 @@ impl<S: Store> Owner<S> {
             });
             let is_own =
                 header.is_some_and(|header| header.author == caller.device || header.kind == Kind::Chunk);
-            match header.and_then(|_| self.find_stored(&topic, record, record.len())) {
+            match header.and_then(|_| self.find_stored(&topic, record)) {
                 Some(run) if is_own => {
                     // What is new goes first, since a repeat's receipt must cover all that came before it.
                     self.take_all(topic, Records(std::mem::take(&mut new).into()), Some(caller.session));
@@ -102,24 +100,31 @@ impl<S: Store> Owner<S> {
         self.shared.topic(&topic).recent.set_passing(caller.session, !has_new_own);
     }
 
-    /// A run of just the record that begins so and has this size.
-    pub(in crate::owner) fn find_stored(&mut self, topic: &Topic, start: &[u8], bytes: usize) -> Option<Run> {
+    pub(in crate::owner) fn find_stored(&mut self, topic: &Topic, record: &[u8]) -> Option<Run> {
+        self.find_recalled(topic, stub_of(topic, record))
+    }
+
+    /// A run of just that record.
+    pub(in crate::owner) fn find_recalled(&mut self, topic: &Topic, stub: Stub) -> Option<Run> {
         let state = self.shared.topic(topic);
         // After a lie, a peer may refuse the story that holds it.
         let is_plain =
             |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
-        let (log, position) = state.recent.find(start).filter(|(log, _)| is_plain(log))?;
+        let (log, position) = state.recent.find(stub).filter(|(log, _)| is_plain(log))?;
         self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
         let run =
             self.shared.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
         let records = run.records.split_at(1).0;
-        let is_same =
-            records.iter().next().is_some_and(|record| record.len() == bytes && record.starts_with(start));
+        let is_same = records.iter().next().is_some_and(|record| stub_of(topic, record) == stub);
         is_same.then_some(Run { records, ..run })
     }
 }
 
 /// Anyone can make two records with one mark, which only gets the first of them appended twice.
-fn mark_of(record: &[u8]) -> u32 {
-    MapHasher::default().hash_one(&record[..record.len().min(Stub::START_BYTES)]) as u32
+fn mark_of(digest: &[u8]) -> u32 {
+    u32::from_le_bytes(*digest.first_chunk().expect("a stub has more"))
+}
+
+fn stub_of(topic: &Topic, record: &[u8]) -> Stub {
+    Stub::of(&Record::digest(topic, record), record)
 }

@@ -33,7 +33,7 @@ impl<S: Store> Owner<S> {
                 }
                 // It counts against quotas, though none refuses it.
                 _ = self.charge(caller, topic, &one, 1);
-            } else if let Some(run) = self.find_stored(&topic, record, record.len()) {
+            } else if let Some(run) = self.find_stored(&topic, record) {
                 self.vouch_again(topic, &run, caller.session);
                 continue;
             } else if self.reserve.is_reached() {

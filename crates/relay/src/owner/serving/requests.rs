@@ -4,7 +4,7 @@ use tessellate_storage::Store;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::limits::{EDIT_MARK, MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
+use tessellate_wire::limits::{EDIT_MARK, MAX_RECALLED_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
@@ -201,20 +201,29 @@ impl<S: Store> Owner<S> {
     }
 
     fn recall(&mut self, caller: Caller, topic: Topic, stubs: &[Stub]) -> Result<(), Refusal> {
-        let (Topic::Blob(board, _), ..=MAX_RECALLED_CHUNKS) = (topic, stubs.len()) else {
-            return Err(Refusal::Malformed("only a few chunks of a blob can be recalled".into()));
-        };
-        self.check_access(caller, board.group, Access::Write)?;
-        let found =
-            stubs.iter().filter_map(|stub| self.find_stored(&topic, &stub.start, stub.bytes as usize));
-        let (runs, mut held) = (found.collect::<Vec<_>>(), Vec::new());
-        let records = runs.iter().map(|run| &run.records.0[..]).collect::<Vec<_>>().concat();
-        self.check_submission(caller, topic, &Records(records.into()))?;
-        for run in &runs {
-            held.extend(run.records.iter().map(|record| Record::digest(&topic, record)));
-            self.vouch_again(topic, run, caller.session);
+        match topic {
+            _ if stubs.len() > MAX_RECALLED_RECORDS => {
+                return Err(Refusal::Malformed("only a few records can be recalled at once".into()));
+            }
+            Topic::Board(board) | Topic::Blob(board, _) => {
+                self.check_access(caller, board.group, Access::Write)?
+            }
+            Topic::Keys(user) if user == caller.user => {}
+            _ => return Err(Refusal::Malformed("this topic's records cannot be recalled".into())),
         }
-        self.shared.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Recalled { topic, held });
+        let runs: Vec<_> = stubs.iter().filter_map(|stub| self.find_recalled(&topic, *stub)).collect();
+        let records = Records(runs.iter().map(|run| &run.records.0[..]).collect::<Vec<_>>().concat().into());
+        self.check_submission(caller, topic, &records)?;
+        runs.iter().for_each(|run| self.vouch_again(topic, run, caller.session));
+        let answer = match topic {
+            Topic::Blob(..) => ToDevice::Recalled {
+                topic,
+                held: Record::digests(records.iter().map(|record| (&topic, record))),
+            },
+            _ if runs.len() < stubs.len() => ToDevice::Lacks { topic },
+            _ => return Ok(()),
+        };
+        self.shared.audiences.links.reply(caller.session, Pace::Now, &answer);
         Ok(())
     }
 

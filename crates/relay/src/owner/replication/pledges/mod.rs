@@ -106,7 +106,9 @@ impl Pledges {
     /// Call it before any receipt for the batch is given or passed on.
     pub fn begin(&mut self, cx: &Context, store: &mut impl Store, batch: &Batch, digests: &[Hash]) {
         let (root, taken) = (batch.taken.statement.root, &batch.taken);
-        if self.open.get(&root).is_some_and(|open| open.taken == *taken) {
+        let is_own = taken.relay == cx.id.relay;
+        // An own batch with the same root lives longer than the first, and so must its pledge.
+        if !is_own && self.open.get(&root).is_some_and(|open| open.taken == *taken) {
             return;
         }
         let edits = edits_of(batch);
@@ -114,7 +116,6 @@ impl Pledges {
         let number = self.take_number(store);
         let row = BatchRow { taken: taken.clone(), digests: digests.to_vec(), edits };
         Table::Pledges.put(store, &row_id(number, 0), &row);
-        let is_own = taken.relay == cx.id.relay;
         let covered_by = self.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
         let open = Open { number, taken: row.taken, group, receipts: 0, covered_by, is_in_doubt: false };
         if let Some(replaced) = self.open.insert(root, open) {
@@ -181,13 +182,13 @@ impl Pledges {
     }
 
     /// Leaves for a review the batches that too few relays have covered in time.
-    fn expire(&mut self, store: &mut impl Store, now: Time) {
+    fn expire(&mut self, store: &mut impl Store, now: Time, awaited_since: Option<Time>) {
         while let Some((_, root)) = self.heard_order.pop_front_if(|(at, _)| now - *at > BATCH_LIFE + WINDOW) {
             self.heard.remove(&root);
         }
-        while let Some((_, root, number)) =
-            self.opened.pop_front_if(|(at, ..)| now - *at > BATCH_LIFE + WINDOW)
-        {
+        while let Some((_, root, number)) = self.opened.pop_front_if(|(at, ..)| {
+            now - *at > BATCH_LIFE + WINDOW && awaited_since.is_none_or(|since| *at < since)
+        }) {
             self.close_if_covered(store, &root);
             let is_open = self.open.get(&root).is_some_and(|open| open.number == number);
             if (is_open && self.open.remove(&root).is_some()) || self.closed.remove(&number) {
@@ -238,9 +239,14 @@ impl Pledges {
         }
     }
 
-    /// Returns the pledges to append to their boards.
-    pub fn tick(&mut self, shared: &mut Shared<impl Store>, follower: &Follower) -> Vec<(BoardId, Pledge)> {
-        self.expire(&mut shared.store, shared.cx.now());
+    /// Returns the pledges to append to their boards. Own batches from `awaited_since` on may yet get receipts.
+    pub fn tick(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        follower: &Follower,
+        awaited_since: Option<Time>,
+    ) -> Vec<(BoardId, Pledge)> {
+        self.expire(&mut shared.store, shared.cx.now(), awaited_since);
         let mut published = self.review(shared, follower);
         for number in std::mem::take(&mut self.to_publish) {
             if let Some((batch, receipts)) = read_batch(shared, number) {
