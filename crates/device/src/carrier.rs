@@ -24,6 +24,8 @@ pub(crate) struct Carrier {
     /// The session's connection, to which `sender` belongs.
     connection: Option<ConnectionId>,
     sender: Sender,
+    /// Those of earlier sessions that are still open, and may be used again.
+    resting: Vec<(ConnectionId, Sender)>,
     arriving: Vec<Arriving>,
     /// When the relay last acknowledged a part.
     pub moved_at: Time,
@@ -48,11 +50,14 @@ struct Arriving {
 impl Carrier {
     /// Nothing that the last session had yet to carry is sent. A session may restart on the same connection.
     pub fn begin_session(&mut self, link: &Link) {
-        if std::mem::replace(&mut self.connection, link.session_id()) == link.session_id() {
-            self.sender.withdraw(|_| true);
-        } else {
-            (self.sender, self.clear_at, self.bulk_at, self.carried_at) = Default::default();
+        let last = std::mem::replace(&mut self.connection, link.session_id());
+        if last != self.connection {
+            let rested = self.resting.extract_if(.., |(of, _)| Some(*of) == self.connection).next();
+            let sender = std::mem::replace(&mut self.sender, rested.map(|(_, it)| it).unwrap_or_default());
+            self.resting.extend(last.map(|last| (last, sender)));
+            (self.clear_at, self.bulk_at, self.carried_at) = Default::default();
         }
+        self.sender.withdraw(|_| true);
     }
 
     /// Only submissions are bulk, which later requests overtake. Dropped if there is no session.
@@ -143,6 +148,12 @@ impl Carrier {
         }
     }
 
+    /// From a connection that is no longer the session.
+    pub fn handle_late_took(&mut self, connection: ConnectionId, took: Took) {
+        let resting = self.resting.iter_mut().filter(|(of, _)| *of == connection);
+        resting.for_each(|(_, sender)| sender.handle_took(took, self.real_now));
+    }
+
     /// When an answer is overdue that would be so at `due` on a clear link.
     ///
     /// Repeats on a line that is full of answers would keep it so. Only the pong to a later ping shows that this
@@ -181,6 +192,7 @@ impl Carrier {
         if self.wants_pong.take() {
             link.probe();
         }
+        self.resting.retain(|(connection, _)| link.node_of(*connection).is_some());
         self.arriving.retain_mut(|from| {
             let is_open = link.node_of(from.connection).is_some();
             if is_open && from.unacknowledged > 0 {

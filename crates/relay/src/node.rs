@@ -142,6 +142,7 @@ impl<S: Store> Node<S> {
         if from == cx.id || from.relay != cx.id.relay && cx.federation.node(from).is_none() {
             return;
         }
+        self.gateway.standbys.note_heard(from);
         match lane {
             Lane::Bulk => self.bulk.push(cx.now(), from, frame),
             Lane::Live if !self.live.is_empty() || !cx.scheduler.has_credit(Class::Copies) => {
@@ -188,6 +189,8 @@ impl<S: Store> Node<S> {
                 Ok(PeerMessage::Date { session, dated }) if dated.relay == from.relay => {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
+                Ok(PeerMessage::Watch) => self.gateway.standbys.handle_watch(from, cx.now()),
+                Ok(PeerMessage::Pulse) => self.gateway.standbys.handle_pulse(from),
                 Ok(PeerMessage::Unknown(_)) => cx.counters.unknown_messages += 1,
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
                 Ok(question @ PeerMessage::AskWitness { .. }) => {
@@ -311,6 +314,7 @@ impl<S: Store> Node<S> {
             self.gateway.tick(&mut self.owner.shared.cx);
         }
         self.gateway.restart_unlinked(&mut self.owner.shared.cx);
+        self.gateway.standbys.pulse(&mut self.owner.shared.cx, &mut self.gateway.sessions);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
             self.owner.sweep();

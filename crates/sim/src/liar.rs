@@ -49,6 +49,8 @@ pub enum Lie {
     FakeTrimmed,
     /// Cuts its logs of intents at their ends, and says the same of the others' logs.
     CutTooSoon,
+    /// Tells devices that stand by that their own gateway is silent.
+    CryWolf,
     /// Puts edits, fences, pledges and notices of a group's other boards into its own log of a board.
     MixBoards,
 }
@@ -140,6 +142,9 @@ impl Liar {
                 let group = accept.proposal.choice.group;
                 let lies = [EpochPeerMessage::Assents { group, assents }, EpochPeerMessage::Vote(vote)];
                 Fate::Replace(lies.map(|lie| reply(Message::Peer(PeerMessage::Epoch(lie)))).into())
+            }
+            &Message::ToRelay(ToRelay::StandBy { in_use }) if self.tells(Lie::CryWolf) => {
+                Fate::Replace(vec![packet.clone(), reply(Message::ToDevice(ToDevice::Unheard(in_use)))])
             }
             Message::Peer(PeerMessage::Epoch(_)) if is_deaf => Fate::Drop,
             _ => Fate::Deliver,

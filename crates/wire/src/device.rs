@@ -20,8 +20,8 @@ use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
 use crate::{
-    BlobId, BoardId, GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Signature,
-    StreamId, Topic, UserId, framed, framing,
+    BlobId, BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard,
+    Signature, StreamId, Topic, UserId, framed, framing,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +45,10 @@ pub enum ToRelay {
     /// Of a large request.
     Part(Part),
     Took(Took),
-    /// The device uses another relay, and keeps this connection in case that fails. [`ToRelay::Hurry`] ends that.
+    /// The device uses another relay's gateway, and keeps this connection in case that fails. Its subscriptions and
+    /// requests here are void. [`ToRelay::Hurry`] makes it a session again.
     StandBy {
-        in_use: RelayId,
+        in_use: NodeId,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
@@ -284,8 +285,8 @@ pub enum ToDevice {
     /// Of a page or a large frame.
     Part(Part),
     Took(Took),
-    /// To a standby: a node of the relay that the device uses has just fallen silent.
-    Unheard,
+    /// To a standby: the gateway that the device uses is silent.
+    Unheard(NodeId),
     /// Stands for a `Run` of a board.
     Short(Short),
     /// The digests of the recalled chunks that the relay holds. Receipts for them follow.

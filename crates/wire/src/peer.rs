@@ -107,6 +107,9 @@ pub enum PeerMessage {
         device: DeviceId,
         ends: Vec<(LogId, u64)>,
     },
+    /// Some of the receiver's devices stand by at the sender, which wants a [`PeerMessage::Pulse`] many times a second.
+    Watch,
+    Pulse,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

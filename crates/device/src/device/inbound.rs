@@ -82,7 +82,12 @@ impl<S: Store, D: Document> Device<S, D> {
                     context.link.handle_congested(connection, context.clock.now, &mut context.rng)
                 }
                 ToDevice::Release(release) => context.link.handle_release(connection, release),
-                ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
+                ToDevice::Unheard(silent) => {
+                    context.link.handle_unheard(connection, silent, context.clock.now)
+                }
+                ToDevice::Took(took) if !context.link.is_session(connection) => {
+                    context.carrier.handle_late_took(connection, took)
+                }
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
                 ToDevice::Witness(witness)
@@ -253,7 +258,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Part(_)
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)
-            | ToDevice::Unheard
+            | ToDevice::Unheard(_)
             | ToDevice::Restart => {}
         }
     }

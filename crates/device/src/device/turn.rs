@@ -124,6 +124,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Returns whether a new session has begun.
     fn change_session(&mut self, now: Time) -> bool {
         let context = &mut self.core.context;
+        context.link.set_has_open_board(self.boards.keys().any(|board| !context.is_backstage(*board)));
         let has_moved = context.link.advance(&context.config.federation, now, &mut context.rng);
         if has_moved {
             self.note_federation();

@@ -129,6 +129,7 @@ impl Link {
             self.standby_at = None;
         }
         self.consultant.take_if(|consultant| consultant.id == id);
+        self.former.take_if(|(former, _)| former.id == id);
         let session = self.session.take_if(|session| session.connection.id == id);
         self.gateways.note_failure(node);
         let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);

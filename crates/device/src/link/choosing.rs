@@ -33,6 +33,9 @@ impl Link {
                 self.relays.pause(relay, now, rng);
             }
         }
+        if self.undo_false_alarm(now, rng) || self.fail_over(now, rng) {
+            return true;
+        }
         self.review(now, rng);
         self.gateways.review(federation, self.in_use().map(|connection| connection.node));
         self.tend_standby(now, rng);
@@ -60,7 +63,8 @@ impl Link {
                 && one.word.is_some()
                 && one.reach() == Condition::Ready
         };
-        if let Some((index, own)) = self.candidates.iter().position(is_standby).zip(self.relay())
+        if let Some((index, own)) =
+            self.candidates.iter().position(is_standby).zip(self.in_use().map(|own| own.node))
             && !self.is_in_trouble(now)
         {
             let connection = self.candidates.remove(index);
@@ -276,7 +280,9 @@ impl Link {
     /// When the session is overdue, if it owes an answer.
     fn overdue_at(&self, now: Time) -> Option<Time> {
         let session = self.session.as_ref()?;
-        let is_admitted = session.connection.word.is_some();
+        // A standby's first answer as the session may have to wait for a crowd.
+        let Connection { word, pinged_at, .. } = session.connection;
+        let is_admitted = word.is_some() && pinged_at > session.began;
         let is_queued = (!is_admitted || session.is_crowded(now)) && !self.was_in_use(now);
         let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
         let wait = match session.suspected_at {
@@ -340,16 +346,16 @@ impl Link {
         Connection::new(id, node, now)
     }
 
-    fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
+    pub(super) fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
         let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
         let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
         if self.session.is_some() || has_failed_over || self.was_in_use(now) {
             connection.send(&ToRelay::Hurry, &mut self.outputs);
         }
         let mut session = Session::new(connection, now);
+        let mut standby = self.standby.take_if(|standby| standby.node.relay != relay);
         if let Some(old) = self.session.take() {
             let Connection { id, node, .. } = old.connection;
-            self.outputs.push_back(Output::Close { connection: id });
             if was_overdue && !self.is_network_new {
                 // Unless others miss that relay too, the wait was too short.
                 self.slowest_pong.note(now - old.connection.silent_since().unwrap_or(now), now);
@@ -358,19 +364,32 @@ impl Link {
                 self.relays.strike(node.relay, old.is_wrong(now), now);
             }
             self.lost = (was_overdue || old.is_stuck(now)).then_some((node.relay, now));
+            if standby.is_none()
+                && node.relay != relay
+                && !was_overdue
+                && old.condition(now) == Condition::Ready
+            {
+                standby = Some(old.connection);
+            } else {
+                self.outputs.push_back(Output::Close { connection: id });
+            }
         }
         let is_failover = self.lost.is_some_and(|(lost, _)| lost != relay);
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
             session.settles_at = now + SETTLE_IN;
         }
+        let own = session.connection.node;
         (self.session, self.is_awaited) = (Some(session), false);
         self.close_candidates(|_| true);
         self.drop_standby();
+        standby.into_iter().for_each(|standby| self.stand_by(standby, own));
+        self.drop_former();
         self.stop_consulting();
         self.relays.unpause(relay);
         self.gateways.handle_session(relay);
         (self.calm_at, self.reviews, self.review_at) =
             (now + CALM_AFTER, 0, now + jittered(FIRST_REVIEW, rng));
         self.hear(None, now, rng);
+        self.review_standby(now);
     }
 }

@@ -79,6 +79,10 @@ impl Connection {
     /// Its last word is too old to act on.
     pub fn ask_anew(&mut self, now: Time) {
         self.word = None;
+        self.ping_unless_awaited(now);
+    }
+
+    pub fn ping_unless_awaited(&mut self, now: Time) {
         if !self.awaits_pong {
             self.ping(now);
         }

@@ -13,7 +13,7 @@ use crate::agenda::jittered;
 #[derive(Default)]
 pub(super) struct Gateways {
     focus: Option<Shard>,
-    /// Spreads the devices that have no focus.
+    /// Spreads the devices that have no focus. Those of one gateway stand by at few others, which have to watch it.
     own_choice: usize,
     /// Each failure moves on to a relay's next gateway.
     pub failures: [usize; RELAYS],
@@ -62,7 +62,7 @@ impl Gateways {
         let gateways =
             || federation.operator(relay).nodes.iter().filter(|node| node.device_address.is_some());
         let count = gateways().count();
-        let first = self.focus.map_or(self.own_choice, |shard| {
+        let first = self.focus.map_or((self.own_choice * count) >> u16::BITS, |shard| {
             let all_own = gateways().all(|node| !node.shards.is_empty());
             let owner = gateways().position(|node| all_own && node.shards.contains(&shard.0));
             owner.unwrap_or(usize::from(shard.0) * count / usize::from(SHARDS))

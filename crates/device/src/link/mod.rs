@@ -3,6 +3,7 @@
 //! The rest of the device only reports what happened. The [chooser](tessellate_wire::chooser) says whether another
 //! relay would be a clear gain, and the session in use stays until that one has answered.
 
+mod alarms;
 mod arrivals;
 mod backoff;
 mod choosing;
@@ -46,6 +47,9 @@ pub(crate) struct Link {
     standby: Option<Connection>,
     /// When to dial one.
     standby_at: Option<Time>,
+    has_open_board: bool,
+    /// The session that was left on that relay's warning, until it answers or is given up.
+    former: Option<(Connection, RelayId)>,
     /// A connection that is open only for `questions`.
     consultant: Option<Connection>,
     /// The groups whose epoch a second relay is to be asked for, and when the last was added.
@@ -233,6 +237,7 @@ impl Link {
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);
         self.drop_standby();
+        self.drop_former();
         self.stop_consulting();
         self.relays.doubt_everything();
         for relay in RelayId::ALL {
@@ -336,6 +341,7 @@ impl Link {
             .iter_mut()
             .chain(&mut self.standby)
             .chain(&mut self.consultant)
+            .chain(self.former.as_mut().map(|(former, _)| former))
             .for_each(|connection| connection.flush(&mut self.outputs));
     }
 
@@ -343,6 +349,7 @@ impl Link {
     pub fn shut_down(&mut self) {
         self.outputs.retain(|output| matches!(output, Output::Close { .. }));
         self.drop_standby();
+        self.drop_former();
         self.stop_consulting();
         self.candidates.extend(self.session.take().map(|session| session.connection));
         self.close_candidates(|_| true);
@@ -353,7 +360,13 @@ impl Link {
     }
 
     fn all(&self) -> impl Iterator<Item = &Connection> {
-        self.in_use().into_iter().chain(&self.candidates).chain(&self.standby).chain(&self.consultant)
+        let former = self.former.as_ref().map(|(former, _)| former);
+        self.in_use()
+            .into_iter()
+            .chain(&self.candidates)
+            .chain(&self.standby)
+            .chain(&self.consultant)
+            .chain(former)
     }
 
     fn word(&self) -> Option<Pong> {
@@ -367,6 +380,7 @@ impl Link {
             .chain(&mut self.candidates)
             .chain(&mut self.standby)
             .chain(&mut self.consultant)
+            .chain(self.former.as_mut().map(|(former, _)| former))
             .find(|connection| connection.id == id)
     }
 

@@ -1,24 +1,18 @@
-//! A second connection, kept ready while a board is in use, so that a failover needs no handshake.
+//! A second connection, kept ready while a board is open, so that a failover needs no handshake.
 
 use tessellate_wire::chooser::{Condition, choose};
 use tessellate_wire::device::ToRelay;
-use tessellate_wire::{RelayId, Rng, Time};
+use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
-use super::timers::{CALM_AFTER, CROWD_SPREAD, IN_USE_FOR, PING_WHEN_IDLE, STEP_WITHIN};
+use super::timers::{CALM_AFTER, CROWD_SPREAD, PING_WHEN_IDLE, STEP_WITHIN};
+use crate::Output;
 use crate::agenda::up_to;
-use crate::{ConnectionId, Output};
 
 impl Link {
-    /// The standby's relay has stopped hearing from the one in use.
-    pub fn handle_unheard(&mut self, id: ConnectionId, now: Time) {
-        if let Some((session, standby)) =
-            self.session.as_mut().zip(self.standby.as_mut().filter(|one| one.id == id))
-        {
-            session.suspected_at = Some(now);
-            standby.ask_anew(now);
-        }
+    pub fn set_has_open_board(&mut self, has_open_board: bool) {
+        self.has_open_board = has_open_board;
     }
 
     /// Where a standby should be, if one is wanted and there is none.
@@ -27,8 +21,8 @@ impl Link {
         self.next_best(now).filter(|_| is_wanted)
     }
 
-    /// Keeps a candidate that is no gain.
-    pub(super) fn stand_by(&mut self, mut connection: Connection, own: RelayId) {
+    /// Keeps a connection to a relay that is no gain.
+    pub(super) fn stand_by(&mut self, mut connection: Connection, own: NodeId) {
         connection.send(&ToRelay::StandBy { in_use: own }, &mut self.outputs);
         self.relays.unpause(connection.node.relay);
         self.standby = Some(connection);
@@ -36,14 +30,13 @@ impl Link {
 
     /// Makes the standby a candidate once its relay would be dialled.
     pub(super) fn tend_standby(&mut self, now: Time, rng: &mut Rng) {
-        let is_used = self.used_at().is_some_and(|at| now - at < PING_WHEN_IDLE);
-        if !is_used {
+        if !self.has_open_board && self.used_at().is_none_or(|at| now - at >= PING_WHEN_IDLE) {
             self.drop_standby();
-        }
-        // Devices that need one at the same moment must not all dial then. One that is in a lull when its moment comes
-        // draws another, so a board that is only touched now and then rarely costs a handshake.
-        let is_lull = self.used_at().is_none_or(|at| now - at > IN_USE_FOR / 3);
-        if is_used && self.standby.is_none() && self.standby_at.is_none_or(|at| is_lull && at <= now) {
+        } else if self.standby.is_none()
+            && self.session.is_some()
+            && self.standby_at.is_none_or(|at| at <= now && self.next_best(now).is_none())
+        {
+            // Devices that need one at the same moment must not all dial then, nor when its relay comes back.
             self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
         let may_be_gain = |standby: &Connection| {

@@ -291,7 +291,7 @@ impl Witnesses {
         }
         // Each question makes the own relay fetch what is claimed, or else shows that it will not. The waits double.
         if let Some((_, since)) = self.claim {
-            self.plan(now + (now - since).max(DELIVERY_WITHIN));
+            self.plan(now + (round.began - since).max(DELIVERY_WITHIN));
         }
     }
 

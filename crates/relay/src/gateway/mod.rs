@@ -59,7 +59,7 @@ pub struct Gateway {
     audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 2]>, MapHasher>,
     sessions_of: Map<DeviceId, usize>,
     outlook: Outlook,
-    standbys: Standbys,
+    pub standbys: Standbys,
     lobby: Lobby,
     brake: Brake,
     pages: Pages,
@@ -166,7 +166,7 @@ impl Gateway {
     pub fn deadline(&self, now: Time) -> Option<Time> {
         let backlog = (!self.lobby.is_empty() || !self.pages.is_empty()).then_some(now);
         let braked = self.brake.deadline(now, |id| self.sessions.owners_of(id));
-        [backlog, braked, self.sessions.deadline()].into_iter().flatten().min()
+        [backlog, braked, self.sessions.deadline(), self.standbys.deadline()].into_iter().flatten().min()
     }
 
     pub fn tend_brake(&mut self, cx: &mut Context) {
@@ -195,7 +195,7 @@ impl Gateway {
         if self.has_long_backlogs {
             self.sum_backlogs(cx);
         }
-        self.standbys.warn(cx, &mut self.sessions);
+        self.standbys.tick(cx);
         self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
@@ -297,7 +297,11 @@ impl Gateway {
                 }
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
-            (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),
+            (Stage::Ready { is_restarting, .. }, ToRelay::StandBy { in_use }) => {
+                *is_restarting = false;
+                self.leave_owners(cx, id);
+                self.standbys.insert(cx, &mut self.sessions, id, in_use);
+            }
             (Stage::Ready { .. }, ToRelay::Hurry) => {
                 self.standbys.remove(id);
                 if session.subscribed.is_empty() && !self.lobby.holds(id) {

@@ -1,33 +1,71 @@
-//! Connections that devices keep open here in case their own relay fails.
+//! Connections that devices keep open here in case their own gateway fails.
 //!
-//! A node hears from its peers many times a second, so it notices a silence long before a device could afford to.
+//! One node can hear from that gateway many times a second on behalf of them all, which no device could afford.
+
+use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{NodeId, RelayId, RelaySet, encode};
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{NodeId, Time, encode};
 
 use super::sessions::Sessions;
-use super::timers::UNHEARD_AFTER;
+use super::timers::{PULSE, WATCH_LASTS};
 use crate::SessionId;
 use crate::context::Context;
-use crate::peers::Peer;
+
+/// A gateway is silent once this node has looked for it so often in vain. Looks are counted, and not time, so that a
+/// node's own pauses are not taken for another's.
+const MISSED_PULSES: u32 = 5;
+/// Honest devices name a few gateways of each relay.
+const MAX_WATCHED: usize = 128;
 
 #[derive(Default)]
 pub struct Standbys {
-    /// With the relay that each device uses.
-    open: IndexMap<SessionId, RelayId, MapHasher>,
-    unheard: RelaySet,
+    /// With the gateway that each device uses, if that is watched.
+    open: IndexMap<SessionId, Option<NodeId>, MapHasher>,
+    watched: BTreeMap<NodeId, Watched>,
+    /// The nodes that watch this one, and when each last said so.
+    watchers: BTreeMap<NodeId, Time>,
+    next_pulse: Time,
+}
+
+#[derive(Default)]
+struct Watched {
+    standbys: usize,
+    hearing: Hearing,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Hearing {
+    /// It has yet to send pulses, so a gap means nothing.
+    #[default]
+    Awaited,
+    Missed(u32),
+    /// Its devices have been warned.
+    Silent,
 }
 
 impl Standbys {
-    pub fn insert(&mut self, id: SessionId, in_use: RelayId) {
-        self.open.insert(id, in_use);
+    pub fn insert(&mut self, cx: &mut Context, sessions: &mut Sessions, id: SessionId, in_use: NodeId) {
+        self.remove(id);
+        let has_room = self.watched.len() < MAX_WATCHED || self.watched.contains_key(&in_use);
+        let is_watched = has_room && in_use.relay != cx.id.relay && cx.federation.node(in_use).is_some();
+        self.open.insert(id, is_watched.then_some(in_use));
+        if is_watched {
+            let watched = self.watched.entry(in_use).or_default();
+            watched.standbys += 1;
+            if watched.hearing == Hearing::Silent {
+                warn(cx, sessions, in_use, [id]);
+            }
+        }
     }
 
     pub fn remove(&mut self, id: SessionId) {
-        self.open.swap_remove(&id);
+        let watched = self.open.swap_remove(&id).flatten().and_then(|node| self.watched.get_mut(&node));
+        watched.into_iter().for_each(|watched| watched.standbys -= 1);
     }
 
     /// One to close, if the node is nearly full. A standby must never keep out a device that has no relay.
@@ -36,21 +74,67 @@ impl Standbys {
         self.open.last().filter(|_| is_nearly_full).map(|(id, _)| *id)
     }
 
-    /// Tells devices when a node of their relay has just fallen silent.
-    pub fn warn(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        let unheard =
-            cx.peers.iter().filter(|(_, peer)| peer.is_up && peer.unheard_for(cx.now()) > UNHEARD_AFTER);
-        let unheard: RelaySet = unheard.map(|(node, _)| node.relay).collect();
-        let earlier = std::mem::replace(&mut self.unheard, unheard);
-        // Where more than one thing is amiss, load is the likelier cause, and a crowd that moved at once would add to it.
-        let is_sound =
-            |(node, peer): (NodeId, &Peer)| unheard.contains(node.relay) || peer.is_up && !peer.is_busy();
-        let is_alone = unheard.len() == 1 && cx.health.is_ready() && cx.peers.iter().all(is_sound);
-        if let Some(relay) = unheard.iter().find(|relay| is_alone && !earlier.contains(*relay)) {
-            let message = encode(&ToDevice::Unheard).into();
-            for (id, _) in self.open.iter().filter(|(_, in_use)| **in_use == relay) {
-                sessions.push(cx, *id, Pace::Now, &message, usize::MAX);
+    pub fn handle_watch(&mut self, from: NodeId, now: Time) {
+        self.watchers.insert(from, now);
+    }
+
+    pub fn handle_pulse(&mut self, from: NodeId) {
+        self.watched.get_mut(&from).into_iter().for_each(|watched| watched.hearing = Hearing::Missed(0));
+    }
+
+    /// Any frame has come from the node.
+    pub fn note_heard(&mut self, from: NodeId) {
+        if let Some(Watched { hearing, .. }) = self.watched.get_mut(&from) {
+            *hearing =
+                if matches!(hearing, Hearing::Missed(_)) { Hearing::Missed(0) } else { Hearing::Awaited };
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.watchers.retain(|_, asked_at| cx.now() - *asked_at < WATCH_LASTS);
+        self.watched.retain(|_, watched| watched.standbys > 0);
+        self.watched.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Watch));
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.watched.is_empty() || !self.watchers.is_empty()).then_some(self.next_pulse)
+    }
+
+    /// Sends this node's pulse and looks for the others', if it is time.
+    pub fn pulse(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        if cx.now() < self.next_pulse {
+            return;
+        }
+        self.next_pulse = cx.now() + PULSE;
+        self.watchers.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Pulse));
+        for (&node, Watched { hearing, .. }) in &mut self.watched {
+            let Hearing::Missed(missed) = hearing else { continue };
+            *missed = missed.saturating_add(1);
+            if *missed >= MISSED_PULSES && can_take_over(cx, node) {
+                *hearing = Hearing::Silent;
+                let standbys = self.open.iter().filter(|(_, in_use)| **in_use == Some(node));
+                warn(cx, sessions, node, standbys.map(|(id, _)| *id));
             }
         }
+    }
+}
+
+/// A node that hears no third relay either may be the one that is cut off.
+fn can_take_over(cx: &Context, silent: NodeId) -> bool {
+    let mut others = cx.peers.iter().filter(|(node, _)| node.relay != silent.relay).peekable();
+    cx.health.is_ready()
+        && (others.peek().is_none()
+            || others.any(|(_, peer)| peer.is_up && peer.unheard_for(cx.now()) <= PULSE))
+}
+
+fn warn(
+    cx: &mut Context,
+    sessions: &mut Sessions,
+    silent: NodeId,
+    standbys: impl IntoIterator<Item = SessionId>,
+) {
+    let message = encode(&ToDevice::Unheard(silent)).into();
+    for id in standbys {
+        sessions.push(cx, id, Pace::Now, &message, usize::MAX);
     }
 }

@@ -25,5 +25,7 @@ pub const REQUEST_BURST: Duration = Duration::from_secs(10);
 pub const OWNER_QUIET: Duration = TICK.saturating_mul(3);
 /// An owner has sent nothing: the link to it is opened anew.
 pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
-/// A peer has missed two heartbeats: its devices that stand by here are warned. A false alarm costs each a ping.
-pub const UNHEARD_AFTER: Duration = TICK.saturating_mul(2);
+/// A gateway tells the nodes at which its devices stand by that it is alive, and they look for that.
+pub const PULSE: Duration = Duration::from_millis(33);
+/// After such a node last asked: it gets no more pulses.
+pub const WATCH_LASTS: Duration = Duration::from_secs(30);

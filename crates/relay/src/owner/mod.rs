@@ -244,6 +244,8 @@ impl<S: Store> Owner<S> {
             | PeerMessage::Bequeath(_)
             | PeerMessage::Inherited(_)
             | PeerMessage::Unlinked { .. }
+            | PeerMessage::Watch
+            | PeerMessage::Pulse
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. }
             | PeerMessage::Unknown(_) => {}

@@ -1,4 +1,4 @@
-//! Once the faults have ended, no device keeps the relays busy with handshakes.
+//! Once the faults have ended, no device keeps the relays busy with handshakes, or with moves that need none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,13 +12,16 @@ const BURST: u64 = 20;
 const ONE_IN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Dials(BTreeMap<Dev, u64>);
+pub struct Dials(BTreeMap<(Dev, &'static str), u64>);
 
 impl Dials {
     pub fn see(&mut self, packet: &Packet) {
-        if let (Message::ToRelay(ToRelay::Hello(_)), Place::Device(device)) = (&packet.message, packet.from) {
-            *self.0.entry(device).or_default() += 1;
-        }
+        let key = match (&packet.message, packet.from) {
+            (Message::ToRelay(ToRelay::Hello(_)), Place::Device(device)) => (device, "greeted relays"),
+            (Message::ToRelay(ToRelay::Hurry), Place::Device(device)) => (device, "moved"),
+            _ => return,
+        };
+        *self.0.entry(key).or_default() += 1;
     }
 
     pub fn begin_counting(&mut self) {
@@ -26,12 +29,9 @@ impl Dials {
     }
 
     pub fn check(&self, after: Duration) {
-        for (device, dials) in &self.0 {
+        for ((device, deed), dials) in &self.0 {
             let most = BURST + after.div_duration_f64(ONE_IN) as u64;
-            assert!(
-                *dials <= most,
-                "{device:?} has greeted relays {dials} times in {after:?} without a fault"
-            );
+            assert!(*dials <= most, "{device:?} has {deed} {dials} times in {after:?} without a fault");
         }
     }
 }

@@ -99,6 +99,10 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
         CutTooSoon,
     ];
     let mut lies = some(rng, &lies, 0.3);
+    // It is of use only to one that then fails the devices that it has drawn.
+    if lies.iter().any(|lie| matches!(lie, Withhold | IgnoreRemovals)) {
+        lies.push(CryWolf);
+    }
     match rng.random_range(0..10) {
         0 => {
             lies.push(Equivocate);

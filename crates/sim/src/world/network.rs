@@ -292,6 +292,11 @@ impl Message {
     }
 
     fn is_heartbeat(&self) -> bool {
-        matches!(self, Message::Peer(PeerMessage::Ping { .. } | PeerMessage::Pong { .. }))
+        matches!(
+            self,
+            Message::Peer(
+                PeerMessage::Ping { .. } | PeerMessage::Pong { .. } | PeerMessage::Watch | PeerMessage::Pulse
+            )
+        )
     }
 }

@@ -243,7 +243,8 @@ fn an_idle_device_is_nearly_silent() {
         usize::from(packet.from == Place::from(ann) && !is_ping(&packet.message))
     });
     world.run_for(Duration::from_secs(450));
-    assert_eq!((pings.get(), others.get()), (10, 0));
+    // Half of them keep its standby open.
+    assert_eq!((pings.get(), others.get()), (20, 0));
     assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Connectivity(_))), changes);
 }
 
@@ -279,7 +280,8 @@ fn a_relay_cannot_hide_an_invitation() {
 fn a_device_that_was_frozen_does_not_blame_its_relay() {
     let mut world = World::new(9);
     let ([ann, _], group) = team(&mut world);
-    world.run_for(Duration::from_secs(2));
+    // By then both have dialled their standbys.
+    world.run_for(Duration::from_secs(30));
     let hellos = meter(&mut world, |packet| {
         usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))))
     });
@@ -356,8 +358,10 @@ fn a_device_comes_to_rest_when_every_disk_is_full() {
         }
         _ => Fate::Deliver,
     });
-    let hellos = meter(&mut world, |packet| {
-        usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))))
+    let hellos = meter(&mut world, move |packet| {
+        usize::from(
+            packet.from == ann.into() && matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))),
+        )
     });
     let edit = world.set(ann, group, "key", "1");
     world.run_for(Duration::from_secs(55));

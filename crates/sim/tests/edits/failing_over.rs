@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
-use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::{GroupId, RelayId};
 
 use crate::{message_to, meter, relay_of};
@@ -107,7 +107,7 @@ fn sixty_devices_that_lose_their_network_once_are_back_at_the_nearest_relay_with
 }
 
 #[test]
-fn a_standby_is_dialled_once_and_closed_when_the_board_falls_quiet() {
+fn a_standby_is_dialled_once_and_closed_with_the_board() {
     let (mut world, [ann, bob], group) = editors(1);
     let dials = meter(&mut world, |packet| {
         usize::from(matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. })))
@@ -121,6 +121,9 @@ fn a_standby_is_dialled_once_and_closed_when_the_board_falls_quiet() {
     }
     assert_eq!((sessions(&world), dials.get()), (4, 0));
     world.run_for(Duration::from_secs(100));
+    assert_eq!((sessions(&world), dials.get()), (4, 0));
+    [ann, bob].into_iter().for_each(|device| world.close(device, group));
+    world.run_for(Duration::from_secs(1));
     assert_eq!((sessions(&world), dials.get()), (2, 0));
 }
 
@@ -149,19 +152,6 @@ fn no_standby_takes_the_place_of_one_whose_relay_is_down() {
     world.start(relay(0));
     keep_typing(&mut world, &[(bob, group)], 60);
     assert_eq!(dials.get(), 1);
-}
-
-#[test]
-fn a_standby_that_cries_wolf_moves_nobody() {
-    let (mut world, [ann, bob], group) = editors(2);
-    let moves = meter(&mut world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)));
-    let from = world.federation().owner(relay(1), group.shard()).into();
-    for _ in 0..100 {
-        world.inject(Packet { from, to: ann.into(), message: Message::ToDevice(ToDevice::Unheard) });
-        world.set(bob, group, "typing", "1");
-        world.run_for(ms(300));
-    }
-    assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 0));
 }
 
 /// Every relay is slow to answer at first, as one is that takes in a crowd.

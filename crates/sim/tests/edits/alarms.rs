@@ -1,0 +1,131 @@
+//! A standby's warning that the device's gateway is silent: how soon it comes, and what a false one costs.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::{GroupId, NodeId, RelayId};
+
+use crate::office::Fault;
+use crate::{await_key, cut_from_peers, meter, relay_of};
+
+/// In Washington and Frankfurt, each with a standby at the other's relay. Their board has long been open and untouched.
+fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
+    let rest = Duration::from_secs(100) + ms(setup.seed * 37);
+    let mut world = World::with(setup);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.run_for(rest);
+    (world, [ann, bob], group)
+}
+
+fn time_to_see(world: &mut World, author: Dev, viewer: Dev, group: GroupId) -> Duration {
+    let (began, key) = (world.now(), world.now().0.to_string());
+    world.set(author, group, &key, "1");
+    await_key(world, viewer, group, &key);
+    world.now() - began
+}
+
+fn count_moves(world: &mut World) -> Rc<Cell<usize>> {
+    meter(world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)))
+}
+
+fn owner(world: &World, seat: usize, group: GroupId) -> NodeId {
+    world.federation().owner(relay(seat), group.shard())
+}
+
+fn cry_wolf(world: &mut World, ann: Dev, group: GroupId) {
+    let message = Message::ToDevice(ToDevice::Unheard(owner(world, 0, group)));
+    world.inject(Packet { from: owner(world, 1, group).into(), to: ann.into(), message });
+}
+
+#[test]
+fn a_viewer_of_a_quiet_board_hardly_notices_that_its_relay_has_failed() {
+    let faults: [(Fault, u64); 3] = [(World::kill, 250), (World::pause, 550), (World::power_off, 550)];
+    for (seed, (fault, limit_ms)) in (0..6).flat_map(|seed| faults.map(|fault| (seed, fault))) {
+        let (mut world, [ann, bob], group) = pair(Setup::new(seed));
+        fault(&mut world, relay(0));
+        let took = time_to_see(&mut world, bob, ann, group);
+        assert!(took < ms(limit_ms), "{took:?} with seed {seed}");
+    }
+}
+
+#[test]
+fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_is_believed_once() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(2));
+    let moves = count_moves(&mut world);
+    world.tamper(move |packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(_))
+            if (packet.from, packet.to.relay()) == (ann.into(), Some(relay(1))) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    for _ in 0..100 {
+        cry_wolf(&mut world, ann, group);
+        for (author, viewer) in [(bob, ann), (ann, bob)] {
+            let took = time_to_see(&mut world, author, viewer, group);
+            assert!(took < ms(150), "{took:?}");
+        }
+        world.run_for(ms(200));
+    }
+    assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 2));
+}
+
+#[test]
+fn a_false_alarm_in_the_middle_of_an_upload_spoils_nothing() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(3));
+    let moves = count_moves(&mut world);
+    world.narrow(ann, 2_000, 2_000);
+    world.take_traffic(ann);
+    world.set(ann, group, "large", &"x".repeat(500_000));
+    world.run_for(ms(700));
+    cry_wolf(&mut world, ann, group);
+    assert!(world.run_within(Duration::from_secs(5), |world| world.board(bob, group).contains_key("large")));
+    assert_eq!((moves.get(), world.take_traffic(ann).dials), (2, 0));
+    world.settle();
+}
+
+/// As on a machine that has far more to do than it has processors for.
+#[test]
+fn relays_that_keep_stuttering_move_a_device_ever_more_rarely() {
+    let (mut world, [ann, bob], group) = pair(Setup::new(4));
+    let moves = count_moves(&mut world);
+    for step in 0..400 {
+        let stuttering = RelayId::ALL[step % 5];
+        world.set([ann, bob][step % 2], group, "typing", "1");
+        world.pause(stuttering);
+        world.run_for(ms(150 + step as u64 % 7 * 30));
+        world.resume(stuttering);
+        world.run_for(ms(200));
+    }
+    assert!((1..=12).contains(&moves.get()), "{} moves", moves.get());
+}
+
+#[test]
+fn a_relay_that_is_cut_off_itself_warns_nobody() {
+    for seed in 0..6 {
+        let (mut world, [ann, _], _) = pair(Setup::new(seed));
+        let warnings = meter(&mut world, move |packet| {
+            usize::from(matches!(crate::message_to(packet, ann), Some(ToDevice::Unheard(_))))
+        });
+        cut_from_peers(&mut world, relay(1));
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(warnings.get(), 0, "with seed {seed}");
+    }
+}
+
+#[test]
+fn only_the_devices_of_the_silent_node_are_moved() {
+    let (mut world, [ann, bob], group) = pair(Setup { owners: [4; 5], ..Setup::new(5) });
+    let (moves, own) = (count_moves(&mut world), owner(&world, 0, group));
+    let sibling = world.nodes().into_iter().find(|node| node.relay == own.relay && *node != own).unwrap();
+    world.pause(sibling);
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(moves.get(), 0);
+    world.pause(own);
+    assert!(time_to_see(&mut world, bob, ann, group) < ms(550));
+}
