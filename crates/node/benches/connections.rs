@@ -95,7 +95,7 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     let team = CONNECTED.fetch_add(1, Relaxed) / 4;
     let subscriptions = (0..GROUPS).flat_map(|nth| {
         let topic = Topic::of_group(GroupId(Hash::of("group", &(team, nth)).0));
-        encode(&ToRelay::Request(Request::Subscribe { topic, interest: Interest::Hint }))
+        encode(&ToRelay::Request(Request::Subscribe { topic, interest: Interest::Hint, opening: None }))
     });
     socket.send(subscriptions.collect::<Vec<u8>>().into())?;
     let frame = bytes::Bytes::from(vec![0; MESSAGE_BYTES]);

@@ -85,6 +85,7 @@ pub enum Request {
     Subscribe {
         topic: Topic,
         interest: Interest,
+        opening: Option<Box<Opening>>,
     },
     Unsubscribe {
         topic: Topic,
@@ -164,6 +165,18 @@ pub enum Request {
     },
 }
 
+/// What a reader would ask for next, once it had the heads.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// As in [`Request::Fetch`]. No page comes if the reader lacks nothing, or should start from a snapshot.
+    pub cursor: Heads,
+    pub max_bytes: u32,
+    /// As in [`Request::AskWitnesses`].
+    pub nonce: u64,
+    pub relays: RelaySet,
+    pub is_routine: bool,
+}
+
 /// Enough of a record for a relay to find it among a topic's latest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
@@ -231,6 +244,8 @@ pub enum ToDevice {
         trimmed: Heads,
         snapshots: Records,
         retained: Option<Box<Retained>>,
+        /// The subscription's cursor has been taken as a `Fetch`, and will be answered like one.
+        is_fetching: bool,
     },
     /// Asks one live writer to take a snapshot, or to check and confirm the one in this signed notice.
     SnapshotWanted {

@@ -32,6 +32,7 @@ mod timers;
 mod undecided;
 
 use bytes::Bytes;
+use tessellate_wire::device::Opening;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
@@ -193,11 +194,33 @@ impl<D: Document> Board<D> {
         self.is_synced || (self.is_caught_up && self.witnesses.has_all_in_reach && !self.is_outdated)
     }
 
+    /// In place of [`Board::resync`], for a device that has had a connection all along. A board that was synced stays so.
+    pub fn resume(&mut self) {
+        if !(self.is_synced && self.witnesses.resume()) {
+            return self.resync();
+        }
+        self.forget_session();
+    }
+
+    pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
+        #[cfg(feature = "light")]
+        self.tally.finish_skimming(&mut self.feed);
+        self.witnesses.opening(core, &self.feed)
+    }
+
+    pub fn await_page<S: Store>(&mut self, context: &mut Context<S>) {
+        self.feed.await_page(context);
+    }
+
+    fn forget_session(&mut self) {
+        self.feed.restart();
+        self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
+    }
+
     /// Goes with a new subscription.
     pub fn resync(&mut self) {
-        self.feed.restart();
+        self.forget_session();
         self.witnesses.resync();
-        self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
 

@@ -154,14 +154,17 @@ impl<S: Store, D: Document> Device<S, D> {
         self.news.restart();
         (self.shorthand, self.checks) = Default::default();
         self.scarce_blobs = ScarceBlobs::load(context);
-        self.boards.values_mut().for_each(Board::resync);
+        let begin =
+            if context.link.has_just_swapped(context.clock.now) { Board::resume } else { Board::resync };
+        self.boards.values_mut().for_each(begin);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
             download.restart();
             context.agenda.touch(*topic);
         }
         let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
-        self.subscriptions.restart(context, is_handover);
+        self.subscriptions.restart(context, is_handover).into_iter().for_each(|it| self.subscribe_if_due(it));
+        let context = &mut self.core.context;
         self.outbox.restart(context);
         self.core.membership.handle_connected(context);
         self.review_all_withheld();
@@ -171,7 +174,15 @@ impl<S: Store, D: Document> Device<S, D> {
     fn handle_message(&mut self, message: ToDevice) {
         let core = &mut self.core;
         match message {
-            ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained } => {
+            ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained, is_fetching } => {
+                if is_fetching {
+                    let board = topic.board().and_then(|id| self.boards.get_mut(&id));
+                    board.into_iter().for_each(|board| board.await_page(&mut core.context));
+                    self.mailboxes
+                        .get_mut(&topic)
+                        .into_iter()
+                        .for_each(|it| it.feed.await_page(&mut core.context));
+                }
                 self.handle_heads(topic, epoch, heads, trimmed, snapshots, retained);
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),

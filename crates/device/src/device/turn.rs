@@ -270,7 +270,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.advance(&mut self.core))
             }
         }
-        self.subscriptions.advance(&mut self.core.context, topic);
+        self.subscribe_if_due(topic);
         self.outbox.advance(&mut self.core, topic, permit);
         self.advance_scarce_blob(topic);
         if let Topic::Board(id) = topic
@@ -278,6 +278,13 @@ impl<S: Store, D: Document> Device<S, D> {
         {
             board.send_presence(&mut self.core, &self.outbox);
         }
+    }
+
+    pub(super) fn subscribe_if_due(&mut self, topic: Topic) {
+        self.subscriptions.advance(&mut self.core, topic, |core| match topic {
+            Topic::Board(id) => self.boards.get_mut(&id)?.opening(core),
+            _ => self.mailboxes.get_mut(&topic)?.opening(core),
+        });
     }
 
     fn attend_to_board(&mut self, id: BoardId) {

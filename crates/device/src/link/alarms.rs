@@ -22,6 +22,11 @@ impl Link {
         }
     }
 
+    /// Whether the session has begun in this turn, on a connection that was open beside the last.
+    pub fn has_just_swapped(&self, now: Time) -> bool {
+        self.swapped_at == Some(now)
+    }
+
     /// Returns whether the standby has become the session.
     pub(super) fn fail_over(&mut self, now: Time, rng: &mut Rng) -> bool {
         let is_gone = self.session.as_ref().is_none_or(|session| session.suspected_at.is_some());

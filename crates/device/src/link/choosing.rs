@@ -34,6 +34,7 @@ impl Link {
             }
         }
         if self.undo_false_alarm(now, rng) || self.fail_over(now, rng) {
+            self.swapped_at = Some(now);
             return true;
         }
         self.review(now, rng);

@@ -50,6 +50,7 @@ pub(crate) struct Link {
     has_open_board: bool,
     /// The session that was left on that relay's warning, until it answers or is given up.
     former: Option<(Connection, RelayId)>,
+    swapped_at: Option<Time>,
     /// A connection that is open only for `questions`.
     consultant: Option<Connection>,
     /// The groups whose epoch a second relay is to be asked for, and when the last was added.

@@ -52,11 +52,16 @@ impl Exchange {
             self.lost = self.lost.saturating_add(ANSWERS_PER_TIMEOUT);
             self.fail(context, TIMEOUT_WEIGHT);
         }
+        self.await_answer(context, topic);
+        true
+    }
+
+    /// The request has just left, or the relay has just said that it will answer.
+    pub fn await_answer<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
         self.is_asked = true;
         self.due = context.now()
             + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
         context.agenda.wake(topic, self.due);
-        true
     }
 
     /// The answer helped. It makes up for a little of what the relay has lost.

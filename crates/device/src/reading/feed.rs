@@ -34,6 +34,8 @@ pub(crate) struct Feed {
     /// In each log, where the unconfirmed records that came as early runs begin.
     splices: Vec<Place>,
     fetch: Exchange,
+    /// The page on its way was asked for before the heads were known, so the relay is not to blame if it is of no use.
+    is_page_a_guess: bool,
     page_size: PageSize,
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
@@ -58,6 +60,7 @@ impl Feed {
             contradicted: Set::default(),
             paged_to: Heads::new(),
             fetch: Exchange::for_page(),
+            is_page_a_guess: false,
             page_size: PageSize::default(),
         }
     }
@@ -65,7 +68,18 @@ impl Feed {
     /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
         (self.target, self.conflicts, self.contradicted, self.paged_to) = Default::default();
-        self.fetch = Exchange::for_page();
+        (self.fetch, self.is_page_a_guess) = (Exchange::for_page(), false);
+    }
+
+    /// The relay says that a page follows its heads.
+    pub fn await_page<S: Store>(&mut self, context: &mut Context<S>) {
+        // It could otherwise put off the timeout for ever.
+        if !self.is_subscribed() && !self.fetch.is_asked() {
+            self.fetch.await_answer(context, self.topic);
+            self.page_size = PageSize::default();
+            self.page_size.ask(self.topic, context.config.page_bytes, context.now());
+            self.is_page_a_guess = true;
+        }
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -198,7 +212,7 @@ impl Feed {
         has_helped: bool,
         refusal: Option<&Refusal>,
     ) {
-        if has_helped {
+        if std::mem::take(&mut self.is_page_a_guess) && refusal.is_none() || has_helped {
             self.fetch.succeed();
             self.page_size.handle_page(context.now());
             context.carrier.helped_at = context.now();

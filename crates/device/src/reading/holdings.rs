@@ -29,7 +29,7 @@ const ANSWERS_PER_RELAY: usize = 16;
 pub struct Question {
     serial: u64,
     /// Random, or the own relay could collect the answers beforehand.
-    nonce: u64,
+    pub(super) nonce: u64,
 }
 
 impl Question {

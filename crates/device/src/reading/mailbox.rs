@@ -1,5 +1,6 @@
 //! Following one of the user's own topics: its keys or its invitations.
 
+use tessellate_wire::device::Opening;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::{Refusal, Topic};
 
@@ -31,6 +32,10 @@ impl Mailbox {
         self.feed.restart();
         self.witnesses.resync();
         self.is_sifted = false;
+    }
+
+    pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
+        if core.membership.is_revoked() { None } else { self.witnesses.opening(core, &self.feed) }
     }
 
     /// The user's keys have changed, and with them perhaps what a revoked device may read.

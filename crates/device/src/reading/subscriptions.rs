@@ -1,10 +1,10 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
-use tessellate_wire::device::{Interest, Request};
+use tessellate_wire::device::{Interest, Opening, Request};
 use tessellate_wire::{BoardId, Map, Refusal, Topic};
 
 use crate::Store;
-use crate::context::Context;
+use crate::context::{Context, Core};
 use crate::membership::Host;
 use crate::reading::exchange::Exchange;
 
@@ -54,14 +54,14 @@ impl Subscriptions {
         self.by_topic.iter().filter(|(_, one)| !one.is_live).filter_map(|(topic, _)| topic.board())
     }
 
-    /// Subscribes afresh, open boards first.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, is_handover: bool) {
+    /// Returns the topics to subscribe to afresh, open boards first.
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, is_handover: bool) -> Vec<Topic> {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
         topics.sort_unstable();
-        for (_, topic) in topics {
+        for &(_, topic) in &topics {
             self.change(context, topic, |subscription| subscription.knows_epoch &= is_handover);
-            self.advance(context, topic);
         }
+        topics.into_iter().map(|(_, topic)| topic).collect()
     }
 
     pub fn handle_heads(&mut self, topic: Topic) {
@@ -89,12 +89,18 @@ impl Subscriptions {
         }
     }
 
-    pub fn advance<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+    pub fn advance<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        topic: Topic,
+        opening: impl FnOnce(&mut Core<S>) -> Option<Opening>,
+    ) {
         if let Some(Subscription { request: Some(request), is_live, .. }) = self.by_topic.get_mut(&topic)
-            && request.should_ask(context, topic)
+            && request.should_ask(&mut core.context, topic)
         {
             let interest = if *is_live { Interest::Live } else { Interest::Hint };
-            context.send(Request::Subscribe { topic, interest });
+            let opening = opening(core).map(Box::new);
+            core.context.send(Request::Subscribe { topic, interest, opening });
         }
     }
 

@@ -3,6 +3,7 @@
 //! This decides when to ask whom, and whom to blame. `holdings` keeps the answers, and `synced` judges them.
 
 use rand::seq::SliceRandom;
+use tessellate_wire::device::Opening;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{SAVED_RELAYS, WITH_ONE_SIGNER};
 use tessellate_wire::log::{Head, Heads, LogId};
@@ -58,6 +59,9 @@ struct Round {
     question: Question,
     asked: RelaySet,
     is_for_board_sync: bool,
+    is_routine: bool,
+    /// It was asked with the subscription, and has yet to see the heads.
+    is_early: bool,
     /// How many relays were storing when it last asked.
     storing: usize,
     /// The device's, when it asked.
@@ -75,6 +79,29 @@ impl Witnesses {
     pub fn resync(&mut self) {
         let (claimants, claim) = (self.claimants, self.claim);
         *self = Witnesses { next_round: Some(Time(0)), claimants, claim, ..Witnesses::default() };
+    }
+
+    /// Goes on at another relay with a routine round, unless there is cause for a sync. Returns whether it does.
+    pub fn resume(&mut self) -> bool {
+        self.is_awaited |= self.round.take().is_some_and(|round| !round.is_routine);
+        self.next_round = Some(Time(0));
+        self.is_synced && self.failures == 0 && self.suspicions == 0
+    }
+
+    /// Begins a round whose question goes with the subscription, as does the request for a page.
+    pub fn opening<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed) -> Option<Opening> {
+        let epoch = feed.topic.group().map(|group| core.epoch(group));
+        if epoch == Some(None) || feed.is_subscribed() {
+            return None;
+        }
+        let context = &mut core.context;
+        self.is_awaited |=
+            self.round.take().is_some_and(|unanswered| !unanswered.is_routine) && self.is_synced;
+        let &Round { question, asked: relays, is_routine, .. } =
+            self.begin(context, feed, epoch.flatten())?;
+        context.holdings.ask(feed.topic, question, relays, is_routine, context.clock.now);
+        let (cursor, max_bytes) = (feed.cursor.heads(), context.config.page_bytes);
+        Some(Opening { cursor, max_bytes, nonce: question.nonce, relays, is_routine })
     }
 
     /// Makes sure that a round starts by then, and that its answers are not held back.
@@ -147,6 +174,7 @@ impl Witnesses {
         }
         let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
         let (context, epoch) = (&mut core.context, epoch.flatten());
+        self.handle_first_heads(context, feed);
         let has_succeeded = self.advance_round(context, feed, epoch, is_complete, awaits_epoch);
         self.claim
             .take_if(|(relay, _)| is_complete && has_read_newest(&context.holdings, feed, epoch, *relay));
@@ -156,14 +184,38 @@ impl Witnesses {
             Some(round) => is_stuck.then_some(round.began + ASK_EVERY),
             None => self.next_round,
         };
-        if due.is_some_and(|at| context.is_due(feed.topic, at)) {
-            self.ask(context, feed, epoch);
+        if due.is_some_and(|at| context.is_due(feed.topic, at))
+            && let Some(round) = self.begin(context, feed, epoch)
+        {
+            context.ask(feed.topic, round.question, round.asked, round.is_routine);
         }
         has_succeeded
     }
 
-    fn ask<S: Store>(&mut self, context: &mut Context<S>, feed: &Feed, epoch: Option<u64>) {
-        let (topic, Some(own)) = (feed.topic, context.relay()) else { return };
+    /// They may have renamed logs, or show that the relay lacks what a majority once held. Only a sync tells whether
+    /// that is lost.
+    fn handle_first_heads<S: Store>(&mut self, context: &Context<S>, feed: &Feed) {
+        let Some((round, held)) = self.round.as_mut().filter(|round| round.is_early).zip(feed.target())
+        else {
+            return;
+        };
+        (round.is_early, round.began) = (false, context.now());
+        round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
+        if !self.is_synced {
+            round.confirmed = feed.cursor.confirmed();
+        } else if feed.cursor.confirmed().into_iter().any(|(log, head)| !may_hold(held, log, head)) {
+            self.resync();
+        }
+    }
+
+    /// The caller sends its question.
+    fn begin<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        feed: &Feed,
+        epoch: Option<u64>,
+    ) -> Option<&Round> {
+        let (topic, own) = (feed.topic, context.relay()?);
         let mut others: Vec<RelayId> = own.others().collect();
         let reachable = context.link.reachable();
         let is_for_board_sync = !self.is_synced && topic.group().is_some();
@@ -179,12 +231,13 @@ impl Witnesses {
         let (question, asked) = (context.new_question(), others.into_iter().chain([own]).collect());
         let expiry = context.now() + context.patience(DELIVERY_WITHIN);
         let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
-        context.ask(topic, question, asked, is_routine);
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round {
             question,
             asked,
             is_for_board_sync,
+            is_routine,
+            is_early: !feed.is_subscribed(),
             storing: context.link.storing_relays().len(),
             epoch,
             confirmed: if self.is_synced { Vec::new() } else { feed.cursor.confirmed() },
@@ -193,6 +246,7 @@ impl Witnesses {
             expiry,
         }));
         (self.next_round, self.is_in_use) = (None, false);
+        self.round.as_deref()
     }
 
     /// Returns whether it has succeeded.

@@ -19,7 +19,10 @@ fn crowd(
         if is_hurried {
             rig.send_frame(*client, &encode(&ToRelay::Hurry));
         }
-        rig.request(*client, Request::Subscribe { topic: keys(user), interest: Interest::Live });
+        rig.request(
+            *client,
+            Request::Subscribe { topic: keys(user), interest: Interest::Live, opening: None },
+        );
         ask(rig, *client, user);
     }
     rig.run_ms(3);

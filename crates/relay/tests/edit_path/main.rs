@@ -25,7 +25,7 @@ fn rig(nodes: [usize; 5]) -> Rig {
 
 fn watch(rig: &mut Rig, relay: usize, user: u8) -> usize {
     let client = rig.connect(node(relay, 0), user);
-    rig.request(client, Request::Subscribe { topic: keys(user), interest: Interest::Live });
+    rig.request(client, Request::Subscribe { topic: keys(user), interest: Interest::Live, opening: None });
     rig.run_ms(60);
     client
 }
@@ -67,7 +67,10 @@ fn a_busy_crowd_gets_every_record_once_in_few_runs_from_where_each_joined() {
     for step in 0..1000 {
         written.insert(rig.submit(writers[step % 2], keys(1), 50, false));
         if step == 507 {
-            rig.request(latecomer, Request::Subscribe { topic: keys(1), interest: Interest::Live });
+            rig.request(
+                latecomer,
+                Request::Subscribe { topic: keys(1), interest: Interest::Live, opening: None },
+            );
         }
         rig.run_ms(1);
     }

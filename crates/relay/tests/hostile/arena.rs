@@ -80,7 +80,10 @@ impl Arena {
     /// Has the founder commit a change.
     pub fn commit(&mut self, action: Action) {
         let (group, epoch) = (self.group, self.mal.epoch().unwrap());
-        self.request(self.client, Request::Subscribe { topic: self.board(), interest: Interest::Live });
+        self.request(
+            self.client,
+            Request::Subscribe { topic: self.board(), interest: Interest::Live, opening: None },
+        );
         let intent = Intent::sign(&self.mal.identity, group, epoch, action, &mut self.rig.rng);
         self.submit(Topic::Intents(group), [intent.record()]);
         for _ in 0..10_000 {

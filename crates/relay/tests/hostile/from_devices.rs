@@ -50,7 +50,10 @@ fn a_board_keeps_few_snapshots_and_takes_one_that_includes_them() {
     let mut arena = Arena::new(1, Limits::default());
     let (board, mut all) = (arena.board(), Vec::new());
     let offered = |arena: &mut Arena| {
-        arena.request(arena.client, Request::Subscribe { topic: board, interest: Interest::Hint });
+        arena.request(
+            arena.client,
+            Request::Subscribe { topic: board, interest: Interest::Hint, opening: None },
+        );
         arena.run_ms(5);
         let mut got = arena.rig.clients[arena.client].got.iter().rev();
         let heads = got

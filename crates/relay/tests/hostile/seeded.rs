@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tessellate_group::{Action, Intent};
 use tessellate_relay::Limits;
 use tessellate_storage::Store;
-use tessellate_wire::device::{Interest, Request, Stub};
+use tessellate_wire::device::{Interest, Opening, Request, Stub};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest};
 use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::link::{LinkFrame, Up};
@@ -233,7 +233,15 @@ impl Attacker {
             3..7 if matches!(topic, Topic::Group(_)) => {
                 Request::AskNews { relay: self.pick(&RelayId::ALL), nonce, groups: self.known() }
             }
-            0 => Request::Subscribe { topic, interest: self.pick(&[Interest::Live, Interest::Hint]) },
+            0 => Request::Subscribe {
+                topic,
+                interest: self.pick(&[Interest::Live, Interest::Hint]),
+                opening: self.pick(&[false, true]).then(|| {
+                    let (cursor, max_bytes) = (self.heads(topic, 50_000), self.number() as u32);
+                    let relays = RelayId::ALL.into_iter().collect();
+                    Box::new(Opening { cursor, max_bytes, nonce, relays, is_routine: false })
+                }),
+            },
             1 => Request::Fetch { topic, cursor: self.heads(topic, 50_000), max_bytes: self.number() as u32 },
             2 => Request::AskWitnesses {
                 topic,

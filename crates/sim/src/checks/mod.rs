@@ -94,9 +94,13 @@ impl Checks {
                 Message::ToRelay(ToRelay::Request(Request::Subscribe {
                     topic: Topic::Board(board),
                     interest: Interest::Live,
+                    opening,
                 })),
                 Place::Device(device),
-            ) => self.synced.see_subscribed(device, *board, &self.edits.made, self.liars),
+            ) if opening.as_ref().is_none_or(|opening| !opening.is_routine) => {
+                self.synced.see_subscribed(device, *board, &self.edits.made, self.liars);
+                opening.iter().for_each(|opening| self.synced.see_asked(device, *board, opening.nonce));
+            }
             (
                 Message::ToRelay(ToRelay::Request(Request::AskWitnesses {
                     topic: Topic::Board(board),

@@ -12,7 +12,7 @@ use crate::office::Fault;
 use crate::{await_key, cut_from_peers, meter, relay_of};
 
 /// In Washington and Frankfurt, each with a standby at the other's relay. Their board has long been open and untouched.
-fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
+pub fn pair(setup: Setup) -> (World, [Dev; 2], GroupId) {
     let rest = Duration::from_secs(100) + ms(setup.seed * 37);
     let mut world = World::with(setup);
     let [ann, bob] = world.add_users();
@@ -43,7 +43,7 @@ fn cry_wolf(world: &mut World, ann: Dev, group: GroupId) {
 
 #[test]
 fn a_viewer_of_a_quiet_board_hardly_notices_that_its_relay_has_failed() {
-    let faults: [(Fault, u64); 3] = [(World::kill, 250), (World::pause, 550), (World::power_off, 550)];
+    let faults: [(Fault, u64); 3] = [(World::kill, 150), (World::pause, 450), (World::power_off, 450)];
     for (seed, (fault, limit_ms)) in (0..6).flat_map(|seed| faults.map(|fault| (seed, fault))) {
         let (mut world, [ann, bob], group) = pair(Setup::new(seed));
         fault(&mut world, relay(0));
@@ -127,5 +127,5 @@ fn only_the_devices_of_the_silent_node_are_moved() {
     world.run_for(Duration::from_secs(3));
     assert_eq!(moves.get(), 0);
     world.pause(own);
-    assert!(time_to_see(&mut world, bob, ann, group) < ms(550));
+    assert!(time_to_see(&mut world, bob, ann, group) < ms(450));
 }

@@ -33,6 +33,7 @@ mod odd_updates;
 mod office;
 mod old_keys;
 mod one_relay;
+mod opening;
 mod outbox;
 mod overlaps;
 mod overload;

@@ -43,7 +43,7 @@ async fn a_relay_turns_bad_devices_away_and_serves_on() {
         device.submit(Topic::Keys(device.hello.credential.user), Kind::Mail, &noise(MAX_RECORD_BYTES));
     let unauthorised = [
         device.submit(board, Kind::Edit, b"graffiti"),
-        Request::Subscribe { topic: board, interest: Interest::Live },
+        Request::Subscribe { topic: board, interest: Interest::Live, opening: None },
         Request::Fetch { topic: board, cursor: Default::default(), max_bytes: u32::MAX },
     ];
     let refusal = device.refusal_of_request(oversized).await;

@@ -117,8 +117,11 @@ async fn a_device_gets_only_so_many_connections_and_subscriptions() {
     let greeting = third.greeting();
     assert_eq!(third.refusal_of(greeting).await, Some(Refusal::Quota("connections of one device".into())));
 
-    let subscribe =
-        |nth| Request::Subscribe { topic: Topic::Keys(UserId([nth; 32])), interest: Interest::Hint };
+    let subscribe = |nth| Request::Subscribe {
+        topic: Topic::Keys(UserId([nth; 32])),
+        interest: Interest::Hint,
+        opening: None,
+    };
     let frame = (0..9).flat_map(|nth| encode(&ToRelay::Request(subscribe(nth)))).collect();
     assert_eq!(first.refusal_of(frame).await, Some(Refusal::Quota("subscriptions of one connection".into())));
 

@@ -2,12 +2,13 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::codec::decode_first;
-use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
+use tessellate_wire::device::{Interest, Opening, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::limits::{EDIT_MARK, MAX_RECALLED_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Authored, Header, Kind, Record};
+use tessellate_wire::retired::is_mark;
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
@@ -124,7 +125,9 @@ impl<S: Store> Owner<S> {
                 self.settle_fences(&Topic::Board(board));
                 self.shared.show_fenced(caller, board, from, covers_all)?
             }
-            Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
+            Request::Subscribe { topic, interest, opening } => {
+                self.subscribe(caller, topic, interest, opening)?
+            }
             Request::Unsubscribe { topic } => {
                 self.shared.audiences.unsubscribe(topic, caller.session);
                 // The session was spared the hint at this board's last edit, and needs one at the next.
@@ -227,7 +230,13 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn subscribe(&mut self, caller: Caller, topic: Topic, interest: Interest) -> Result<(), Refusal> {
+    fn subscribe(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        interest: Interest,
+        opening: Option<Box<Opening>>,
+    ) -> Result<(), Refusal> {
         topic.group().map_or(Ok(()), |group| self.shared.heavy_reads.check(group.0))?;
         let verdict = self.check_reader(caller, topic);
         // A removal evicts only a group's and its boards' listeners, so the other private topics give no more than hints.
@@ -252,8 +261,20 @@ impl<S: Store> Owner<S> {
             let state = self.shared.topic(&topic);
             let (epoch, heads) = (state.epoch(), state.heads());
             let [heads, trimmed] = [heads, trimmed].map(|heads| self.shared.abridge(topic, heads));
-            let heads = ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained };
+            let is_fetching = opening.as_deref().is_some_and(|Opening { cursor, .. }| {
+                let needs_snapshot =
+                    is_behind(cursor, &trimmed) || cursor.is_empty() && !snapshots.0.is_empty();
+                is_behind(cursor, &heads) && !needs_snapshot
+            });
+            let heads = ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained, is_fetching };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
+            if let Some(Opening { cursor, max_bytes, nonce, relays, is_routine }) = opening.map(|it| *it) {
+                let fetch = Request::Fetch { topic, cursor, max_bytes };
+                if is_fetching && let Err(refusal) = self.handle_request(caller, fetch, &[]) {
+                    self.shared.refuse(caller.session, topic, Operation::Fetch, refusal);
+                }
+                self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
+            }
         }
         let (Topic::Board(BoardId { group, .. }) | Topic::Group(group)) = topic else { return verdict };
         if let Err(refusal) = verdict {
@@ -426,6 +447,10 @@ impl<S: Store> Owner<S> {
             }
         }
     }
+}
+
+fn is_behind(cursor: &Heads, heads: &Heads) -> bool {
+    heads.iter().any(|named @ (log, head)| !is_mark(named) && head_of(cursor, *log).position < head.position)
 }
 
 /// A group's boards share one rate of records.

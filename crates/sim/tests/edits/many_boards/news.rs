@@ -110,14 +110,17 @@ fn each_relay_lists_a_board_once_for_any_edits_since_the_mark_and_not_for_a_fenc
 #[test]
 fn a_listener_gets_one_hint_until_it_asks_and_none_for_a_board_that_it_has_open() {
     let (mut world, [ann, bob], group, mut asker) = quiet_team(Setup::new(2));
-    world.send_as(ann, Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live });
+    world.send_as(
+        ann,
+        Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live, opening: None },
+    );
     for _ in 0..2 {
         asker.edited(&mut world, relay(0));
         scribble_on(&mut world, bob, group, 1..50);
         assert_eq!(asker.take_hints(), 1);
     }
     let topic = Topic::Board(nth_board(group, 1));
-    world.send_as(ann, Request::Subscribe { topic, interest: Interest::Live });
+    world.send_as(ann, Request::Subscribe { topic, interest: Interest::Live, opening: None });
     asker.edited(&mut world, relay(0));
     scribble_on(&mut world, bob, group, 1..2);
     assert_eq!(asker.take_hints(), 0);
@@ -136,7 +139,10 @@ fn a_session_that_listens_to_a_group_and_to_its_first_board_is_sent_an_epoch_onc
             Some(ToDevice::Epoch { reply: tessellate_wire::epoch::EpochReply::Epochs { .. }, .. })
         )
     };
-    world.send_as(ann, Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live });
+    world.send_as(
+        ann,
+        Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live, opening: None },
+    );
     world.run_for(ms(3000));
     let epochs = meter(&mut world, move |packet| is_epoch(packet).into());
     world.commit(bob, group, Change::Rotate);

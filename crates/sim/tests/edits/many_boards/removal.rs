@@ -18,7 +18,10 @@ fn a_removed_device_that_stays_subscribed_is_sent_nothing_of_any_board() {
     let ([ann, eve], group) = team(&mut world);
     let boards = [0, 1, 2].map(|number| nth_board(group, number));
     boards.into_iter().for_each(|board| _ = read(&mut world, eve, board));
-    world.send_as(eve, Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live });
+    world.send_as(
+        eve,
+        Request::Subscribe { topic: Topic::Group(group), interest: Interest::Live, opening: None },
+    );
     world.run_for(ms(500));
     world.tamper(move |packet| match request_from(packet, eve) {
         Some(Request::Unsubscribe { .. } | Request::Subscribe { .. }) => Fate::Drop,

@@ -111,7 +111,10 @@ fn a_member_who_listens_only_to_the_group_confirms_what_was_proposed_before_it_c
     world.run_for(Duration::from_secs(120));
     world.start(bob);
     world.run_for(ms(2000));
-    world.send_as(bob, Request::Subscribe { topic: Topic::Group(group), interest: Interest::Hint });
+    world.send_as(
+        bob,
+        Request::Subscribe { topic: Topic::Group(group), interest: Interest::Hint, opening: None },
+    );
     boards.into_iter().for_each(|board| snapshots::await_trim(&mut world, board));
 }
 
