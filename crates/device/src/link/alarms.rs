@@ -7,6 +7,8 @@ use tessellate_wire::device::ToRelay;
 use tessellate_wire::{NodeId, Rng, Time};
 
 use super::Link;
+use super::connection::Connection;
+use super::relays::Relays;
 use super::timers::SLACK;
 use crate::{ConnectionId, Output};
 
@@ -15,7 +17,7 @@ impl Link {
         let session = self.session.as_mut().filter(|session| session.connection.node == silent);
         if let Some((session, standby)) = session.zip(self.standby.as_mut().filter(|one| one.id == id)) {
             session.suspected_at = Some(now);
-            if !self.relays.is_believed(standby.node.relay, now) {
+            if !is_fit(standby, &self.relays, now) {
                 // It must then answer a ping, and the session must not.
                 standby.ask_anew(now);
             }
@@ -30,9 +32,8 @@ impl Link {
     /// Returns whether the standby has become the session.
     pub(super) fn fail_over(&mut self, now: Time, rng: &mut Rng) -> bool {
         let is_gone = self.session.as_ref().is_none_or(|session| session.suspected_at.is_some());
-        let Some(mut standby) = self.standby.take_if(|standby| {
-            is_gone && standby.word.is_some() && self.relays.is_believed(standby.node.relay, now)
-        }) else {
+        let Some(mut standby) = self.standby.take_if(|standby| is_gone && is_fit(standby, &self.relays, now))
+        else {
             return false;
         };
         let former = self.session.take().map(|session| session.connection);
@@ -73,4 +74,10 @@ impl Link {
     pub(super) fn drop_former(&mut self) {
         self.outputs.extend(self.former.take().map(|(former, _)| Output::Close { connection: former.id }));
     }
+}
+
+fn is_fit(standby: &Connection, relays: &Relays, now: Time) -> bool {
+    standby.word.is_some()
+        && standby.reach() == Condition::Ready
+        && relays.is_believed(standby.node.relay, now)
 }

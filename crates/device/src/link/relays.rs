@@ -101,12 +101,16 @@ impl Relays {
         (pause.start >= since).then_some(pause.end)
     }
 
+    pub fn visited(&self, now: Time) -> Option<RelayId> {
+        self.visit.filter(|(_, until)| now < *until).map(|(relay, _)| relay)
+    }
+
     pub fn visit_ends(&self) -> Option<Time> {
         self.visit.map(|(_, until)| until)
     }
 
     pub fn standing(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
-        let home = self.visit.filter(|(_, until)| now < *until).map(|(relay, _)| relay).or(self.preferred);
+        let home = self.visited(now).or(self.preferred);
         let is_preferred = condition == Condition::Ready && home == Some(relay);
         Standing { condition, is_preferred, latency: self.latency(relay).unwrap_or(Duration::MAX) }
     }

@@ -39,9 +39,14 @@ impl Link {
             // Devices that need one at the same moment must not all dial then, nor when its relay comes back.
             self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
+        // The standby would always win the race against a relay that the device is to visit.
+        let is_called_elsewhere =
+            self.relays.visited(now).is_some_and(|it| self.relay().is_some_and(|own| own != it));
         let may_be_gain = |standby: &Connection| {
             self.next_dial(now).is_some_and(|(at, relay)| at <= now && relay == standby.node.relay)
-                || self.is_in_trouble(now) && self.is_worth_dialling(standby.node.relay, now)
+                || self.is_in_trouble(now)
+                    && !is_called_elsewhere
+                    && self.is_worth_dialling(standby.node.relay, now)
         };
         if self.standby.as_ref().is_some_and(may_be_gain) {
             let mut connection = self.standby.take().expect("checked above");

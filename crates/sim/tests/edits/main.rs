@@ -145,6 +145,14 @@ fn cut_from_peers(world: &mut World, relay: RelayId) {
     relay.others().for_each(|other| world.cut(relay, other));
 }
 
+/// Devices then stay at a relay that is cut off until it says so itself, and carry none of its records elsewhere.
+fn mute_warnings(world: &mut World) {
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Unheard(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+}
+
 /// The device can reach no other relay.
 fn pin(world: &mut World, device: Dev, relay: RelayId) {
     relay.others().for_each(|other| world.cut(device, other));

@@ -10,7 +10,7 @@ use tessellate_wire::log::{Head, LogId};
 use tessellate_wire::{GroupId, Hash, RelayId, Rng, Topic};
 
 use crate::removal::merge_a_removed_writers_edit;
-use crate::{cut_from_peers, move_to, pin, request_from, team};
+use crate::{cut_from_peers, message_to, move_to, pin, request_from, team};
 
 /// Runs for `span`, and returns the longest stretch in which the members' boards were not all the same.
 fn longest_difference(world: &mut World, members: &[Dev], group: GroupId, span: Duration) -> Duration {
@@ -47,6 +47,7 @@ fn longest_difference_over_a_guest(seed: u64) -> Duration {
         let removal = world.change(ann, group, Change::Remove { user });
         for step in 0..20 {
             if step == cut_at {
+                crate::mute_warnings(&mut world);
                 cut_from_peers(&mut world, relay(4));
             }
             _ = world.try_set(eve, group, &format!("{round} {step}"), "eve");
@@ -125,8 +126,8 @@ fn witnesses_from_before_a_removal_do_not_settle_its_writers_edits() {
     world.close(bob, group);
     world.set(eve, group, "key", "eve");
     world.run_for(Duration::from_secs(2));
-    world.tamper(move |packet| match request_from(packet, bob) {
-        Some(Request::Fetch { .. }) => Fate::Drop,
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Page { .. }) => Fate::Drop,
         _ => Fate::Deliver,
     });
     world.open(bob, group);

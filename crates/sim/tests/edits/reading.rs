@@ -207,6 +207,7 @@ fn a_relay_takes_an_edit_once_however_many_writers_hand_it_in() {
     let (devices @ [.., eve], group) = team::<4>(&mut world);
     devices.into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
     world.run_for(Duration::from_secs(1));
+    crate::mute_warnings(&mut world);
     cut_from_peers(&mut world, relay(4));
     world.set(eve, group, "key", "eve");
     devices.into_iter().for_each(|device| await_key(&mut world, device, group, "key"));

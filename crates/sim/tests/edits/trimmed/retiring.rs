@@ -49,6 +49,11 @@ fn longest_list(world: &mut World) -> Rc<Cell<usize>> {
             Message::ToRelay(ToRelay::Request(Request::Fetch { topic: Topic::Board(_), cursor, .. })) => {
                 cursor.len()
             }
+            Message::ToRelay(ToRelay::Request(Request::Subscribe {
+                topic: Topic::Board(_),
+                opening: Some(opening),
+                ..
+            })) => opening.cursor.len(),
             Message::ToRelay(ToRelay::Request(Request::Notice { record, .. })) => record.len() / 43,
             Message::ToDevice(ToDevice::Run { run, .. }) => (run.records.iter())
                 .map(|record| {
