@@ -4,6 +4,7 @@
 //! An answer is not late while the link is visibly working on it, or on what is ahead of it.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tessellate_wire::device::{Request, ToRelay};
@@ -48,7 +49,6 @@ struct Arriving {
 }
 
 impl Carrier {
-    /// Nothing that the last session had yet to carry is sent. A session may restart on the same connection.
     pub fn begin_session(&mut self, link: &Link) {
         let last = std::mem::replace(&mut self.connection, link.session_id());
         if last != self.connection {
@@ -57,7 +57,11 @@ impl Carrier {
             self.resting.extend(last.map(|last| (last, sender)));
             (self.clear_at, self.bulk_at, self.carried_at) = Default::default();
         }
-        self.sender.withdraw(|_| true);
+    }
+
+    /// Nothing that has yet to leave for these shards is sent.
+    pub fn restart(&mut self, shards: &Range<u16>) {
+        self.sender.withdraw(|of| of.is_some_and(|topic| shards.contains(&topic.shard().0)));
     }
 
     /// Only submissions are bulk, which later requests overtake. Dropped if there is no session.

@@ -2,6 +2,8 @@
 //!
 //! A connection is ordered and reliable. Each WebSocket message is a frame of these.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -32,7 +34,7 @@ pub enum ToRelay {
     /// Answered by [`ToDevice::Pong`].
     Ping,
     /// Answers [`ToDevice::Restart`].
-    Restarted,
+    Restarted(Range<u16>),
     Request(Request),
     /// Opens the session of a device that had one, or used a board, a moment ago. It goes ahead of a crowd.
     Hurry,
@@ -232,9 +234,9 @@ pub enum ToDevice {
     Pong(Pong),
     /// The relays that this node hears from, unasked, when that changes.
     Reachable(RelaySet),
-    /// The session's subscriptions and unanswered requests are void, as after a reconnection.
-    /// The relay ignores requests until [`ToRelay::Restarted`].
-    Restart,
+    /// The session's subscriptions and unanswered requests in these shards are void, as after a reconnection.
+    /// The relay ignores requests for them until [`ToRelay::Restarted`].
+    Restart(Range<u16>),
     /// Live records follow from exactly `heads`. Records before `trimmed` are only in the `snapshots`,
     /// which are the signed notices of every confirmed snapshot that no other one includes.
     Heads {

@@ -1,10 +1,12 @@
 //! What arrives from relays, and which part of the device each message is for.
 
+use std::ops::Range;
+
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::identity::SessionProof;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
@@ -14,11 +16,9 @@ use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
-use super::scarce_blobs::ScarceBlobs;
 use crate::board::{Board, is_only_being_checked};
 use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
-use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 
@@ -96,9 +96,9 @@ impl<S: Store, D: Document> Device<S, D> {
                     self.outbox.handle_direct_witness(&mut self.core, &witness)
                 }
                 _ if !context.link.is_session(connection) => {}
-                ToDevice::Restart => {
-                    context.link.handle_restart(context.clock.now);
-                    self.begin_session();
+                ToDevice::Restart(shards) => {
+                    context.link.handle_restart(shards.clone(), context.clock.now);
+                    self.restart(&shards);
                 }
                 message => self.handle_message(message),
             }
@@ -143,32 +143,42 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.handle_challenge(connection, hello, context.clock.now);
     }
 
-    /// Nothing that was asked of the last session will be answered.
     pub(super) fn begin_session(&mut self) {
         let context = &mut self.core.context;
         context.carrier.begin_session(&context.link);
-        context.held.clear();
-        self.outbox.ask_about_unsaved(context);
+        self.shorthand = Default::default();
+        self.restart(&(0..SHARDS));
+    }
+
+    /// Nothing that was asked about these shards will be answered.
+    fn restart(&mut self, shards: &Range<u16>) {
+        let (context, is_void) = (&mut self.core.context, |topic: &Topic| shards.contains(&topic.shard().0));
+        context.carrier.restart(shards);
+        context.held.retain(|(_, request)| !is_void(&request.topic()));
+        self.outbox.ask_about_unsaved(context, shards);
         context.holdings.begin_session();
         self.closed_boards.restart();
-        self.news.restart();
-        (self.shorthand, self.checks) = Default::default();
-        self.scarce_blobs = ScarceBlobs::load(context);
+        self.news.restart(context, shards);
+        self.scarce_blobs.restart(context, shards);
         let begin =
             if context.link.has_just_swapped(context.clock.now) { Board::resume } else { Board::resync };
-        self.boards.values_mut().for_each(begin);
-        self.mailboxes.values_mut().for_each(Mailbox::resync);
-        for (topic, download) in &mut self.downloads {
+        self.boards.iter_mut().filter(|(id, _)| is_void(&Topic::Board(**id))).for_each(|(_, it)| begin(it));
+        self.mailboxes.iter_mut().filter(|(topic, _)| is_void(topic)).for_each(|(_, it)| it.resync());
+        for (topic, download) in self.downloads.iter_mut().filter(|(topic, _)| is_void(topic)) {
             download.restart();
             context.agenda.touch(*topic);
         }
         let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
-        self.subscriptions.restart(context, is_handover).into_iter().for_each(|it| self.subscribe_if_due(it));
+        self.subscriptions
+            .restart(context, shards, is_handover)
+            .into_iter()
+            .for_each(|it| self.subscribe_if_due(it));
         let context = &mut self.core.context;
-        self.outbox.restart(context);
-        self.core.membership.handle_connected(context);
+        self.outbox.restart(context, shards);
+        self.core.membership.handle_connected(context, shards);
         self.review_all_withheld();
-        self.restart_spaces();
+        self.restart_checks(shards);
+        self.restart_spaces(shards);
     }
 
     fn handle_message(&mut self, message: ToDevice) {
@@ -270,7 +280,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)
             | ToDevice::Unheard(_)
-            | ToDevice::Restart => {}
+            | ToDevice::Restart(_) => {}
         }
     }
 

@@ -4,6 +4,7 @@
 //! If that is lost, or the board has lost records, all that the writer holds of the group are in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Holds;
@@ -44,6 +45,15 @@ impl<S: Store, D: Document> Device<S, D> {
             self.checks.doubted.extend(doubted);
             self.start_checks();
         }
+    }
+
+    /// The boards' next heads start them anew.
+    pub(super) fn restart_checks(&mut self, shards: &Range<u16>) {
+        let stays = |topic: &Topic| !shards.contains(&topic.shard().0);
+        self.checks.queued.retain(stays);
+        self.checks.doubted.retain(stays);
+        self.checks.running.retain(|topic, _| stays(topic));
+        self.start_checks();
     }
 
     pub(super) fn doubt_attachments(&mut self, id: BoardId) {

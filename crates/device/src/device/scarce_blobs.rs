@@ -3,6 +3,8 @@
 //! Own edits may build on one. Relays copy its record and its blob apart, so witnesses of the board say nothing of
 //! the blob. Own edits therefore wait until two relays have shown that they hold it, or the device has uploaded it.
 
+use std::ops::Range;
+
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BoardId, Map, RelayId, RelaySet, Time, Topic};
@@ -29,10 +31,12 @@ struct Scarce {
 }
 
 impl ScarceBlobs {
-    pub fn load<S: Store>(context: &mut Context<S>) -> ScarceBlobs {
-        let (mut blobs, keys) = (ScarceBlobs::default(), context.rows.keys(&Table::Scarce.key()));
-        keys.iter().filter_map(|key| Topic::from_key(&key[1..])).for_each(|topic| blobs.add(context, topic));
-        blobs
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+        let is_void = |topic: &Topic| shards.contains(&topic.shard().0);
+        self.0.retain(|topic, _| !is_void(topic));
+        let keys = context.rows.keys(&Table::Scarce.key());
+        let stored = keys.iter().filter_map(|key| Topic::from_key(&key[1..]));
+        stored.filter(is_void).for_each(|topic| self.add(context, topic));
     }
 
     pub fn add<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {

@@ -1,5 +1,7 @@
 //! What relays send that concerns the link itself, and connections that end.
 
+use std::ops::Range;
+
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, ToDevice, ToRelay};
 use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Time};
@@ -110,8 +112,8 @@ impl Link {
         }
     }
 
-    pub fn handle_restart(&mut self, now: Time) {
-        self.send_message(&ToRelay::Restarted);
+    pub fn handle_restart(&mut self, shards: Range<u16>, now: Time) {
+        self.send_message(&ToRelay::Restarted(shards));
         self.session.iter_mut().for_each(|session| session.note_restart(now));
     }
 

@@ -1,5 +1,7 @@
 //! What the device passes on from its relay.
 
+use std::ops::Range;
+
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
@@ -13,11 +15,18 @@ use crate::reading::holdings::Answer;
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
-    pub fn handle_connected(&mut self, host: &mut impl Host) {
-        self.groups.touch_where(|_| true).for_each(Group::handle_connected);
-        self.shared.stale = vec![self.shared.account.keys_topic(), Topic::Inbox(self.identity().user())];
-        self.shared.lookups.handle_connected(host);
-        self.shared.account.confirming.handle_connected();
+    pub fn handle_connected(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+        let is_void = |topic: &Topic| shards.contains(&topic.shard().0);
+        self.groups
+            .touch_where(|group| is_void(&Topic::of_group(group.id())))
+            .for_each(Group::handle_connected);
+        let mail @ [keys, _] = [self.shared.account.keys_topic(), Topic::Inbox(self.identity().user())];
+        self.shared.stale.retain(|topic| !is_void(topic));
+        self.shared.stale.extend(mail.into_iter().filter(is_void));
+        self.shared.lookups.handle_connected(host, shards);
+        if is_void(&keys) {
+            self.shared.account.confirming.handle_connected();
+        }
     }
 
     pub fn handle_reply(&mut self, host: &mut impl Host, group: GroupId, reply: EpochReply) {

@@ -1,6 +1,7 @@
 //! Fetches users' directories, many at a time. An answer is all that a majority of relays sign for.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rand::RngExt;
@@ -10,7 +11,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::listing::{Breadth, Endorsement, Listed, Listing};
 use tessellate_wire::log::Records;
-use tessellate_wire::{GroupId, Hash, Map, RelayId, Time, UserId};
+use tessellate_wire::{GroupId, Hash, Map, RelayId, Time, Topic, UserId};
 
 use super::Host;
 use super::retry::Retry;
@@ -120,8 +121,10 @@ impl Lookups {
     }
 
     /// What was signed before the break may be long out of date.
-    pub fn handle_connected(&mut self, host: &mut dyn Host) {
-        for (user, lookup) in &mut self.in_flight {
+    pub fn handle_connected(&mut self, host: &mut dyn Host, shards: &Range<u16>) {
+        for (user, lookup) in
+            self.in_flight.iter_mut().filter(|(user, _)| shards.contains(&Topic::Keys(**user).shard().0))
+        {
             *lookup = InFlight { empty: lookup.empty, breadth: lookup.breadth, ..InFlight::new(host, *user) };
         }
     }

@@ -4,6 +4,8 @@
 //! a device that has been away has the answer before the news of its loss, and calls no such edit refused. One that
 //! gets the news live refuses its edits at once, since apps must keep them, and takes that back on the answer.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::fenced::Fenced;
@@ -69,11 +71,13 @@ impl Counted {
 
 impl Outbox {
     /// Must come first in a session.
-    pub fn ask_about_unsaved<S: Store>(&mut self, context: &mut Context<S>) {
-        self.inquiries.clear();
+    pub fn ask_about_unsaved<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+        self.inquiries.retain(|board, _| !shards.contains(&board.shard().0));
         let boards =
             self.queues.keys().filter(|topic| matches!(topic, Topic::Board(_)) && !self.is_light(**topic));
-        let unsaved = |board: &BoardId| self.own_edits(*board).any(|(.., is_saved)| !is_saved);
+        let unsaved = |board: &BoardId| {
+            shards.contains(&board.shard().0) && self.own_edits(*board).any(|(.., is_saved)| !is_saved)
+        };
         for board in boards.filter_map(Topic::board).filter(unsaved).take(BOARDS_AHEAD).collect::<Vec<_>>() {
             let unsaved = self.own_edits(board).filter(|(.., is_saved)| !is_saved);
             let from = starts(unsaved.map(|(edits, ..)| edits));

@@ -20,6 +20,7 @@ mod timers;
 mod upload_window;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -315,12 +316,13 @@ impl Outbox {
         self.queues.get_mut(&topic).map(Queue::rewind);
     }
 
-    /// A session has begun, and knows nothing of what was sent before.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
+    /// The relay knows nothing of what was sent before to these shards.
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
         self.upload_window = UploadWindow::default();
         let hears_majority = context.link.reachable().len() >= MAJORITY;
-        self.groups.values_mut().for_each(|shared| shared.opinion.restart(context.now()));
-        for queue in self.queues.values_mut() {
+        let groups = self.groups.iter_mut().filter(|(group, _)| shards.contains(&group.shard().0));
+        groups.for_each(|(_, shared)| shared.opinion.restart(context.now()));
+        for queue in self.queues.values_mut().filter(|queue| shards.contains(&queue.topic.shard().0)) {
             queue.assume_delivered(|_, entry| entry.has_receipts && hears_majority);
             queue.rewind();
             (queue.held, queue.has_sought_confirmation) = Default::default();

@@ -4,6 +4,7 @@
 //! be lying. So an idle device costs the same however many boards there are.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -136,9 +137,11 @@ impl Lists {
     }
 
     /// A new session owes no answer.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
-        (self.unsent, self.questions) = Default::default();
-        for (group, list) in &mut self.by_group {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+        let is_void = |group: &GroupId| shards.contains(&group.shard().0);
+        self.unsent.retain(|(_, group), _| !is_void(group));
+        self.questions.retain(|_, question| !question.groups.iter().all(|known| is_void(&known.group)));
+        for (group, list) in self.by_group.iter_mut().filter(|(group, _)| is_void(group)) {
             list.own.iter_mut().for_each(|(_, exchange)| *exchange = Exchange::default());
             list.round.iter_mut().for_each(|round| *round = Round::default());
             context.agenda.touch(Topic::Group(*group));

@@ -5,6 +5,7 @@
 //! Records that are erased or withheld cannot be peeked at. The device then reads the board, unknown to the app.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
@@ -100,8 +101,11 @@ impl News {
     }
 
     /// A new session owes no page, and names every board's heads.
-    pub fn restart(&mut self) {
-        (self.peeks, self.running) = Default::default();
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+        self.peeks.retain(|board, _| !shards.contains(&board.shard().0));
+        self.running.retain(|board| self.peeks.contains_key(board));
+        // Some may have been waiting for their turn.
+        self.peeks.keys().for_each(|board| context.agenda.touch(Topic::Board(*board)));
     }
 
     /// The answer to a subscription.

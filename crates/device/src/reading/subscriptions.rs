@@ -1,5 +1,7 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
+use std::ops::Range;
+
 use tessellate_wire::device::{Interest, Opening, Request};
 use tessellate_wire::{BoardId, Map, Refusal, Topic};
 
@@ -55,8 +57,14 @@ impl Subscriptions {
     }
 
     /// Returns the topics to subscribe to afresh, open boards first.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, is_handover: bool) -> Vec<Topic> {
+    pub fn restart<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        shards: &Range<u16>,
+        is_handover: bool,
+    ) -> Vec<Topic> {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
+        topics.retain(|(_, topic)| shards.contains(&topic.shard().0));
         topics.sort_unstable();
         for &(_, topic) in &topics {
             self.change(context, topic, |subscription| subscription.knows_epoch &= is_handover);

@@ -10,6 +10,7 @@ use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::device::Request;
 use tessellate_wire::{Map, NodeId, Time};
 
+use super::restarts::UsedOwner;
 use crate::SessionId;
 use crate::scheduler::{Class, Scheduler};
 
@@ -40,7 +41,7 @@ impl Brake {
     pub fn pass(
         &mut self,
         now: Time,
-        (id, owners): (SessionId, &[NodeId]),
+        (id, owners): (SessionId, &[UsedOwner]),
         request: Request,
         bytes: usize,
     ) -> Option<Request> {
@@ -59,7 +60,7 @@ impl Brake {
         &mut self,
         now: Time,
         scheduler: &mut Scheduler,
-        owners_of: impl Fn(SessionId) -> &'a [NodeId],
+        owners_of: impl Fn(SessionId) -> &'a [UsedOwner],
     ) -> Option<(SessionId, Request, usize)> {
         let is_overfull = self.held_bytes > MAX_HELD_BYTES;
         if !scheduler.has_credit(Class::Writers) && !is_overfull {
@@ -80,29 +81,33 @@ impl Brake {
         Some((id, request, bytes))
     }
 
-    pub fn deadline<'a>(&self, now: Time, owners_of: impl Fn(SessionId) -> &'a [NodeId]) -> Option<Time> {
+    pub fn deadline<'a>(&self, now: Time, owners_of: impl Fn(SessionId) -> &'a [UsedOwner]) -> Option<Time> {
         self.held.keys().map(|id| now + self.wait(now, *id, owners_of(*id))).min()
     }
 
-    pub fn forget(&mut self, id: SessionId) {
-        let requests = self.held.remove(&id).into_iter().flatten();
-        self.held_bytes -= requests.map(|(_, bytes)| bytes + size_of::<Request>()).sum::<usize>();
+    pub fn forget(&mut self, id: SessionId, is_void: impl Fn(&Request) -> bool) {
+        for (request, bytes) in self.held.remove(&id).into_iter().flatten() {
+            match is_void(&request) {
+                true => self.held_bytes -= bytes + size_of::<Request>(),
+                false => self.held.entry(id).or_default().push_back((request, bytes)),
+            }
+        }
     }
 
     pub fn tick(&mut self, now: Time) {
         self.budgets.retain(|_, budget| !budget.wait(now, Duration::ZERO).is_zero());
     }
 
-    fn is_on(&self, owners: &[NodeId]) -> bool {
-        !self.owners.is_empty() && owners.iter().any(|owner| self.owners.contains(owner))
+    fn is_on(&self, owners: &[UsedOwner]) -> bool {
+        !self.owners.is_empty() && owners.iter().any(|owner| self.owners.contains(&owner.node))
     }
 
-    fn wait(&self, now: Time, id: SessionId, owners: &[NodeId]) -> Duration {
+    fn wait(&self, now: Time, id: SessionId, owners: &[UsedOwner]) -> Duration {
         let budget = self.is_on(owners).then(|| self.budgets.get(&id)).flatten();
         budget.map_or(Duration::ZERO, |budget| budget.wait(now, BURST))
     }
 
-    fn spend(&mut self, now: Time, id: SessionId, owners: &[NodeId], bytes: usize) {
+    fn spend(&mut self, now: Time, id: SessionId, owners: &[UsedOwner], bytes: usize) {
         if self.is_on(owners) {
             self.budgets.entry(id).or_default().spend(now, bytes as u64, LEAST_BYTES_PER_S);
         }

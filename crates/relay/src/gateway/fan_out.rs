@@ -46,7 +46,7 @@ impl Gateway {
     }
 
     pub(super) fn handle_down(&mut self, cx: &mut Context, from: NodeId, message: Down) {
-        let session_named = |name: u64| self.sessions.named(name).filter(|(_, s)| s.owners.contains(&from));
+        let session_named = |name: u64| self.sessions.named(from, name);
         match message {
             Down::Reply { session, pace, message } => {
                 if let Some((id, _)) = session_named(session) {
@@ -153,10 +153,11 @@ impl Gateway {
     fn demote(&mut self, cx: &mut Context, owner: NodeId, id: SessionId, topic: Topic) {
         self.leave(id, &topic);
         let Some(session) = self.sessions.get_mut(id) else { return };
-        let Stage::Ready { device, user, .. } = session.stage else { return };
+        let Stage::Ready { device, user } = session.stage else { return };
+        let Some(name) = session.name_at(id, owner) else { return };
         session.subscribed.remove(&topic);
         let request = Request::Unsubscribe { topic };
-        self.uplinks.send(cx, owner, Up::Request { session: session.name(id), device, user, request }, 0);
+        self.uplinks.send(cx, owner, Up::Request { session: name, device, user, request }, 0);
         // A group's hint does not say that the subscription has ended.
         let refusal = Refusal::Later { retry_ms: 200 };
         let word = match topic {

@@ -54,6 +54,10 @@ impl Lobby {
         self.held.remove(&id);
     }
 
+    pub fn drop_requests(&mut self, id: SessionId, is_void: impl Fn(&Request) -> bool) {
+        self.held.get_mut(&id).into_iter().for_each(|held| held.requests.retain(|(it, _)| !is_void(it)));
+    }
+
     /// Requests for one topic keep their order.
     pub fn holds_back(&self, id: SessionId, request: &Request) -> bool {
         let is_behind_one =

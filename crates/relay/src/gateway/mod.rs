@@ -11,6 +11,7 @@ mod outlook;
 mod pages;
 mod parts;
 mod requests;
+mod restarts;
 mod routes;
 mod sessions;
 mod slab;
@@ -109,7 +110,7 @@ impl Gateway {
             Ok(identity) => identity,
             Err(refusal) => return self.dismiss(cx, id, refusal),
         };
-        let ready = Stage::Ready { device, user, is_restarting: false };
+        let ready = Stage::Ready { device, user };
         let Stage::Verifying(waiting, _) = std::mem::replace(&mut session.stage, ready) else { return };
         let count = self.sessions_of.entry(device).or_default();
         *count += 1;
@@ -143,26 +144,6 @@ impl Gateway {
         }
     }
 
-    /// Restarts every session whose link to an owner has ended, since it may have missed something, and every one
-    /// that has to change owner, since it must not use two for one shard.
-    pub fn restart_unlinked(&mut self, cx: &mut Context) {
-        let left = self.uplinks.reroute(cx);
-        if left.is_empty() && self.uplinks.broken.is_empty() {
-            return;
-        }
-        let broken = std::mem::take(&mut self.uplinks.broken);
-        let is_lost = |owner: &NodeId| broken.contains(owner) || left.contains(owner);
-        for id in self.sessions.matching(|session| session.owners.iter().any(is_lost)) {
-            let Some(session) = self.sessions.get_mut(id) else { continue };
-            session.owners.retain(|owner| !broken.contains(owner));
-            if let Stage::Ready { is_restarting, .. } = &mut session.stage {
-                *is_restarting = true;
-            }
-            self.leave_owners(cx, id);
-            self.sessions.send(cx, id, &ToDevice::Restart);
-        }
-    }
-
     pub fn deadline(&self, now: Time) -> Option<Time> {
         let backlog = (!self.lobby.is_empty() || !self.pages.is_empty()).then_some(now);
         let braked = self.brake.deadline(now, |id| self.sessions.owners_of(id));
@@ -182,8 +163,7 @@ impl Gateway {
 
     /// A request that has waited in the lobby or at the brake.
     fn handle_held(&mut self, cx: &mut Context, id: SessionId, request: Request, bytes: usize) {
-        if let Some(&mut Stage::Ready { device, user, .. }) =
-            self.sessions.get_mut(id).map(|one| &mut one.stage)
+        if let Some(&mut Stage::Ready { device, user }) = self.sessions.get_mut(id).map(|one| &mut one.stage)
         {
             self.handle_request(cx, id, (device, user), request, bytes);
         }
@@ -297,8 +277,7 @@ impl Gateway {
                 }
             }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
-            (Stage::Ready { is_restarting, .. }, ToRelay::StandBy { in_use }) => {
-                *is_restarting = false;
+            (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => {
                 self.leave_owners(cx, id);
                 self.standbys.insert(cx, &mut self.sessions, id, in_use);
             }
@@ -308,16 +287,13 @@ impl Gateway {
                     self.enter_lobby(cx, id, true);
                 }
             }
-            (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => {
-                if std::mem::take(is_restarting) {
-                    self.enter_lobby(cx, id, true);
-                }
-            }
-            (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
+            (Stage::Ready { .. }, ToRelay::Restarted(shards)) => self.handle_restarted(cx, id, &shards),
+            (Stage::Ready { .. }, ToRelay::Request(request))
+                if session.restarting.iter().any(|shards| restarts::is_void(&request, shards)) => {}
             (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds_back(id, &request) => {
                 self.hold(cx, id, request, bytes);
             }
-            (&mut Stage::Ready { device, user, .. }, ToRelay::Request(request)) => {
+            (&mut Stage::Ready { device, user }, ToRelay::Request(request)) => {
                 if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes) {
                     self.handle_request(cx, id, (device, user), request, bytes);
                 }
@@ -335,21 +311,5 @@ impl Gateway {
     fn close(&mut self, cx: &mut Context, id: SessionId) {
         self.handle_closed(cx, id);
         cx.outputs.push_back(Output::Close { session: id });
-    }
-
-    fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
-        let Some(session) = self.sessions.get_mut(id) else { return };
-        self.lobby.forget(id);
-        self.brake.forget(id);
-        let name = session.name(id);
-        session.restarts = session.restarts.wrapping_add(1);
-        session.blocked = Default::default();
-        session.parts.iter_mut().for_each(|parts| _ = parts.sender.withdraw(|_| true));
-        for owner in std::mem::take(&mut session.owners) {
-            self.uplinks.send(cx, owner, Up::Closed { session: name }, 0);
-        }
-        for topic in std::mem::take(&mut session.subscribed) {
-            self.leave(id, &topic);
-        }
     }
 }

@@ -69,10 +69,7 @@ impl Gateway {
             );
         }
         let owner = self.uplinks.route(cx, topic.shard());
-        if !session.owners.contains(&owner) {
-            session.owners.push(owner);
-        }
-        let name = session.name(id);
+        let name = session.note_request(id, owner, &request);
         if matches!(request, Request::Unsubscribe { .. }) {
             session.subscribed.remove(&topic);
             self.leave(id, &topic);

@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -19,6 +20,7 @@ use tessellate_wire::{DeviceId, NodeId, RelaySet, Release, Set, Time, Topic, Use
 
 use super::line::Line;
 use super::parts::{Parts, output};
+use super::restarts::{RESTART_BITS, UsedOwner};
 use super::slab::Slab;
 use super::timers::{LAZY_WAIT, READING_MEMORY};
 use crate::SessionId;
@@ -29,7 +31,6 @@ const FULL_FRAME_BYTES: usize = 64 * 1024;
 /// A session with this many messages for one write gets the rest copied as they come, which is cheaper than sharing.
 const SHARED_MESSAGES: usize = 32;
 const LISTED_RELEASES: usize = 32;
-const RESTART_BITS: u32 = 8;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -72,10 +73,11 @@ pub struct Session {
     /// Of the newest federation that the device has.
     pub edition: Edition,
     pub release: Release,
-    /// Part of the name that owners know the session by, so that answers from before a restart go nowhere.
     pub restarts: u8,
-    pub owners: SmallVec<[NodeId; 4]>,
+    pub owners: SmallVec<[UsedOwner; 4]>,
     pub subscribed: Set<Topic>,
+    /// The shards of each restart that the device has yet to answer.
+    pub restarting: Vec<Range<u16>>,
     pub blocked: Blocked,
     pub requests: Budget,
     pub bytes: Budget,
@@ -92,7 +94,6 @@ pub enum Stage {
     Ready {
         device: DeviceId,
         user: UserId,
-        is_restarting: bool,
     },
 }
 
@@ -127,10 +128,6 @@ impl Session {
     pub fn lately_read(&self, now: Time) -> usize {
         let halvings = (now - self.halved_at).div_duration_f32(READING_MEMORY) as u32;
         self.lately_read.checked_shr(halvings).unwrap_or(0)
-    }
-
-    pub fn name(&self, id: SessionId) -> u64 {
-        id.0 << RESTART_BITS | u64::from(self.restarts)
     }
 
     /// Whether live records must wait for room on the line, so that answers can overtake them.
@@ -181,7 +178,7 @@ impl Sessions {
         self.open.len()
     }
 
-    pub fn owners_of(&self, id: SessionId) -> &[NodeId] {
+    pub fn owners_of(&self, id: SessionId) -> &[UsedOwner] {
         self.open.get(id).map_or(&[], |session| &session.owners)
     }
 
@@ -190,9 +187,12 @@ impl Sessions {
     }
 
     /// The session that an owner means by `name`.
-    pub fn named(&self, name: u64) -> Option<(SessionId, &Session)> {
+    pub fn named(&self, owner: NodeId, name: u64) -> Option<(SessionId, &Session)> {
         let id = SessionId(name >> RESTART_BITS);
-        self.open.get(id).filter(|session| session.name(id) == name).map(|session| (id, session))
+        self.open
+            .get(id)
+            .filter(|session| session.name_at(id, owner) == Some(name))
+            .map(|session| (id, session))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SessionId, &Session)> {

@@ -26,7 +26,13 @@ impl Servers {
                 self.0.entry(gateway).or_default().insert(device, session);
             }
             // A session changes owner in no other way.
-            (Message::ToDevice(ToDevice::Restart), Place::Node(gateway), Place::Device(device)) => {
+            (Message::ToDevice(ToDevice::Restart(shards)), Place::Node(gateway), Place::Device(device)) => {
+                let session = self.0.get_mut(&gateway).and_then(|sessions| sessions.get_mut(&device));
+                session
+                    .into_iter()
+                    .for_each(|session| session.owners.retain(|shard, _| !shards.contains(&shard.0)));
+            }
+            (Message::ToRelay(ToRelay::Hurry), Place::Device(device), Place::Node(gateway)) => {
                 let session = self.0.get_mut(&gateway).and_then(|sessions| sessions.get_mut(&device));
                 session.into_iter().for_each(|session| session.owners.clear());
             }

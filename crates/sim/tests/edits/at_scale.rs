@@ -34,9 +34,7 @@ fn among_32_owners_editors_carry_on_when_their_boards_owners_fail() {
     office.world.settle();
 }
 
-/// A known issue: the whole session restarts, both when the owner goes and when it is back.
 #[test]
-#[should_panic(expected = "subscriptions to other owners' shards")]
 fn pausing_one_of_32_owners_disturbs_no_other_shard() {
     let (Office { mut world, group, editors: [(ann, _), ..] }, closed) = with_a_user_in(12, 32);
     let Connectivity::Online { node: gateway, .. } = world.device(ann).connectivity() else {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{NodeId, Topic};
@@ -21,7 +22,7 @@ fn a_gateway_stays_with_a_stand_in_while_its_owner_keeps_stalling() {
     world.cut(ann, owner);
     pin(&mut world, ann, relay(0));
     let restarts =
-        meter(&mut world, move |packet| (message_to(packet, ann) == Some(&ToDevice::Restart)).into());
+        meter(&mut world, move |packet| matches!(message_to(packet, ann), Some(ToDevice::Restart(_))).into());
     for _ in 0..20 {
         world.set(ann, group, "typing", "1");
         world.pause(owner);
@@ -49,7 +50,11 @@ fn a_device_leaves_a_relay_that_only_ever_restarts_it() {
         _ => Fate::Deliver,
     });
     let edit = world.set(ann, group, "key", "1");
-    let restart = Packet { from: node.into(), to: ann.into(), message: Message::ToDevice(ToDevice::Restart) };
+    let restart = Packet {
+        from: node.into(),
+        to: ann.into(),
+        message: Message::ToDevice(ToDevice::Restart(0..SHARDS)),
+    };
     for _ in 0..10 {
         if relay_of(&world, ann) == Some(relay(0)) {
             world.inject(restart.clone());

@@ -125,8 +125,9 @@ fn but_not_while_all_five_lag() {
         Fate::Deliver
     });
     let probes = meter(&mut world, |packet| usize::from(is_link_abroad(packet)));
-    let restarts =
-        meter(&mut world, move |packet| usize::from(message_to(packet, pair[0]) == Some(&ToDevice::Restart)));
+    let restarts = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, pair[0]), Some(ToDevice::Restart(_))))
+    });
     assert!(type_for(&mut world, pair, group, 10) < 3);
     assert!(restarts.get() == 0 && probes.get() > 0);
 }

@@ -188,8 +188,9 @@ fn a_gateway_that_is_short_of_time_restarts_no_session_to_leave_the_owner_in_its
     pin(&mut world, ann, relay(0));
     let owner = world.federation().owner(relay(0), group.shard());
     let restarts_in_overload = |world: &mut World| {
-        let restarts =
-            meter(world, move |packet| usize::from(message_to(packet, ann) == Some(&ToDevice::Restart)));
+        let restarts = meter(world, move |packet| {
+            usize::from(matches!(message_to(packet, ann), Some(ToDevice::Restart(_))))
+        });
         overload(world, owner, 30);
         restarts.get()
     };

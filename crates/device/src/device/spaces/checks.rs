@@ -4,6 +4,7 @@
 //! stores, it asks the listing relays to bear witness, and [`news`](crate::reading::news) judges their heads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
@@ -58,9 +59,10 @@ impl Checks {
         }
     }
 
-    pub fn restart(&mut self) {
-        self.queued.extend(std::mem::take(&mut self.running).into_keys());
-        self.unproven.retain(|_, is_due| *is_due);
+    pub fn restart(&mut self, shards: &Range<u16>) {
+        let is_void = |id: &BoardId| shards.contains(&id.shard().0);
+        self.queued.extend(self.running.extract_if(.., |id, _| is_void(id)).map(|(id, _)| id));
+        self.unproven.retain(|id, is_due| *is_due || !is_void(id));
     }
 
     pub fn running_in(&self, group: GroupId) -> impl Iterator<Item = BoardId> {

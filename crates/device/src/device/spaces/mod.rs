@@ -8,6 +8,7 @@ mod list;
 mod sharing;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tessellate_wire::news::News;
 use tessellate_wire::{BoardId, GroupId, Map, RelaySigned, Set, Topic};
@@ -152,9 +153,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn restart_spaces(&mut self) {
-        self.spaces.lists.restart(&mut self.core.context);
-        self.spaces.checks.restart();
+    pub(super) fn restart_spaces(&mut self, shards: &Range<u16>) {
+        self.spaces.lists.restart(&mut self.core.context, shards);
+        self.spaces.checks.restart(shards);
     }
 
     pub(super) fn attend_to_space(&mut self, group: GroupId) {

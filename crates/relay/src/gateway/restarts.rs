@@ -1,0 +1,115 @@
+//! Ending what a session has at one owner, and nothing else of it.
+
+use std::ops::Range;
+
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::link::Up;
+use tessellate_wire::{NodeId, Shard, Topic};
+
+use super::Gateway;
+use super::sessions::Session;
+use crate::SessionId;
+use crate::context::Context;
+
+pub const RESTART_BITS: u32 = 8;
+
+/// An owner to which a session's requests have gone.
+pub struct UsedOwner {
+    pub node: NodeId,
+    /// Part of the name that it knows the session by, so that answers from before a restart go nowhere.
+    restarts: u8,
+    /// From the first that it was asked about to the last.
+    shards: Range<u16>,
+}
+
+impl UsedOwner {
+    pub fn name_of(&self, id: SessionId) -> u64 {
+        id.0 << RESTART_BITS | u64::from(self.restarts)
+    }
+}
+
+impl Session {
+    pub fn name_at(&self, id: SessionId, owner: NodeId) -> Option<u64> {
+        self.owners.iter().find(|used| used.node == owner).map(|used| used.name_of(id))
+    }
+
+    /// Returns the session's name there.
+    pub fn note_request(&mut self, id: SessionId, owner: NodeId, request: &Request) -> u64 {
+        let Shard(first) = request.topic().shard();
+        let index = self.owners.iter().position(|used| used.node == owner).unwrap_or_else(|| {
+            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: first..first });
+            self.owners.len() - 1
+        });
+        let used = &mut self.owners[index];
+        let groups = if let Request::AskNews { groups, .. } = request { &groups[..] } else { &[] };
+        for shard in groups.iter().map(|known| known.group.shard().0).chain([first]) {
+            used.shards = used.shards.start.min(shard)..used.shards.end.max(shard + 1);
+        }
+        used.name_of(id)
+    }
+}
+
+/// Whether the device will make the request again when it restarts these shards. One for many groups may name others.
+pub fn is_void(request: &Request, shards: &Range<u16>) -> bool {
+    shards.contains(&request.topic().shard().0) && !matches!(request, Request::AskNews { .. })
+}
+
+impl Gateway {
+    /// Restarts what sessions have at an owner whose link has ended, since they may have missed something, or that
+    /// has lost a route, since they must not use two for one shard.
+    pub fn restart_unlinked(&mut self, cx: &mut Context) {
+        let left = self.uplinks.reroute(cx);
+        if left.is_empty() && self.uplinks.broken.is_empty() {
+            return;
+        }
+        let broken = std::mem::take(&mut self.uplinks.broken);
+        let is_lost = |used: &UsedOwner| broken.contains(&used.node) || left.contains(&used.node);
+        for id in self.sessions.matching(|session| session.owners.iter().any(is_lost)) {
+            while let Some(session) = self.sessions.get_mut(id)
+                && let Some(index) = session.owners.iter().position(is_lost)
+            {
+                let used = session.owners.remove(index);
+                session.restarting.push(used.shards.clone());
+                if !broken.contains(&used.node) {
+                    self.uplinks.send(cx, used.node, Up::Closed { session: used.name_of(id) }, 0);
+                }
+                self.void(id, &used.shards);
+                self.sessions.send(cx, id, &ToDevice::Restart(used.shards));
+            }
+        }
+    }
+
+    pub(super) fn handle_restarted(&mut self, cx: &mut Context, id: SessionId, shards: &Range<u16>) {
+        if let Some(Session { restarting, .. }) = self.sessions.get_mut(id)
+            && restarting.first() == Some(shards)
+        {
+            restarting.remove(0);
+            if !self.lobby.holds(id) {
+                self.enter_lobby(cx, id, true);
+            }
+        }
+    }
+
+    pub(super) fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        self.lobby.forget(id);
+        self.brake.forget(id, |_| true);
+        (session.restarting, session.blocked) = Default::default();
+        session.parts.iter_mut().for_each(|parts| _ = parts.sender.withdraw(|_| true));
+        for used in std::mem::take(&mut session.owners) {
+            self.uplinks.send(cx, used.node, Up::Closed { session: used.name_of(id) }, 0);
+        }
+        self.void(id, &(0..SHARDS));
+    }
+
+    fn void(&mut self, id: SessionId, shards: &Range<u16>) {
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        let is_in = |topic: &Topic| shards.contains(&topic.shard().0);
+        self.lobby.drop_requests(id, |request| is_void(request, shards));
+        self.brake.forget(id, |request| is_void(request, shards));
+        session.restarts = session.restarts.wrapping_add(1);
+        let topics: Vec<Topic> = session.subscribed.extract_if(is_in).collect();
+        topics.iter().for_each(|topic| self.leave(id, topic));
+    }
+}
