@@ -170,6 +170,8 @@ pub enum Request {
 /// What a reader would ask for next, once it had the heads.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
+    /// The reader's. If there is a later one no page comes, since it might hold edits that only that epoch disallows.
+    pub epoch: Option<u64>,
     /// As in [`Request::Fetch`]. No page comes if the reader lacks nothing, or should start from a snapshot.
     pub cursor: Heads,
     pub max_bytes: u32,

@@ -69,6 +69,8 @@ pub(crate) struct Board<D> {
     is_caught_up: bool,
     /// Witnesses have confirmed it, and no record is about to be merged or shed.
     is_synced: bool,
+    /// It was synced until a failover, and its next sync has yet to end.
+    is_resumed: bool,
     /// It has a record that only a later release can read, and has said so.
     is_outdated: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
@@ -196,10 +198,17 @@ impl<D: Document> Board<D> {
 
     /// In place of [`Board::resync`], for a device that has had a connection all along. A board that was synced stays so.
     pub fn resume(&mut self) {
-        if !(self.is_synced && self.witnesses.resume()) {
-            return self.resync();
+        let stays_synced = (self.is_synced || self.is_resumed) && !self.witnesses.has_doubts();
+        self.resync();
+        self.is_resumed = stays_synced;
+        if stays_synced {
+            self.witnesses.take_time();
         }
-        self.forget_session();
+    }
+
+    /// It syncs again after a failover, and nothing has gone wrong that the app should know of.
+    pub fn stays_synced(&self) -> bool {
+        self.is_resumed && !self.witnesses.has_doubts() && !self.is_outdated
     }
 
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
@@ -212,15 +221,12 @@ impl<D: Document> Board<D> {
         self.feed.await_page(context);
     }
 
-    fn forget_session(&mut self) {
-        self.feed.restart();
-        self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
-    }
-
     /// Goes with a new subscription.
     pub fn resync(&mut self) {
-        self.forget_session();
+        self.is_resumed = false;
+        self.feed.restart();
         self.witnesses.resync();
+        self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
 
@@ -471,6 +477,7 @@ impl<D: Document> Board<D> {
                 full.content.grant_history_wish(core, outbox);
             }
             if !std::mem::replace(&mut self.is_synced, true) {
+                self.is_resumed = false;
                 core.context.emit(Event::Synced { board: self.id });
             }
         }
@@ -506,6 +513,7 @@ impl<D: Document> Board<D> {
             presence: None,
             is_caught_up: false,
             is_synced: false,
+            is_resumed: false,
             is_outdated: false,
             renew_at: None,
             was_page_in_vain: false,

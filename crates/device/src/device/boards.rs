@@ -104,12 +104,13 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
         let board = self.shown_board(id);
+        let stays_synced = board.is_some_and(Board::stays_synced);
         let mut status = BoardStatus {
             is_open: board.is_some(),
-            is_caught_up: board.is_some_and(Board::is_caught_up),
+            is_caught_up: stays_synced || board.is_some_and(Board::is_caught_up),
             claimed_by: board.and_then(Board::claimant),
-            has_all_in_reach: board.is_some_and(Board::has_all_in_reach),
-            is_synced: board.is_some_and(Board::is_synced),
+            has_all_in_reach: stays_synced || board.is_some_and(Board::has_all_in_reach),
+            is_synced: stays_synced || board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
                 + self.checks.count_doubted(id),
             refused: self.outbox.refused_edits(id),

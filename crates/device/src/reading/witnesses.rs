@@ -45,6 +45,7 @@ pub(crate) struct Witnesses {
     pub is_in_use: bool,
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
+    has_time: bool,
     /// Something waits for a round that asks every relay.
     pub wants_everyone: bool,
     failures: u32,
@@ -81,11 +82,14 @@ impl Witnesses {
         *self = Witnesses { next_round: Some(Time(0)), claimants, claim, ..Witnesses::default() };
     }
 
-    /// Goes on at another relay with a routine round, unless there is cause for a sync. Returns whether it does.
-    pub fn resume(&mut self) -> bool {
-        self.is_awaited |= self.round.take().is_some_and(|round| !round.is_routine);
-        self.next_round = Some(Time(0));
-        self.is_synced && self.failures == 0 && self.suspicions == 0
+    /// Nobody waits for the sync that is to begin, so its first answers may ride along with other traffic.
+    pub fn take_time(&mut self) {
+        self.has_time = true;
+    }
+
+    /// The last round has failed, or found the own relay out of step.
+    pub fn has_doubts(&self) -> bool {
+        self.failures > 0 || self.suspicions > 0
     }
 
     /// Begins a round whose question goes with the subscription, as does the request for a page.
@@ -95,13 +99,11 @@ impl Witnesses {
             return None;
         }
         let context = &mut core.context;
-        self.is_awaited |=
-            self.round.take().is_some_and(|unanswered| !unanswered.is_routine) && self.is_synced;
         let &Round { question, asked: relays, is_routine, .. } =
             self.begin(context, feed, epoch.flatten())?;
         context.holdings.ask(feed.topic, question, relays, is_routine, context.clock.now);
         let (cursor, max_bytes) = (feed.cursor.heads(), context.config.page_bytes);
-        Some(Opening { cursor, max_bytes, nonce: question.nonce, relays, is_routine })
+        Some(Opening { epoch: epoch.flatten(), cursor, max_bytes, nonce: question.nonce, relays, is_routine })
     }
 
     /// Makes sure that a round starts by then, and that its answers are not held back.
@@ -147,6 +149,8 @@ impl Witnesses {
         topic: Topic,
         snapshot: Hash,
     ) -> Option<bool> {
+        // Routine answers name no snapshots.
+        self.round.take_if(|round| round.is_routine && round.is_for_board_sync);
         let Some(round) = &self.round else {
             self.ask_by(context.now());
             return None;
@@ -192,19 +196,11 @@ impl Witnesses {
         has_succeeded
     }
 
-    /// They may have renamed logs, or show that the relay lacks what a majority once held. Only a sync tells whether
-    /// that is lost.
+    /// A round's time counts from the heads, which may also have renamed logs.
     fn handle_first_heads<S: Store>(&mut self, context: &Context<S>, feed: &Feed) {
-        let Some((round, held)) = self.round.as_mut().filter(|round| round.is_early).zip(feed.target())
-        else {
-            return;
-        };
-        (round.is_early, round.began) = (false, context.now());
-        round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
-        if !self.is_synced {
-            round.confirmed = feed.cursor.confirmed();
-        } else if feed.cursor.confirmed().into_iter().any(|(log, head)| !may_hold(held, log, head)) {
-            self.resync();
+        if let Some(round) = self.round.as_mut().filter(|round| round.is_early) {
+            (round.is_early, round.began, round.confirmed) = (false, context.now(), feed.cursor.confirmed());
+            round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
     }
 
@@ -220,8 +216,7 @@ impl Witnesses {
         let reachable = context.link.reachable();
         let is_for_board_sync = !self.is_synced && topic.group().is_some();
         // The own relay must not be blamed for the silence of one that it asks.
-        let may_be_blamed =
-            self.failures > 0 || self.suspicions > 0 || context.link.has_strikes(context.now());
+        let may_be_blamed = self.has_doubts() || context.link.has_strikes(context.now());
         let asks_all = is_for_board_sync || may_be_blamed || self.wants_everyone || self.claim.is_some();
         if !asks_all && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
@@ -230,7 +225,9 @@ impl Witnesses {
         }
         let (question, asked) = (context.new_question(), others.into_iter().chain([own]).collect());
         let expiry = context.now() + context.patience(DELIVERY_WITHIN);
-        let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
+        let is_routine = (self.is_synced | std::mem::take(&mut self.has_time))
+            && self.failures == 0
+            && !std::mem::take(&mut self.is_awaited);
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round {
             question,

@@ -239,7 +239,14 @@ impl Attacker {
                 opening: self.pick(&[false, true]).then(|| {
                     let (cursor, max_bytes) = (self.heads(topic, 50_000), self.number() as u32);
                     let relays = RelayId::ALL.into_iter().collect();
-                    Box::new(Opening { cursor, max_bytes, nonce, relays, is_routine: false })
+                    Box::new(Opening {
+                        epoch: Some(nonce),
+                        cursor,
+                        max_bytes,
+                        nonce,
+                        relays,
+                        is_routine: false,
+                    })
                 }),
             },
             1 => Request::Fetch { topic, cursor: self.heads(topic, 50_000), max_bytes: self.number() as u32 },

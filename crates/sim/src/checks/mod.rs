@@ -97,7 +97,7 @@ impl Checks {
                     opening,
                 })),
                 Place::Device(device),
-            ) if opening.as_ref().is_none_or(|opening| !opening.is_routine) => {
+            ) => {
                 self.synced.see_subscribed(device, *board, &self.edits.made, self.liars);
                 opening.iter().for_each(|opening| self.synced.see_asked(device, *board, opening.nonce));
             }

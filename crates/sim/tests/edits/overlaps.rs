@@ -171,7 +171,8 @@ fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
     world.kill(eve);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.run_for(Duration::from_secs(30));
-    write(&mut world, ann, group, 45);
+    // A relay waits for up to half as many records again, by the group's id.
+    write(&mut world, ann, group, 60);
     await_trim(&mut world, group);
     world.heal();
     confirm_a_snapshot(&mut world, [ann, bob], group);
