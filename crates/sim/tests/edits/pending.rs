@@ -47,7 +47,6 @@ fn longest_difference_over_a_guest(seed: u64) -> Duration {
         let removal = world.change(ann, group, Change::Remove { user });
         for step in 0..20 {
             if step == cut_at {
-                crate::mute_warnings(&mut world);
                 cut_from_peers(&mut world, relay(4));
             }
             _ = world.try_set(eve, group, &format!("{round} {step}"), "eve");
@@ -71,8 +70,12 @@ fn longest_difference_over_a_guest(seed: u64) -> Duration {
 
 #[test]
 fn members_do_not_differ_for_long_over_a_guest_that_comes_and_goes() {
-    let longest = (0..12).map(longest_difference_over_a_guest).max().unwrap();
-    assert!(longest > Duration::from_secs(3), "no member merged an edit that did not count");
+    // Whether a seed has a member merge an edit that does not count depends on timing, so one run is scripted.
+    let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(1, Role::Viewer);
+    world.heal();
+    let scripted = longest_difference(&mut world, &[ann, bob], group, Duration::from_secs(100));
+    assert!(scripted > Duration::from_secs(3), "no member merged an edit that did not count");
+    let longest = (0..12).map(longest_difference_over_a_guest).fold(scripted, Duration::max);
     assert!(longest < Duration::from_secs(10), "boards differed for {longest:?}");
 }
 

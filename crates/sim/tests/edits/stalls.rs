@@ -172,9 +172,7 @@ fn nobody_moves_to_a_standby_that_was_cut_off_too() {
     assert_eq!(relays(&office), before);
 }
 
-/// A known issue: the furthest editor needs 1.5 s to reach the last relay on its list, and then six round trips.
 #[test]
-#[should_panic(expected = "an edit stayed unseen")]
 fn when_the_one_relay_in_reach_is_on_another_continent() {
     for (seed, seat) in (0..20).zip([3, 4].into_iter().cycle()) {
         let [unseen, _] = cut_off_with(seat, seed);
