@@ -214,11 +214,13 @@ impl<D: Document> Board<D> {
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        self.witnesses.opening(core, &self.feed)
+        if self.takes_pages { self.witnesses.opening(core, &self.feed) } else { None }
     }
 
     pub fn await_page<S: Store>(&mut self, context: &mut Context<S>) {
-        self.feed.await_page(context);
+        if self.takes_pages {
+            self.feed.await_page(context);
+        }
     }
 
     /// Goes with a new subscription.
