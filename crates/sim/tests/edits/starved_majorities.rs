@@ -184,8 +184,8 @@ fn editors_carry_on_when_a_new_starved_node_becomes_the_only_other_relay() {
 #[test]
 #[should_panic(expected = "an editor waited")]
 fn editors_carry_on_when_a_relay_is_killed_in_a_storm_of_readers() {
-    let stall = |has_storm: bool| {
-        let mut office = Office::new(0);
+    let stall = |seed: u64, has_storm: bool| {
+        let mut office = Office::new(seed);
         let readers: [Dev; 30] = office.world.add_users();
         let users = readers.map(|reader| office.world.user(reader)).into();
         office.world.commit(office.editors[0].0, office.group, Change::Add { users, role: Role::Viewer });
@@ -200,7 +200,9 @@ fn editors_carry_on_when_a_relay_is_killed_in_a_storm_of_readers() {
         }
         office.longest_stall(8)
     };
-    assert!(stall(false) < Duration::from_secs(3), "the kill alone is too much");
-    let stall = stall(true);
-    assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+    assert!(stall(0, false) < Duration::from_secs(3), "the kill alone is too much");
+    for seed in 0..8 {
+        let stall = stall(seed, true);
+        assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+    }
 }
