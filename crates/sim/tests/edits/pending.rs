@@ -74,7 +74,7 @@ fn members_do_not_differ_for_long_over_a_guest_that_comes_and_goes() {
     let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(1, Role::Viewer);
     world.heal();
     let scripted = longest_difference(&mut world, &[ann, bob], group, Duration::from_secs(100));
-    assert!(scripted > Duration::from_secs(3), "no member merged an edit that did not count");
+    assert!(!world.board(bob, group).contains_key("late"), "no member merged an edit that did not count");
     let longest = (0..12).map(longest_difference_over_a_guest).fold(scripted, Duration::max);
     assert!(longest < Duration::from_secs(10), "boards differed for {longest:?}");
 }
