@@ -16,6 +16,15 @@ Seed 85002099 pointed to it, and a model tester wrote the script. An admin remov
 | Ask on every first read | Built first. It delayed the opening of new, empty boards too, which upset three scripts. |
 | Ask only if the board had records at the add, or when an older edit arrives | **Kept.** It costs a newcomer one round trip to the third-nearest peer, in the seconds after its add. That was 0.3 and 0.7 s in two simulated runs, and has not been timed on real processes. |
 
-**What stays.** A relay that hears no peer serves what it has, since edits must go on with one relay. Only the first option would close that.
+**A relay that is cut off.** At first it served what it had, since edits must go on with one relay, and that still leaked. If it knows that it may be behind, it now waits for one peer before it answers a fetch
+that would begin with a snapshot or a record from before the add. It still takes subscriptions and edits, and serves a cursor that has passed such a record, since that reading began elsewhere.
+An older edit that arrives meanwhile ends the subscription first, or it would be delivered live.
 
-**Tests.** `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.
+The first version had every relay wait for two peers. That also closed the case of two relays, but it failed three scripts in `snapshots::endorsements`, where a newcomer opens a board with one or two relays just after its add.
+The second went by missed batches alone, and leaked: the relay was cut off before it was told of them. Peers that fall silent while they are being asked now count as a sign too.
+
+**What stays.** Two relays that both lack the renewal satisfy each other, and a relay learns of a missed batch only from its origin. Only the first option would close those.
+It would have to name each board's latest renewal, and not only those of this share, since a relay can be hours behind.
+
+**Tests.** `a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text`, `a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off`,
+`a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.

@@ -166,7 +166,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
                 if self.shared.cx.peers.handle_batch_news(from, batches) {
-                    self.follower.note_missed(from);
+                    self.follower.note_missed(from, self.shared.cx.now());
                 }
                 if map_version < self.shared.cx.federation.operator(from.relay).map_version {
                     self.shared.tell_if_moved(from, &shards);

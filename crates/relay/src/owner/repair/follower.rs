@@ -32,6 +32,8 @@ pub struct Follower {
     repairing_since: Option<Time>,
     /// Set after such a start until every peer's pledges have been copied.
     lacks_pledges: bool,
+    /// When a peer last told of batches that this node has missed.
+    missed_at: Option<Time>,
     pub filling: Filling,
 }
 
@@ -88,6 +90,7 @@ impl Follower {
             sources: BTreeMap::new(),
             repairing_since: Table::Repairing.get(store, &[]).map(|()| now),
             lacks_pledges: Table::Repairing.get::<()>(store, PLEDGES_ROW).is_some(),
+            missed_at: None,
             filling,
         }
     }
@@ -134,8 +137,19 @@ impl Follower {
         self.sources[&peer].pull_from <= now
     }
 
-    pub fn note_missed(&mut self, peer: NodeId) {
+    pub fn note_missed(&mut self, peer: NodeId, now: Time) {
         self.sources.entry(peer).and_modify(|source| source.has_missed = true);
+        self.missed_at = Some(now);
+    }
+
+    pub fn lacks_missed_batches(&self) -> bool {
+        self.caught_up_with(MAJORITY - 1) < self.missed_at
+    }
+
+    /// Whether the peers that this node has caught up with since they came into touch make a majority with it.
+    pub fn is_in_step(&self, peers: &Peers, shard: Shard) -> bool {
+        let owners = peers.iter().filter(|(_, peer)| peer.is_up && peer.shards.contains(&shard.0));
+        owners.filter(|(node, peer)| self.caught_up_at(*node) >= Some(peer.up_since)).count() + 1 >= MAJORITY
     }
 
     /// Whether three other relays had nothing at `time` that this node lacks.
@@ -166,7 +180,7 @@ impl Follower {
         self.caught_up_with(answering.count().clamp(1, MAJORITY))
     }
 
-    fn caught_up_with(&self, relays: usize) -> Option<Time> {
+    pub fn caught_up_with(&self, relays: usize) -> Option<Time> {
         self.latest_for(relays, |source| source.caught_up_at)
     }
 

@@ -144,7 +144,7 @@ impl<S: Store> Owner<S> {
                 (Err(refusal), _) => return Err(refusal),
                 (_, Topic::Inbox(_)) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
                 _ => {
-                    self.check_newcomer(caller.device, topic)?;
+                    self.check_newcomers_fetch(caller.device, topic, &cursor)?;
                     self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?
                 }
             },

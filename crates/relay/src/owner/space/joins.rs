@@ -1,7 +1,7 @@
 //! Holding back a board from a user who has just joined, until this node has heard which snapshots its peers offer.
 //!
 //! An epoch can overtake the renewal that was made for it. Repair would bring that in time, but the newcomer could read
-//! the records under it until then.
+//! the records under it until then. A node that is behind and hears no peer only serves a reading that has begun.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,11 +9,13 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::log::Head;
+use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::record::Header;
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{BoardId, DeviceId, GroupId, NodeId, Refusal, RelayId, RelaySet, Time, Topic};
 
+use crate::epochs::first_seatings;
 use crate::owner::Owner;
 use crate::owner::repair::pulls::is_lacking;
 use crate::owner::rows::Table;
@@ -25,6 +27,7 @@ use crate::timers::SILENCE;
 const MAX_QUEUED: usize = 16_384;
 const FORGOTTEN_PER_TICK: usize = 64;
 const SURVEYING: Refusal = Refusal::Later { retry_ms: 50 };
+const BEHIND: Refusal = Refusal::Later { retry_ms: 500 };
 
 /// A group's epochs that have added users, until repair has caught up with the moment at which the last was learned.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +36,8 @@ struct Joins {
     /// The start of this node by whose clock `learned_at` is counted.
     boot: u64,
     learned_at: Time,
+    /// This node had then caught up with two peers since they came into touch.
+    was_in_step: bool,
 }
 
 /// What peers have offered of a board since an epoch was learned.
@@ -43,6 +48,8 @@ pub struct Survey {
     began: Time,
     asked_at: Option<Time>,
     answered: RelaySet,
+    /// Peers were in touch when they were asked. Their falling silent is no answer.
+    has_waited: bool,
     /// Those who had joined by this epoch are let in without it, since no earlier edit is here.
     put_off_in: u64,
     /// The answers that may name records under a snapshot which have yet to come. Those would be delivered live.
@@ -54,7 +61,8 @@ impl<S: Store> Owner<S> {
         let first = *self.recent_joins(group).as_ref().unwrap_or(&epochs).start();
         let epochs = first.min(*epochs.start())..=*epochs.end();
         self.shared.put_off_survey_if_empty(group.first_board(), *epochs.end());
-        let joins = Joins { epochs, boot: self.feed.boot(), learned_at: self.shared.cx.now() };
+        let was_in_step = self.follower.is_in_step(&self.shared.cx.peers, group.shard());
+        let joins = Joins { epochs, boot: self.feed.boot(), learned_at: self.shared.cx.now(), was_in_step };
         Table::Joins.put(&mut self.shared.store, &group.0, &joins);
         if self.joins.len() < MAX_QUEUED {
             self.joins.push_back((joins.learned_at, group));
@@ -95,12 +103,46 @@ impl<S: Store> Owner<S> {
         is_complete.then_some(()).ok_or(SURVEYING)
     }
 
-    /// Call it before an edit of an earlier epoch is delivered. Newcomers that found the board empty subscribe again.
+    /// Call it before a member is given stored records.
+    pub(in crate::owner) fn check_newcomers_fetch(
+        &mut self,
+        device: DeviceId,
+        topic: Topic,
+        cursor: &Heads,
+    ) -> Result<(), Refusal> {
+        self.check_newcomer(device, topic)?;
+        let joined = topic.board().and_then(|board| self.joined_while_behind(device, board));
+        let is_held = joined.is_some_and(|joined| self.shared.begins_before(joined, topic, cursor));
+        if is_held { Err(BEHIND) } else { Ok(()) }
+    }
+
+    /// When the device's user joined, if this node may have missed records and no peer has since said what it holds.
+    fn joined_while_behind(&mut self, device: DeviceId, board: BoardId) -> Option<u64> {
+        let Joins { epochs, learned_at, was_in_step, .. } = self.stored_joins(board.group)?;
+        let survey = self.shared.topic(&Topic::Board(board)).survey.as_ref();
+        if survey.is_some_and(|survey| survey.is_answered())
+            || self.follower.caught_up_with(1) >= Some(learned_at)
+            || was_in_step
+                && survey.is_none_or(|survey| !survey.has_waited)
+                && !self.follower.lacks_missed_batches()
+        {
+            return None;
+        }
+        let seated = self.shared.with_epochs(|epochs, host| epochs.seated_in(host, board.group, device));
+        if seated < Some(*epochs.start()) {
+            return None;
+        }
+        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group))?;
+        first_seatings(&roster).get(&roster.user_of(device)?).copied().filter(|it| epochs.contains(it))
+    }
+
+    /// Call it before an edit of an earlier epoch is delivered. Newcomers that were let in without a peer's
+    /// answer subscribe again, and so must fetch it.
     pub(super) fn note_late_edit(&mut self, board: BoardId, epoch: u64) {
         let topic = Topic::Board(board);
         // A subscription outlasts the board's entry in the cache.
         let is_put_off = match self.shared.topic(&topic).survey.as_ref() {
-            Some(survey) => epoch < survey.put_off_in,
+            Some(survey) => epoch < survey.put_off_in || epoch < survey.epoch && !survey.is_answered(),
             None => !self.shared.audiences.listeners(&topic).is_empty(),
         };
         if !is_put_off {
@@ -141,18 +183,44 @@ impl<S: Store> Owner<S> {
     }
 
     fn recent_joins(&mut self, group: GroupId) -> Option<RangeInclusive<u64>> {
-        let Shared { cx, store, .. } = &mut self.shared;
-        let Joins { epochs, boot, learned_at } = Table::Joins.get(store, &group.0)?;
-        let since = if boot == self.feed.boot() { learned_at } else { cx.started };
-        if self.follower.has_caught_up_since(since) {
-            Table::Joins.delete(store, &group.0);
+        let Joins { epochs, learned_at, .. } = self.stored_joins(group)?;
+        if self.follower.has_caught_up_since(learned_at) {
+            Table::Joins.delete(&mut self.shared.store, &group.0);
             return None;
         }
         Some(epochs)
     }
+
+    fn stored_joins(&self, group: GroupId) -> Option<Joins> {
+        let joins: Joins = Table::Joins.get(&self.shared.store, &group.0)?;
+        Some(match joins.boot == self.feed.boot() {
+            true => joins,
+            false => Joins { learned_at: self.shared.cx.started, was_in_step: false, ..joins },
+        })
+    }
 }
 
 impl<S: Store> Shared<S> {
+    /// Whether the fetch would start a reading with a snapshot or with records from before that epoch.
+    fn begins_before(&mut self, joined: u64, topic: Topic, cursor: &Heads) -> bool {
+        let board = match topic {
+            Topic::Board(board) => board,
+            Topic::Blob(board, blob) => {
+                let snapshots = self.snapshots_of(board).0;
+                return snapshots.iter().any(|one| one.notice.blob == blob && one.epoch() < joined);
+            }
+            _ => return false,
+        };
+        let (starts, logs) = (self.trimmed_since(joined, board), self.topic(&topic).heads());
+        let is_early = |log: &LogId| {
+            let run = self.store.read(&topic, *log, head_of(&starts, *log).position, 1);
+            run.and_then(|run| Header::of(run.records.iter().next()?)).is_some_and(|it| it.epoch < joined)
+        };
+        let early: Vec<LogId> = logs.iter().map(|(log, _)| *log).filter(is_early).collect();
+        !early.is_empty()
+            && early.iter().all(|log| head_of(cursor, *log).position <= head_of(&starts, *log).position)
+    }
+
     fn put_off_survey_if_empty(&mut self, board: BoardId, epoch: u64) {
         let state = self.topic(&Topic::Board(board));
         if state.logs.is_empty() {
@@ -162,6 +230,14 @@ impl<S: Store> Shared<S> {
 }
 
 impl Survey {
+    fn is_answered(&self) -> bool {
+        self.settled().next().is_some()
+    }
+
+    fn settled(&self) -> impl Iterator<Item = RelayId> {
+        self.answered.iter().filter(|relay| !self.claims.contains_key(relay))
+    }
+
     /// Returns whether three peers have been heard, or all that are in touch. One of those may be lying.
     fn advance(&mut self, shared: &mut Shared<impl Store>, board: BoardId) -> bool {
         let has_gap = !self.claims.is_empty() && shared.lacks_hidden_records(board);
@@ -171,11 +247,12 @@ impl Survey {
             true => shared.cx.id.relay.others().collect(),
             false => shared.cx.peers.heard_relays(&(shard..shard + 1), now),
         };
-        let is_settled = |relay: &RelayId| self.answered.contains(*relay) && !self.claims.contains_key(relay);
-        let awaited = in_touch.iter().filter(|relay| !is_settled(relay)).count();
-        let is_complete = self.answered.iter().filter(is_settled).count() >= MAJORITY
+        let awaited = in_touch.iter().filter(|relay| self.settled().all(|it| it != *relay)).count();
+        let is_complete = self.settled().count() >= MAJORITY
             || awaited <= usize::from(now - self.began >= ONE_PEER_AWAITED_FOR);
-        if !is_complete && self.asked_at.is_none_or(|at| now - at >= OFFERS_WITHIN) {
+        self.has_waited |= !is_complete;
+        let wants_more = !is_complete || !self.is_answered();
+        if wants_more && self.asked_at.is_none_or(|at| now - at >= OFFERS_WITHIN) {
             self.ask(shared, board);
         }
         is_complete

@@ -509,16 +509,7 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
 }
 
-/// Relay 4 gets none of the board's records, until the tampering stops.
-fn add_at_a_relay_that_misses_the_renewal(role: Role, has_text: bool) -> (World, Dev, GroupId) {
-    let mut world = world(1);
-    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
-    crate::move_to(&mut world, guest, relay(4));
-    crate::pin(&mut world, guest, relay(4));
-    if has_text {
-        type_and_delete(&mut world, ann, group);
-        world.run_for(ms(1_000));
-    }
+fn withhold_records(world: &mut World, group: GroupId, relays: Vec<tessellate_wire::RelayId>) {
     let board = Topic::Board(group.first_board());
     world.tamper(move |packet| {
         let has_records = match &packet.message {
@@ -530,8 +521,25 @@ fn add_at_a_relay_that_misses_the_renewal(role: Role, has_text: bool) -> (World,
             }
             _ => false,
         };
-        if has_records && packet.to.relay() == Some(relay(4)) { Fate::Drop } else { Fate::Deliver }
+        if has_records && packet.to.relay().is_some_and(|to| relays.contains(&to)) {
+            Fate::Drop
+        } else {
+            Fate::Deliver
+        }
     });
+}
+
+/// Relay 4 gets none of the board's records, until the tampering stops.
+fn add_at_a_relay_that_misses_the_renewal(role: Role, has_text: bool) -> (World, Dev, GroupId) {
+    let mut world = world(1);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    crate::move_to(&mut world, guest, relay(4));
+    crate::pin(&mut world, guest, relay(4));
+    if has_text {
+        type_and_delete(&mut world, ann, group);
+        world.run_for(ms(1_000));
+    }
+    withhold_records(&mut world, group, vec![relay(4)]);
     type_and_delete(&mut world, ann, group);
     add(&mut world, ann, group, [guest], role);
     world.run_until("it has joined", |world| world.is_member(guest, group));
@@ -598,10 +606,76 @@ fn a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text() {
 }
 
 #[test]
-#[should_panic(expected = "the guest reads it")]
 fn a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text() {
-    let (mut world, guest, _) = add_at_a_relay_that_misses_the_renewal(Role::Viewer, true);
+    let (mut world, guest, group) = add_at_a_relay_that_misses_the_renewal(Role::Viewer, true);
     crate::cut_from_peers(&mut world, relay(4));
     world.run_for(ms(10_000));
     assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it");
+    world.restart(relay(4));
+    world.run_for(ms(60_000));
+    world.stop_tampering();
+    world.heal();
+    assert!(!has_read_secret(&mut world, guest, group), "the guest reads it in the end");
+}
+
+#[test]
+#[should_panic(expected = "the guest reads it")]
+fn two_relays_that_are_cut_off_without_the_renewal_give_no_deleted_text() {
+    let mut world = world(1);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    crate::move_to(&mut world, guest, relay(4));
+    crate::pin(&mut world, guest, relay(4));
+    crate::move_to(&mut world, ann, relay(1));
+    world.set(ann, group, "title", "in another log");
+    world.run_for(ms(1_000));
+    crate::move_to(&mut world, ann, relay(0));
+    withhold_records(&mut world, group, vec![relay(4)]);
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(1_000));
+    withhold_records(&mut world, group, vec![relay(3), relay(4)]);
+    add(&mut world, ann, group, [guest], Role::Viewer);
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    for behind in [3, 4] {
+        (0..3).for_each(|other| world.cut(relay(behind), relay(other)));
+    }
+    world.run_for(ms(10_000));
+    world.stop_tampering();
+    world.run_for(ms(60_000));
+    assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it");
+}
+
+/// Relay 4 is left alone with Ann and a guest who has just joined.
+fn cut_off_just_after_a_join(has_read: bool) {
+    let mut world = world(2);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    crate::move_to(&mut world, guest, relay(1));
+    world.set(ann, group, "before", "the add");
+    world.run_for(ms(1_000));
+    add(&mut world, ann, group, [guest], Role::Editor);
+    match has_read {
+        true => await_key(&mut world, guest, group, "before"),
+        false => world.close(guest, group),
+    }
+    world.run_until("it has joined", |world| world.is_member(guest, group));
+    crate::cut_from_peers(&mut world, relay(4));
+    if has_read {
+        // It then cannot tell what it has missed.
+        world.restart(relay(4));
+    }
+    [ann, guest].into_iter().for_each(|device| crate::pin(&mut world, device, relay(4)));
+    world.run_for(ms(if has_read { 0 } else { 3_000 }));
+    world.open(guest, group);
+    world.set(ann, group, "after", "the cut");
+    world.run_for(ms(15_000));
+    assert!(world.has_ever_stored(guest, "the cut"), "the guest sees no edit");
+}
+
+#[test]
+fn a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off() {
+    cut_off_just_after_a_join(true);
+}
+
+#[test]
+fn a_guest_begins_to_read_at_a_relay_that_is_cut_off_and_has_missed_nothing() {
+    cut_off_just_after_a_join(false);
 }
