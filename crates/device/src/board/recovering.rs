@@ -2,19 +2,20 @@
 //!
 //! The device objects, so that relays hold their trims and hand out what they have retained. Once a majority has
 //! that objection, it reads the board afresh from there. Other members do so when a writer has begun a new round.
+//! One relay may lack or withhold an earlier snapshot, so the device then looks at a second.
 
 use bytes::Bytes;
 use tessellate_wire::objection::Objection;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::retired::mark_in;
-use tessellate_wire::{Topic, encode};
+use tessellate_wire::{RelayId, RelaySet, Time, Topic, encode};
 
 use super::Board;
 use super::content::Content;
 use super::notices::Notices;
 use super::offers::Offers;
 use super::rounds::notice_in;
-use super::timers::SOON;
+use super::timers::{SOON, VISITED_WITHIN};
 use crate::context::Core;
 use crate::reading::cursor::{Arrival, Place};
 use crate::reading::feed::Feed;
@@ -27,6 +28,14 @@ pub(super) struct Recovering {
     offers: Option<Offers>,
     must_ask: bool,
     posted: Option<Posted>,
+    search: Option<Search>,
+}
+
+/// For a second relay that holds the objection, and so says what it has retained.
+struct Search {
+    first: RelayId,
+    visited: RelaySet,
+    next_at: Time,
 }
 
 /// The own objection, until the offers that follow it have come.
@@ -46,8 +55,10 @@ impl<D: Document> Board<D> {
     }
 
     pub fn is_recovering(&self) -> bool {
-        let footing = self.full.as_ref().map(|full| full.content.footing).unwrap_or_default();
-        footing.is_objecting || footing.starts_earliest
+        self.full.as_ref().is_some_and(|full| {
+            let footing = full.content.footing;
+            footing.is_objecting || footing.starts_earliest || full.recovering.search.is_some()
+        })
     }
 }
 
@@ -91,6 +102,10 @@ impl Recovering {
         let (offers, board) = (self.offers.take()?, content.board);
         if content.footing.is_objecting {
             self.object(core, content, &offers);
+        } else if offers.retained.is_some()
+            && self.search.take_if(|search| Some(search.first) != core.context.link.relay()).is_some()
+        {
+            start_earliest(core, content, &offers);
         }
         // The same faulty writer may have made the new round.
         let has_objected = offers.retained.as_ref().is_some_and(|it| it.has_objected || it.has_doubted);
@@ -125,7 +140,27 @@ impl Recovering {
         let is_read =
             footing.starts_earliest && !footing.is_void && witnesses.is_synced && content.is_complete();
         content.footing.change(core, content.board, |footing| footing.starts_earliest &= !is_read);
+        self.advance_search(core, content);
         is_read
+    }
+
+    fn advance_search<S: Store, D>(&mut self, core: &mut Core<S>, content: &Content<D>) {
+        let (context, footing, topic) = (&mut core.context, content.footing, Topic::Board(content.board));
+        let Some(search) = self.search.as_mut().filter(|_| !footing.starts_earliest) else { return };
+        if context.link.relay().is_none() || !context.is_due(topic, search.next_at) {
+            return;
+        }
+        let is_left =
+            |relay: &RelayId| context.link.reachable().contains(*relay) && !search.visited.contains(*relay);
+        match search.first.others().find(is_left).filter(|_| footing.records > 0) {
+            Some(relay) => {
+                search.visited.insert(relay);
+                search.next_at = context.now() + context.patience(VISITED_WITHIN);
+                context.agenda.wake(topic, search.next_at);
+                context.link.visit(relay, context.now());
+            }
+            None => self.search = None,
+        }
     }
 
     fn object<S: Store, D>(&mut self, core: &mut Core<S>, content: &mut Content<D>, offers: &Offers) {
@@ -137,14 +172,10 @@ impl Recovering {
             Some(Posted { place: None, .. }) if !is_needless => {}
             None if !is_needless => self.post(core, content, offers.round().number),
             _ => {
-                let earliest = offers.earliest(0).1;
-                self.posted = None;
-                content.footing.change(core, board, |footing| {
-                    let is_doubted = footing.records > earliest;
-                    (footing.is_void, footing.starts_earliest) =
-                        (footing.is_void || is_doubted, footing.starts_earliest || is_doubted);
-                    footing.is_objecting = false;
-                });
+                let search = |first| Search { first, visited: RelaySet::default(), next_at: Time::default() };
+                (self.posted, self.search) = (None, core.context.link.relay().map(search));
+                content.footing.change(core, board, |footing| footing.is_objecting = false);
+                start_earliest(core, content, offers);
             }
         }
     }
@@ -162,5 +193,14 @@ impl Recovering {
         let mut notices = Notices::default();
         notices.post(record.clone());
         self.posted = Some(Posted { record, notices, place: None, is_witnessed: false });
+    }
+}
+
+/// Has the board read afresh, if these offers reach further back than a snapshot that it has merged.
+fn start_earliest<S: Store, D>(core: &mut Core<S>, content: &mut Content<D>, offers: &Offers) {
+    if content.footing.records > offers.earliest(0).1 {
+        content
+            .footing
+            .change(core, content.board, |footing| (footing.is_void, footing.starts_earliest) = (true, true));
     }
 }

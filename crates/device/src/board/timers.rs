@@ -9,6 +9,8 @@ pub const SOON: Duration = Duration::from_millis(500);
 pub const GAP_WITHIN: Duration = Duration::from_secs(2);
 /// Another relay is visited for what an edit builds on. Any author that is still there has published it by then.
 pub const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
+/// An objector has not heard what the relay that it visits has retained: it tries the next.
+pub const VISITED_WITHIN: Duration = Duration::from_secs(3);
 /// A fold has got no further: it is given up. Relays ask again.
 pub const FOLD_STALLS_AFTER: Duration = Duration::from_secs(30);
 /// Witnesses have not borne out all that a new snapshot was to cover: it covers as much as they have.

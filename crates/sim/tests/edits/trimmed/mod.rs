@@ -2,6 +2,7 @@
 
 mod keeping;
 pub mod newcomers;
+mod objectors;
 mod retiring;
 mod undoing;
 mod uneven;

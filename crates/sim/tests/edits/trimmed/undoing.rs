@@ -26,7 +26,7 @@ pub fn spoil(world: &mut World, writers: &[Dev], group: GroupId) {
 }
 
 /// The edit is in a snapshot whose records are erased, and the next snapshot loses it.
-fn lose_an_edit(world: &mut World, faulty: &[Dev], group: GroupId) {
+pub fn lose_an_edit(world: &mut World, faulty: &[Dev], group: GroupId) {
     world.set(faulty[0], group, "early", "1");
     snapshot(world, faulty[0], group);
     pass_hours(world, 25);
