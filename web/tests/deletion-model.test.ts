@@ -223,3 +223,32 @@ test('words that reach a deleted text after its deleter has left are taken out',
   meet([bo, cy]);
   assertGone(cy, 'one');
 });
+
+test('so is a text that one of its two deleters brings back after the other has left', { todo }, () => {
+  const [ada, bo, cy] = newBoard();
+  for (const member of [ada, bo]) member.delete();
+  meet([ada, bo, cy]);
+  bo.store.destroy();
+  ada.undo();
+  meet([ada, cy]);
+  assertGone(cy, 'one');
+});
+
+/** Version 0.3 writes the whole shape again. */
+function editAsVersion03(beforeUndo: boolean): void {
+  const [ada, old] = newBoard();
+  old.doc.getMap('shapes').set('one', { type: 'text', originalText: '', link: 'late' });
+  ada.delete();
+  if (beforeUndo) ada.hear(old);
+  ada.undo();
+  ada.hear(old);
+  assert.equal(ada.store.read().get('one')?.link, 'late');
+}
+
+test('an edit by version 0.3 that reaches a deleted shape comes back with it', () => editAsVersion03(true));
+
+test(
+  'an edit by version 0.3 that arrives after the Undo counts too',
+  { todo: 'a known issue: Yjs ranks the copy above it' },
+  () => editAsVersion03(false),
+);
