@@ -188,7 +188,8 @@ fn an_heir_ends_up_with_each_of_its_keepers_rows() {
     let inherited = rows_of(&mut world, node(0, 1), group);
     let lost: String = kept.iter().filter(|key| !inherited.contains(key)).map(|key| key[0] as char).collect();
     // The seatings of past members, an estimate of the board's size and its position in the feed need not be the same.
-    assert_eq!(lost.replace(['G', 'u', '1'], ""), "", "the heir lacks rows of these tables");
+    // Nor need that estimate's samples, since an heir takes none of a removed writer's records.
+    assert_eq!(lost.replace(['G', 'u', 'v', '1'], ""), "", "the heir lacks rows of these tables");
 }
 
 #[test]
