@@ -195,8 +195,9 @@ impl Driver {
             self.core.set_processor_share(share);
             IS_STARVED.store(self.core.is_starved(), Ordering::Relaxed);
         }
+        self.parts.devices.begin_reading(now);
         self.read_trunks(now);
-        self.parts.devices.read(&mut self.core, now);
+        self.parts.devices.finish_reading(&mut self.core, now);
         self.end_turn(now);
     }
 
@@ -249,6 +250,7 @@ impl Driver {
             Input::Device(accepted) => {
                 self.parts.devices.insert(&mut self.core, self.parts.poll.registry(), accepted)
             }
+            Input::DevicesRead => self.parts.devices.collect(&mut self.core, now),
             Input::Synced(ticket) => {
                 self.syncs += 1;
                 self.core.handle_synced(ticket)

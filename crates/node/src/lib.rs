@@ -1,7 +1,7 @@
 //! Runs the relay core on real sockets and disks.
 //!
-//! One thread takes the core's turns and does all its socket I/O. Whatever may be slow happens on other
-//! threads, which report through a mailbox: handshakes, the core's jobs, the disk, and watched files.
+//! One thread takes the core's turns and runs the trunks. Whatever may be slow happens on other threads, which
+//! report through a mailbox: handshakes, a busy node's sockets, the core's jobs, the disk, and watched files.
 
 mod admin;
 mod boot;

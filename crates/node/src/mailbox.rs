@@ -12,9 +12,11 @@ use tokio::sync::oneshot;
 use crate::Report;
 use crate::devices::Accepted;
 
-/// Each sender is bounded by something else: descriptors, syncs, jobs in progress, or a timer.
+/// Each sender is bounded by something else: descriptors, turns, syncs, jobs in progress, or a timer.
 pub enum Input {
     Device(Accepted),
+    /// A helper has left devices' messages to be collected.
+    DevicesRead,
     Synced(Ticket),
     JobDone(Box<JobDone>),
     DiskSpace(DiskSpace),

@@ -189,3 +189,15 @@ impl Connection {
         }
     }
 }
+
+#[cfg(test)]
+impl Connection {
+    /// With the device's end. Both ends block.
+    pub fn on_loopback() -> (Box<Connection>, std::net::TcpStream) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let device = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let descriptor = std::sync::Arc::new(tokio::sync::Semaphore::new(1)).try_acquire_owned().unwrap();
+        let accepted = Accepted { socket: listener.accept().unwrap().0, tls: None, descriptor };
+        (Box::new(Connection::new(accepted)), device)
+    }
+}

@@ -43,9 +43,10 @@ impl Desk {
     }
 
     /// Carries out orders until none is left. Returns at once if another thread is doing so.
-    pub fn serve(&self, tools: &mut Tools) {
-        let mut contents = self.lock();
-        let Some(mut bank) = contents.bank.take() else { return };
+    /// Says whether a message was read.
+    pub fn serve(&self, tools: &mut Tools) -> bool {
+        let (mut contents, mut has_read) = (self.lock(), false);
+        let Some(mut bank) = contents.bank.take() else { return false };
         while !contents.orders.is_empty() {
             std::mem::swap(&mut contents.orders, &mut tools.orders);
             drop(contents);
@@ -53,10 +54,12 @@ impl Desk {
             for (session, order) in tools.orders.drain(..) {
                 bank.carry_out(session, order, &mut tools.scratch, &mut tools.outcome);
             }
+            has_read |= !tools.outcome.frames.is_empty();
             contents = self.lock();
             contents.outcome.append(&mut tools.outcome);
         }
         contents.bank = Some(bank);
+        has_read
     }
 
     /// Returns whether more is to come.

@@ -10,9 +10,14 @@ use super::desk::{Desk, Tools};
 pub struct Helpers(Vec<mpsc::SyncSender<()>>);
 
 impl Helpers {
-    pub fn start(count: usize, desks: &Arc<[Desk]>) -> io::Result<Helpers> {
+    /// A helper calls `on_read` after a round in which it has read a message.
+    pub fn start(
+        count: usize,
+        desks: &Arc<[Desk]>,
+        on_read: impl Fn() + Clone + Send + 'static,
+    ) -> io::Result<Helpers> {
         let start = |number: usize| {
-            let ((bell, rings), desks) = (mpsc::sync_channel(1), desks.clone());
+            let ((bell, rings), desks, on_read) = (mpsc::sync_channel(1), desks.clone(), on_read.clone());
             // The main thread goes up from the first desk. Each helper goes down from a place of its own, so that
             // connections tend to stay in one processor's cache.
             let (early, late) = (0..desks.len() - number * desks.len() / count, desks.len());
@@ -20,7 +25,9 @@ impl Helpers {
                 let mut tools = Tools::new();
                 for () in rings {
                     let round = early.clone().rev().chain((early.end..late).rev());
-                    round.for_each(|index| desks[index].serve(&mut tools));
+                    if round.filter(|index| desks[*index].serve(&mut tools)).count() > 0 {
+                        on_read();
+                    }
                 }
             };
             // A bank would be gone with its thread. The panic has been logged.
@@ -39,37 +46,47 @@ impl Helpers {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
-    use std::net::{TcpListener, TcpStream};
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
 
     use tessellate_relay::SessionId;
-    use tokio::sync::Semaphore;
 
-    use super::super::Accepted;
     use super::super::bank::{Bank, Notice, Order, Outcome};
     use super::super::connection::Connection;
     use super::*;
 
     const FRAMES: u16 = 2_000;
 
+    fn connect(desk: &Desk) -> TcpStream {
+        let (connection, device) = Connection::on_loopback();
+        desk.leave(&mut vec![(SessionId(1), Order::Insert(connection))]);
+        device
+    }
+
+    #[test]
+    fn what_a_helper_has_read_can_be_collected_when_it_says_so() {
+        let desks: Arc<[Desk]> = Arc::new([Desk::new(Bank::new(Arc::default()))]);
+        let ((said, heard), mut outcome) = (mpsc::channel(), Outcome::default());
+        let helpers = Helpers::start(1, &desks, move || said.send(()).unwrap()).unwrap();
+        let mut device = connect(&desks[0]);
+        device.write_all(b"\x82\x84\0\0\0\0edit").unwrap();
+        desks[0].leave(&mut vec![(SessionId(1), Order::Read { has_hung_up: false })]);
+        helpers.wake(1);
+        heard.recv().unwrap();
+        desks[0].collect(&mut outcome);
+        assert_eq!(outcome.frames, b"edit");
+    }
+
     /// Each desk has one connection, which is sent numbered frames while three helpers compete for the desks.
     fn send_through_helpers(does_main_thread_serve: bool) {
         let desks: Arc<[Desk]> = (0..8).map(|_| Desk::new(Bank::new(Arc::default()))).collect();
-        let (helpers, listener) =
-            (Helpers::start(3, &desks).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let connect = |desk: &Desk| {
-            let device = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let descriptor = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-            let accepted = Accepted { socket: listener.accept().unwrap().0, tls: None, descriptor };
-            desk.leave(&mut vec![(SessionId(1), Order::Insert(Box::new(Connection::new(accepted))))]);
-            device
-        };
+        let helpers = Helpers::start(3, &desks, || ()).unwrap();
         let (devices, mut tools): (Vec<_>, _) = (desks.iter().map(connect).collect(), Tools::new());
         for number in 0..FRAMES {
             let order = || vec![(SessionId(1), Order::Send(number.to_le_bytes().to_vec().into()))];
             desks.iter().for_each(|desk| desk.leave(&mut order()));
             assert!(helpers.wake(1 + usize::from(number % 3)) > 0);
-            desks.iter().filter(|_| does_main_thread_serve).for_each(|desk| desk.serve(&mut tools));
+            desks.iter().filter(|_| does_main_thread_serve).for_each(|desk| _ = desk.serve(&mut tools));
         }
         let expected: Vec<u8> =
             (0..FRAMES).flat_map(|number| [[0x82, 2], number.to_le_bytes()].concat()).collect();

@@ -1,7 +1,7 @@
 //! Devices' connections, from the end of their handshakes on.
 //!
 //! They are dealt out to banks. The main thread serves those itself while it has the time, since waking a thread costs
-//! as much as several writes. Otherwise it wakes helpers, and collects what they have done in its next turn.
+//! as much as several writes. Otherwise it wakes helpers, and they wake it when they have read something.
 
 mod bank;
 mod connection;
@@ -31,6 +31,7 @@ use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
 pub use listener::Accepted;
 
+use crate::mailbox::{Input, Mailbox};
 use crate::report::SocketCalls;
 use crate::timers::{COLLECT_AFTER, LINGER};
 
@@ -38,9 +39,11 @@ use crate::timers::{COLLECT_AFTER, LINGER};
 const READS_PER_TURN: usize = 2_048;
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 4;
-/// What one thread does in about a millisecond and a half. A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
-const CALLS_PER_THREAD: usize = 192;
-const CALLS_PER_WAKE_UP: usize = 16;
+/// A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
+const CALL_TAKES: Duration = Duration::from_micros(10);
+/// So few that a helper is done before the main thread's next turn.
+const CALLS_PER_THREAD: usize = 40;
+const CALLS_PER_WAKE_UP: usize = 12;
 const BYTES_PER_CALL: usize = 8 << 10;
 /// A buffer of messages that has grown beyond this is given back.
 const KEPT_FRAME_BYTES: usize = 1 << 20;
@@ -51,9 +54,10 @@ pub struct Devices {
     /// For each desk, those that have yet to be left there, and what all of them will cost.
     orders: Vec<Orders>,
     ordered_calls: usize,
+    /// For each desk, whether it has had orders whose outcome has yet to be collected.
+    is_awaited: Vec<bool>,
     helpers: Helpers,
-    beat: Duration,
-    is_being_helped: bool,
+    turn: Duration,
     /// The core has been told something since the end of its turn.
     has_news: bool,
     tools: Tools,
@@ -65,17 +69,18 @@ pub struct Devices {
 }
 
 impl Devices {
-    pub fn start(helpers: usize, beat: Duration) -> io::Result<Devices> {
+    /// A busy node begins a turn every `turn`.
+    pub fn start(helpers: usize, turn: Duration, mailbox: Mailbox) -> io::Result<Devices> {
         let (banks, unfinished_bytes) = (BANKS_PER_THREAD * (helpers + 1), Arc::default());
         let desks = (0..banks).map(|_| Desk::new(Bank::new(Arc::clone(&unfinished_bytes)))).collect();
         Ok(Devices {
             calls: SocketCalls::default(),
-            helpers: Helpers::start(helpers, &desks)?,
+            helpers: Helpers::start(helpers, &desks, move || mailbox.post(Input::DevicesRead))?,
             desks,
             orders: (0..banks).map(|_| Vec::new()).collect(),
             ordered_calls: 0,
-            beat,
-            is_being_helped: false,
+            is_awaited: vec![false; banks],
+            turn,
             has_news: false,
             tools: Tools::new(),
             outcome: Outcome::default(),
@@ -112,8 +117,8 @@ impl Devices {
         }
     }
 
-    /// Reads once from each connection that has something, and passes on what helpers have read since the last call.
-    pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+    /// Orders one read from each connection that has something. If they are many, helpers begin at once.
+    pub fn begin_reading(&mut self, now: Instant) {
         while let Some((_, session)) = self.closing.pop_front_if(|(deadline, _)| *deadline <= now) {
             self.order(session, Order::Remove);
         }
@@ -123,13 +128,21 @@ impl Devices {
             self.order(session, Order::Read { has_hung_up });
         }
         self.unread = unread;
-        let threads = self.leave_orders();
-        self.helpers.wake(threads.saturating_sub(1));
+        if let calls @ CALLS_PER_WAKE_UP.. = self.leave_orders() {
+            self.helpers.wake(calls.div_ceil(CALLS_PER_THREAD));
+        }
+    }
+
+    /// Makes the reads that no helper has begun, and passes on all that has been read.
+    pub fn finish_reading<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
         self.go_round(core, now, true);
         // Meanwhile helpers have finished most of the desks that were passed over.
-        if self.is_being_helped {
-            self.go_round(core, now, false);
-        }
+        self.collect(core, now);
+    }
+
+    /// Passes on what helpers have done. The core's turn must end afterwards.
+    pub fn collect<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+        self.go_round(core, now, false);
         self.has_news = false;
     }
 
@@ -145,12 +158,13 @@ impl Devices {
 
     /// `now` is when the turn began.
     pub fn write<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
-        let calls = self.ordered_calls;
-        let threads = self.leave_orders();
-        // Helpers take all the writes if they take any, so that the main thread is free for the end of its sync.
-        let is_worth_a_helper = threads > 1 || (calls > CALLS_PER_WAKE_UP && now.elapsed() > self.beat / 2);
-        let woken = if is_worth_a_helper { self.helpers.wake(threads) } else { 0 };
-        self.go_round(core, now, woken < threads.max(1));
+        let calls = self.leave_orders();
+        let threads = calls.div_ceil(CALLS_PER_THREAD);
+        // The main thread keeps half of its time free, for the ends of syncs and for a failed neighbour's devices.
+        let is_short_of_time = now.elapsed() + CALL_TAKES * calls as u32 > self.turn / 2;
+        let woken =
+            if calls >= CALLS_PER_WAKE_UP && is_short_of_time { self.helpers.wake(threads) } else { 0 };
+        self.go_round(core, now, woken == 0);
     }
 
     pub fn has_unread(&self) -> bool {
@@ -160,7 +174,7 @@ impl Devices {
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let work = [
             (self.has_unread() || self.has_news).then_some(now),
-            self.is_being_helped.then(|| now + COLLECT_AFTER),
+            self.is_awaited.contains(&true).then(|| now + COLLECT_AFTER),
         ];
         work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
     }
@@ -170,24 +184,29 @@ impl Devices {
         self.orders[hash % self.desks.len()].push((session, order));
     }
 
-    /// Returns how many threads the orders call for.
+    /// Returns how many calls the orders will take.
     fn leave_orders(&mut self) -> usize {
-        self.desks.iter().zip(&mut self.orders).for_each(|(desk, orders)| desk.leave(orders));
-        std::mem::take(&mut self.ordered_calls).div_ceil(CALLS_PER_THREAD)
+        for (index, orders) in self.orders.iter_mut().enumerate().filter(|(_, orders)| !orders.is_empty()) {
+            self.desks[index].leave(orders);
+            self.is_awaited[index] = true;
+        }
+        std::mem::take(&mut self.ordered_calls)
     }
 
     fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {
-        self.is_being_helped = false;
-        for desk in self.desks.clone().iter() {
-            if serves {
-                desk.serve(&mut self.tools);
+        for index in 0..self.desks.len() {
+            if !self.is_awaited[index] {
+                continue;
             }
-            self.collect(desk, core, now);
+            if serves {
+                self.desks[index].serve(&mut self.tools);
+            }
+            self.is_awaited[index] = self.desks[index].collect(&mut self.outcome);
+            self.pass_on(core, now);
         }
     }
 
-    fn collect<S: Store>(&mut self, desk: &Desk, core: &mut Node<S>, now: Instant) {
-        self.is_being_helped |= desk.collect(&mut self.outcome);
+    fn pass_on<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
         let Outcome { notices, frames, calls } = &mut self.outcome;
         self.calls += std::mem::take(calls);
         let mut rest = &frames[..];
