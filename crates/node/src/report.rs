@@ -71,6 +71,8 @@ pub struct SocketCalls {
     pub read_bytes: u64,
     pub writes: u64,
     pub written_bytes: u64,
+    /// Of the writes, the empty ones that only help TCP to notice a loss.
+    pub chasers: u64,
 }
 
 impl AddAssign for SocketCalls {
@@ -79,6 +81,7 @@ impl AddAssign for SocketCalls {
         self.read_bytes += more.read_bytes;
         self.writes += more.writes;
         self.written_bytes += more.written_bytes;
+        self.chasers += more.chasers;
     }
 }
 

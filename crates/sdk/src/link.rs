@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -9,9 +10,10 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tessellate_trust::tls::{self, Pinned};
-use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::limits::{CHASE_AFTER, CHASED_BY_DEVICE, MAX_FRAME_BYTES};
 use tessellate_wire::{Federation, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
@@ -39,6 +41,9 @@ pub(crate) struct Link {
     unsent: VecDeque<Vec<u8>>,
     unsent_bytes: usize,
     needs_flush: bool,
+    /// How many more chasers may be sent, and when the next is due.
+    chasers: u8,
+    chase: Option<Pin<Box<Sleep>>>,
 }
 
 enum Phase {
@@ -57,11 +62,15 @@ impl Link {
     pub fn dial(federation: &Federation, node: NodeId, dialer: Option<Dialer>) -> Link {
         let address = federation.node(node).and_then(|node| node.device_address.clone());
         let relay = Pinned::relay(federation, node.relay);
-        let phase = Phase::Dialling(connect(node, address, relay, dialer).boxed());
-        Link { phase, unsent: VecDeque::new(), unsent_bytes: 0, needs_flush: false }
+        Link::new(Phase::Dialling(connect(node, address, relay, dialer).boxed()))
+    }
+
+    fn new(phase: Phase) -> Link {
+        Link { phase, unsent: VecDeque::new(), unsent_bytes: 0, needs_flush: false, chasers: 0, chase: None }
     }
 
     pub fn queue(&mut self, frame: Vec<u8>) {
+        self.chase = (self.chasers > 0).then(|| Box::pin(sleep(CHASE_AFTER)));
         self.unsent_bytes += frame.len();
         self.unsent.push_back(frame);
     }
@@ -75,6 +84,7 @@ impl Link {
                     return Poll::Ready(Ok(Received::Step));
                 }
                 Phase::Open(socket) => match ready!(socket.poll_next_unpin(cx)).transpose()? {
+                    Some(Message::Binary(frame)) if frame.is_empty() => self.chasers = CHASED_BY_DEVICE,
                     Some(Message::Binary(frame)) => return Poll::Ready(Ok(Received::Frame(frame))),
                     Some(Message::Ping(_) | Message::Pong(_)) => {}
                     _ => return Poll::Ready(Err(SocketError::ConnectionClosed)),
@@ -88,6 +98,10 @@ impl Link {
         let Phase::Open(socket) = &mut self.phase else { return Poll::Pending };
         if self.unsent_bytes > MAX_UNSENT_BYTES {
             return Poll::Ready(Err(io::Error::other("the relay is not reading").into()));
+        }
+        if self.chase.take_if(|due| due.poll_unpin(cx).is_ready()).is_some() {
+            self.chasers -= 1;
+            self.unsent.push_back(Vec::new());
         }
         loop {
             // Frames that shared a TLS record would reach the relay only together.
@@ -135,4 +149,51 @@ async fn upgrade(tls: TlsStream<Box<dyn Socket>>, url: String) -> Result<Phase, 
         .max_frame_size(Some(MAX_FRAME_BYTES));
     let (socket, _) = tokio_tungstenite::client_async_with_config(url, tls, Some(config)).await?;
     Ok(Phase::Open(Box::new(socket)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tessellate_wire::SecretKey;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_device_chases_a_few_writes_after_each_chaser_from_the_relay() {
+        let (key, (near, far)) =
+            (SecretKey::generate(&mut rand::SeedableRng::seed_from_u64(7)), tokio::io::duplex(4096));
+        let mut link = Link::new(Phase::Dialling(
+            secure(Box::new(near), key.public().into(), "wss://relay/".into()).boxed(),
+        ));
+        let acceptor = TlsAcceptor::from(Arc::new(tls::server_config(tls::Identity::new(&key, &[]), None)));
+        let relay = async {
+            let mut socket =
+                tokio_tungstenite::accept_async(acceptor.accept(far).await.unwrap()).await.unwrap();
+            for frame in ["", "answer"] {
+                socket.send(Message::binary(frame)).await.unwrap();
+            }
+            let mut sizes = Vec::new();
+            while let Some(Ok(message)) = socket.next().await {
+                sizes.push(message.len());
+            }
+            sizes
+        };
+        let device = async move {
+            loop {
+                if let Received::Frame(frame) = poll_fn(|cx| link.poll_receive(cx)).await.unwrap() {
+                    assert_eq!(frame, "answer");
+                    break;
+                }
+            }
+            for _ in 0..CHASED_BY_DEVICE + 2 {
+                [1, 2].into_iter().for_each(|bytes| link.queue(vec![0; bytes]));
+                sleep(2 * CHASE_AFTER).await;
+                poll_fn(|cx| link.poll_send(cx)).await.unwrap();
+            }
+        };
+        let expected = [[1, 2, 0].repeat(CHASED_BY_DEVICE.into()), [1, 2].repeat(2)].concat();
+        assert_eq!(tokio::join!(relay, device).0, expected);
+    }
 }

@@ -49,3 +49,9 @@ pub const SETTLED_RELAYS: usize = 3;
 pub fn max_page_bytes(topic: Topic) -> u32 {
     if matches!(topic, Topic::Blob(..)) { MAX_BLOB_PAGE_BYTES } else { MAX_PAGE_BYTES }
 }
+
+/// On a connection that loses packets, a write that nothing follows for so long gets a *chaser*: an empty WebSocket
+/// message. TCP resends a segment that a later one has overtaken after a round trip, and a lone one after 200 ms or more.
+pub const CHASE_AFTER: std::time::Duration = std::time::Duration::from_millis(10);
+/// Only the relay can see losses. After each chaser from it, a device chases up to this many writes.
+pub const CHASED_BY_DEVICE: u8 = 8;

@@ -11,6 +11,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::{Refusal, encode};
 
+use super::chasing::{WriteNumber, count_losses};
 use super::connection::{Connection, Ending, Scratch};
 use crate::report::SocketCalls;
 
@@ -31,6 +32,8 @@ pub enum Order {
         has_hung_up: bool,
     },
     Send(Bytes),
+    /// Sends a chaser, unless another write has followed this one.
+    Chase(WriteNumber),
     /// The socket has room again.
     Resume,
     /// Sends what is queued, then waits for the device to hang up. Closing at once with unread input would reset
@@ -54,6 +57,8 @@ pub enum Notice {
     /// There is more to read.
     Unread,
     Written(usize),
+    /// The connection loses packets, so this write is to be chased.
+    Lossy(WriteNumber),
     Closing,
     Removed {
         was_closing: bool,
@@ -94,7 +99,17 @@ impl Bank {
                     ending = Some(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
                 }
             }
-            Order::Send(frame) => connection.queue(&frame),
+            Order::Send(frame) => {
+                connection.queue(&frame);
+                let chased = connection.chasing.note_write(|| count_losses(&connection.socket));
+                outcome.notices.extend(chased.map(|write| (session, Notice::Lossy(write))));
+            }
+            Order::Chase(write) => {
+                if connection.chasing.is_last(write) && !connection.is_blocked {
+                    outcome.calls.chasers += 1;
+                    connection.queue(&[]);
+                }
+            }
             Order::Resume => connection.is_blocked = false,
             Order::Close => ending = Some(Ending::Closed),
             Order::Remove => ending = Some(Ending::Gone),
@@ -137,7 +152,7 @@ fn read(
     connection.is_unread = true;
     let result = connection.read(scratch, |frame| {
         frames.extend_from_slice(frame);
-        notices.push((session, Notice::Frame(frame.len())));
+        notices.extend((!frame.is_empty()).then_some((session, Notice::Frame(frame.len()))));
     });
     calls.reads += 1;
     calls.read_bytes += connection.last_read_bytes as u64;
@@ -159,5 +174,39 @@ impl Outcome {
         self.notices.append(&mut later.notices);
         self.frames.append(&mut later.frames);
         self.calls += std::mem::take(&mut later.calls);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    /// What a device gets of two frames, when every chase that the bank asks for is ordered after both.
+    fn two_frames(losses: u32) -> Vec<u8> {
+        let ((mut connection, mut device), mut received) = (Connection::on_loopback(), Vec::new());
+        connection.chasing.note_write(|| losses);
+        let (mut bank, mut scratch) = (Bank::new(Arc::default()), Scratch::new());
+        let mut carry_out = |order| {
+            let mut outcome = Outcome::default();
+            bank.carry_out(SessionId(1), order, &mut scratch, &mut outcome);
+            outcome.notices
+        };
+        let orders = [Order::Insert(connection), Order::Send("a".into()), Order::Send("b".into())];
+        for (_, notice) in orders.map(&mut carry_out).into_iter().flatten() {
+            if let Notice::Lossy(write) = notice {
+                carry_out(Order::Chase(write));
+            }
+        }
+        carry_out(Order::Remove);
+        device.read_to_end(&mut received).unwrap();
+        received
+    }
+
+    #[test]
+    fn only_the_last_write_on_a_lossy_connection_is_chased() {
+        assert_eq!(two_frames(0), b"\x82\x01a\x82\x01b");
+        assert_eq!(two_frames(1), b"\x82\x01a\x82\x01b\x82\0");
     }
 }

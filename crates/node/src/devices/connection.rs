@@ -9,6 +9,7 @@ use tessellate_wire::Refusal;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Accepted;
+use super::chasing::Chasing;
 use super::tls::Tls;
 use super::websocket::{self, Kind, Parser};
 use crate::report::SocketCalls;
@@ -27,6 +28,7 @@ pub struct Connection {
     pub is_blocked: bool,
     pub has_hung_up: bool,
     pub last_read_bytes: usize,
+    pub chasing: Chasing,
     tls: Option<Tls>,
     /// TLS has ended. The next flush sends any alert, and fails.
     is_broken: bool,
@@ -66,6 +68,7 @@ impl Connection {
             is_blocked: false,
             has_hung_up: false,
             last_read_bytes: 0,
+            chasing: Chasing::default(),
             tls,
             is_broken: false,
             outgoing: Vec::new(),

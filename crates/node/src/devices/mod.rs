@@ -4,6 +4,7 @@
 //! as much as several writes. Otherwise it wakes helpers, and they wake it when they have read something.
 
 mod bank;
+mod chasing;
 mod connection;
 mod desk;
 mod handshake;
@@ -24,8 +25,10 @@ use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use tessellate_relay::{Node, SessionId};
 use tessellate_storage::Store;
+use tessellate_wire::limits::CHASE_AFTER;
 
 use bank::{Bank, Notice, Order, Outcome};
+use chasing::WriteNumber;
 use connection::Connection;
 use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
@@ -66,6 +69,7 @@ pub struct Devices {
     /// With whether the device has hung up.
     unread: IndexMap<SessionId, bool, foldhash::fast::RandomState>,
     closing: VecDeque<(Instant, SessionId)>,
+    chased: VecDeque<(Instant, SessionId, WriteNumber)>,
 }
 
 impl Devices {
@@ -87,6 +91,7 @@ impl Devices {
             open: 0,
             unread: IndexMap::default(),
             closing: VecDeque::new(),
+            chased: VecDeque::new(),
         })
     }
 
@@ -158,6 +163,10 @@ impl Devices {
 
     /// `now` is when the turn began.
     pub fn write<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+        while let Some((_, session, write)) = self.chased.pop_front_if(|(due, ..)| *due <= now) {
+            self.ordered_calls += 1;
+            self.order(session, Order::Chase(write));
+        }
         let calls = self.leave_orders();
         let threads = calls.div_ceil(CALLS_PER_THREAD);
         // The main thread keeps half of its time free, for the ends of syncs and for a failed neighbour's devices.
@@ -175,6 +184,7 @@ impl Devices {
         let work = [
             (self.has_unread() || self.has_news).then_some(now),
             self.is_awaited.contains(&true).then(|| now + COLLECT_AFTER),
+            self.chased.front().map(|(due, ..)| *due),
         ];
         work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
     }
@@ -211,13 +221,14 @@ impl Devices {
         self.calls += std::mem::take(calls);
         let mut rest = &frames[..];
         for (session, notice) in notices.drain(..) {
-            self.has_news |= !matches!(notice, Notice::Written(_));
+            self.has_news |= !matches!(notice, Notice::Written(_) | Notice::Lossy(_));
             match notice {
                 Notice::Frame(bytes) => {
                     core.handle_device_frame(session, rest.split_off(..bytes).expect("the bank counted them"))
                 }
                 Notice::Unread => _ = self.unread.entry(session).or_default(),
                 Notice::Written(bytes) => core.handle_device_written(session, bytes),
+                Notice::Lossy(write) => self.chased.push_back((now + CHASE_AFTER, session, write)),
                 Notice::Closing => {
                     core.handle_device_closed(session);
                     self.closing.push_back((now + LINGER, session));

@@ -4,9 +4,19 @@ import type { LinkOutput } from './core.js';
 
 /** A link that has this much unsent is dropped. The device resends what matters from its outbox. */
 const MAX_UNSENT_BYTES = 64 << 20;
+/** A chaser is an empty message that follows a lone write, so that TCP soon notices if the write is lost. */
+const CHASE_AFTER_MS = 10;
+/** Only the relay can see losses. After each chaser from it, the device chases up to this many writes. */
+const CHASED_WRITES = 8;
+
+interface Link {
+  socket: WebSocket;
+  chasers: number;
+  chase?: ReturnType<typeof setTimeout>;
+}
 
 export class Links {
-  private readonly sockets = new Map<number, WebSocket>();
+  private readonly links = new Map<number, Link>();
 
   constructor(
     private readonly onFrame: (connection: number, frame: Uint8Array) => void,
@@ -14,11 +24,11 @@ export class Links {
   ) {}
 
   carryOut(output: LinkOutput): void {
-    const socket = this.sockets.get(output.connection);
+    const link = this.links.get(output.connection);
     if (output.type === 'connect') this.dial(output.connection, output.url);
     else if (output.type === 'close') this.drop(output.connection);
-    else if (socket && socket.bufferedAmount > MAX_UNSENT_BYTES) this.fail(output.connection);
-    else if (socket?.readyState === WebSocket.OPEN) socket.send(output.frame);
+    else if (link && link.socket.bufferedAmount > MAX_UNSENT_BYTES) this.fail(output.connection);
+    else if (link?.socket.readyState === WebSocket.OPEN) send(link, output.frame);
   }
 
   private dial(connection: number, url: string | undefined): void {
@@ -30,13 +40,15 @@ export class Links {
       console.warn(`Cannot dial ${url}`, error);
       return this.fail(connection);
     }
+    const link: Link = { socket, chasers: 0 };
     socket.binaryType = 'arraybuffer';
     socket.onclose = () => this.fail(connection);
     socket.onmessage = ({ data }) => {
-      if (data instanceof ArrayBuffer) this.onFrame(connection, new Uint8Array(data));
-      else this.fail(connection);
+      if (!(data instanceof ArrayBuffer)) this.fail(connection);
+      else if (data.byteLength === 0) link.chasers = CHASED_WRITES;
+      else this.onFrame(connection, new Uint8Array(data));
     };
-    this.sockets.set(connection, socket);
+    this.links.set(connection, link);
   }
 
   private fail(connection: number): void {
@@ -45,10 +57,20 @@ export class Links {
   }
 
   private drop(connection: number): void {
-    const socket = this.sockets.get(connection);
+    const socket = this.links.get(connection)?.socket;
     if (!socket) return;
-    this.sockets.delete(connection);
+    this.links.delete(connection);
     socket.onclose = socket.onmessage = null;
     socket.close();
   }
+}
+
+function send(link: Link, frame: Uint8Array<ArrayBuffer>): void {
+  link.socket.send(frame);
+  if (link.chasers === 0) return;
+  clearTimeout(link.chase);
+  link.chase = setTimeout(() => {
+    link.chasers--;
+    if (link.socket.readyState === WebSocket.OPEN) link.socket.send(new Uint8Array());
+  }, CHASE_AFTER_MS);
 }
