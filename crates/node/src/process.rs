@@ -64,8 +64,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
     let stop_signals = StopSignals::watch()?;
-    let turn = Duration::from_micros(home.config.tuning.turn_us.into());
-    let devices = Devices::start(home.config.tuning.socket_helpers(), turn, mailbox.clone())?;
+    let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;

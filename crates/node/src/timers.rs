@@ -25,5 +25,11 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// A closing connection is dropped, with any frames that it has yet to send.
 pub const LINGER: Duration = Duration::from_secs(2);
-/// The main thread looks for its helpers' results, since they wake nobody.
+/// The main thread looks for its helpers' results, since they wake it only for messages.
 pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
+/// The main thread carries out orders that no helper has taken.
+pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
+/// The writes of a turn that has taken so long go to a helper.
+pub const LONG_TURN: Duration = Duration::from_micros(2500);
+/// It is decided afresh whether helpers take every socket.
+pub const DEMAND_EVERY: Duration = Duration::from_millis(50);

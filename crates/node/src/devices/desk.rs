@@ -38,8 +38,12 @@ impl Desk {
         Desk(Mutex::new(Contents { bank: Some(bank), orders: Vec::new(), outcome: Outcome::default() }))
     }
 
-    pub fn leave(&self, orders: &mut Orders) {
-        self.lock().orders.append(orders);
+    /// Returns whether they are the only ones that wait.
+    pub fn leave(&self, orders: &mut Orders) -> bool {
+        let waiting = &mut self.lock().orders;
+        let are_first = waiting.is_empty();
+        waiting.append(orders);
+        are_first
     }
 
     /// Carries out orders until none is left. Returns at once if another thread is doing so.

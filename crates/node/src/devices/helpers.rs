@@ -37,6 +37,10 @@ impl Helpers {
         (0..count).map(start).collect::<io::Result<_>>().map(Helpers)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Up to this many will each go round all the desks. Returns how many will.
     pub fn wake(&self, count: usize) -> usize {
         // A bell that has been rung and not heard yet needs no second ring.
@@ -84,7 +88,7 @@ mod tests {
         let (devices, mut tools): (Vec<_>, _) = (desks.iter().map(connect).collect(), Tools::new());
         for number in 0..FRAMES {
             let order = || vec![(SessionId(1), Order::Send(number.to_le_bytes().to_vec().into()))];
-            desks.iter().for_each(|desk| desk.leave(&mut order()));
+            desks.iter().for_each(|desk| _ = desk.leave(&mut order()));
             assert!(helpers.wake(1 + usize::from(number % 3)) > 0);
             desks.iter().filter(|_| does_main_thread_serve).for_each(|desk| _ = desk.serve(&mut tools));
         }

@@ -6,6 +6,7 @@
 mod bank;
 mod chasing;
 mod connection;
+mod demand;
 mod desk;
 mod handshake;
 mod helpers;
@@ -17,7 +18,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -30,23 +31,24 @@ use tessellate_wire::limits::CHASE_AFTER;
 use bank::{Bank, Notice, Order, Outcome};
 use chasing::WriteNumber;
 use connection::Connection;
+use demand::Demand;
 use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
 pub use listener::Accepted;
 
 use crate::mailbox::{Input, Mailbox};
 use crate::report::SocketCalls;
-use crate::timers::{COLLECT_AFTER, LINGER};
+use crate::timers::{COLLECT_AFTER, HELP_OVERDUE, LINGER, LONG_TURN};
 
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 4;
-/// A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
-const CALL_TAKES: Duration = Duration::from_micros(10);
-/// So few that a helper is done before the main thread's next turn.
-const CALLS_PER_THREAD: usize = 40;
-const CALLS_PER_WAKE_UP: usize = 12;
+/// What one thread does in about a millisecond and a half. A call is an order, or [`BYTES_PER_CALL`] more of a write.
+const BURST_CALLS: usize = 192;
+/// While demand is high. So few leave each helper idle for half of the time.
+const CALLS_PER_HELPER: usize = 32;
+const CALLS_PER_WAKE_UP: usize = 16;
 const BYTES_PER_CALL: usize = 8 << 10;
 /// A buffer of messages that has grown beyond this is given back.
 const KEPT_FRAME_BYTES: usize = 1 << 20;
@@ -57,10 +59,10 @@ pub struct Devices {
     /// For each desk, those that have yet to be left there, and what all of them will cost.
     orders: Vec<Orders>,
     ordered_calls: usize,
-    /// For each desk, whether it has had orders whose outcome has yet to be collected.
-    is_awaited: Vec<bool>,
+    /// For each desk whose outcome has yet to be collected, when its oldest waiting order was left.
+    awaited: Vec<Option<Instant>>,
     helpers: Helpers,
-    turn: Duration,
+    demand: Demand,
     /// The core has been told something since the end of its turn.
     has_news: bool,
     tools: Tools,
@@ -73,8 +75,7 @@ pub struct Devices {
 }
 
 impl Devices {
-    /// A busy node begins a turn every `turn`.
-    pub fn start(helpers: usize, turn: Duration, mailbox: Mailbox) -> io::Result<Devices> {
+    pub fn start(helpers: usize, mailbox: Mailbox) -> io::Result<Devices> {
         let (banks, unfinished_bytes) = (BANKS_PER_THREAD * (helpers + 1), Arc::default());
         let desks = (0..banks).map(|_| Desk::new(Bank::new(Arc::clone(&unfinished_bytes)))).collect();
         Ok(Devices {
@@ -83,8 +84,8 @@ impl Devices {
             desks,
             orders: (0..banks).map(|_| Vec::new()).collect(),
             ordered_calls: 0,
-            is_awaited: vec![false; banks],
-            turn,
+            awaited: vec![None; banks],
+            demand: Demand::new(Instant::now()),
             has_news: false,
             tools: Tools::new(),
             outcome: Outcome::default(),
@@ -122,25 +123,22 @@ impl Devices {
         }
     }
 
-    /// Orders one read from each connection that has something. If they are many, helpers begin at once.
+    /// Orders one read from each connection that has something. Any helpers begin at once.
     pub fn begin_reading(&mut self, now: Instant) {
         while let Some((_, session)) = self.closing.pop_front_if(|(deadline, _)| *deadline <= now) {
             self.order(session, Order::Remove);
         }
         let mut unread = std::mem::take(&mut self.unread);
         for (session, has_hung_up) in unread.drain(..unread.len().min(READS_PER_TURN)) {
-            self.ordered_calls += 1;
             self.order(session, Order::Read { has_hung_up });
         }
         self.unread = unread;
-        if let calls @ CALLS_PER_WAKE_UP.. = self.leave_orders() {
-            self.helpers.wake(calls.div_ceil(CALLS_PER_THREAD));
-        }
+        self.hand_over(|calls| calls / BURST_CALLS);
     }
 
-    /// Makes the reads that no helper has begun, and passes on all that has been read.
+    /// Joins in the reads unless they are left to helpers, and passes on all that has been read.
     pub fn finish_reading<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
-        self.go_round(core, now, true);
+        self.go_round(core, now, !self.is_relieved());
         // Meanwhile helpers have finished most of the desks that were passed over.
         self.collect(core, now);
     }
@@ -153,7 +151,7 @@ impl Devices {
 
     /// A session's frames leave in the order given, from the next [`Devices::write`] on.
     pub fn send(&mut self, session: SessionId, frame: Bytes) {
-        self.ordered_calls += 1 + frame.len() / BYTES_PER_CALL;
+        self.ordered_calls += frame.len() / BYTES_PER_CALL;
         self.order(session, Order::Send(frame));
     }
 
@@ -164,16 +162,15 @@ impl Devices {
     /// `now` is when the turn began.
     pub fn write<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
         while let Some((_, session, write)) = self.chased.pop_front_if(|(due, ..)| *due <= now) {
-            self.ordered_calls += 1;
             self.order(session, Order::Chase(write));
         }
-        let calls = self.leave_orders();
-        let threads = calls.div_ceil(CALLS_PER_THREAD);
-        // The main thread keeps half of its time free, for the ends of syncs and for a failed neighbour's devices.
-        let is_short_of_time = now.elapsed() + CALL_TAKES * calls as u32 > self.turn / 2;
-        let woken =
-            if calls >= CALLS_PER_WAKE_UP && is_short_of_time { self.helpers.wake(threads) } else { 0 };
-        self.go_round(core, now, woken == 0);
+        let is_late = now.elapsed() > LONG_TURN;
+        let most_calls = if is_late { CALLS_PER_WAKE_UP } else { BURST_CALLS };
+        // Helpers take all the writes if they take any, so that the main thread is free for the end of its sync.
+        let is_helped =
+            self.hand_over(|calls| if calls > most_calls { calls.div_ceil(BURST_CALLS) } else { 0 });
+        self.go_round(core, now, !is_helped && !self.is_relieved());
+        self.demand.note_turn(now, Instant::now());
     }
 
     pub fn has_unread(&self) -> bool {
@@ -183,35 +180,46 @@ impl Devices {
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let work = [
             (self.has_unread() || self.has_news).then_some(now),
-            self.is_awaited.contains(&true).then(|| now + COLLECT_AFTER),
+            self.awaited.iter().any(Option::is_some).then(|| now + COLLECT_AFTER),
             self.chased.front().map(|(due, ..)| *due),
         ];
         work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
     }
 
     fn order(&mut self, session: SessionId, order: Order) {
+        self.ordered_calls += 1;
         let hash = foldhash::quality::FixedState::default().hash_one(session) as usize;
         self.orders[hash % self.desks.len()].push((session, order));
     }
 
-    /// Returns how many calls the orders will take.
-    fn leave_orders(&mut self) -> usize {
+    fn is_relieved(&self) -> bool {
+        self.demand.is_high && !self.helpers.is_empty()
+    }
+
+    /// Leaves the orders at their desks, and returns whether all the helpers were woken that they call for.
+    /// While demand is low, `for_burst` says how many that is for so many calls.
+    fn hand_over(&mut self, for_burst: impl FnOnce(usize) -> usize) -> bool {
+        let (calls, now) = (std::mem::take(&mut self.ordered_calls), Instant::now());
         for (index, orders) in self.orders.iter_mut().enumerate().filter(|(_, orders)| !orders.is_empty()) {
-            self.desks[index].leave(orders);
-            self.is_awaited[index] = true;
+            if self.desks[index].leave(orders) {
+                self.awaited[index] = Some(now);
+            }
         }
-        std::mem::take(&mut self.ordered_calls)
+        let wanted = if self.is_relieved() { calls.div_ceil(CALLS_PER_HELPER) } else { for_burst(calls) };
+        let woken = self.helpers.wake(wanted);
+        self.demand.note_handed_over(if woken > 0 { calls } else { 0 });
+        woken >= wanted.max(1)
     }
 
     fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {
         for index in 0..self.desks.len() {
-            if !self.is_awaited[index] {
-                continue;
-            }
-            if serves {
+            let Some(left_at) = self.awaited[index] else { continue };
+            if serves || now > left_at + HELP_OVERDUE {
                 self.desks[index].serve(&mut self.tools);
             }
-            self.is_awaited[index] = self.desks[index].collect(&mut self.outcome);
+            if !self.desks[index].collect(&mut self.outcome) {
+                self.awaited[index] = None;
+            }
             self.pass_on(core, now);
         }
     }
