@@ -23,8 +23,6 @@ use crate::{Engine, Ticket};
 
 /// Reading back the spans of so few is cheap.
 const FEW_TOPICS: usize = 256;
-/// The memory of a tail that filled this share of its size is used again, unless it once held twice as much.
-const KEPT_SHARE: usize = 8;
 
 /// Fields drop in order: closing the channels ends the threads, and the lock goes last.
 pub struct Threads {
@@ -257,8 +255,8 @@ impl Shared {
                     if recent.last_topics < FEW_TOPICS {
                         recent = RecentSpans::default();
                     }
-                    let least_bytes = self.options.tail_bytes / KEPT_SHARE;
-                    let is_worth_keeping = |tail: &Tail| tail.bytes() >= least_bytes.max(tail.most_bytes / 2);
+                    // One that did not fill up in its time would lie idle for most of the next's.
+                    let is_worth_keeping = |tail: &Tail| tail.bytes() >= self.options.tail_bytes;
                     let tail = Arc::into_inner(tail).filter(is_worth_keeping);
                     let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
                     *self.spare.lock().expect("nothing panics under this lock") = spare;

@@ -52,8 +52,6 @@ pub struct Tail {
     index: Mutex<Index>,
     /// Of the commits and, roughly, the rows and marks.
     bytes: usize,
-    /// The most that it held before it was emptied. So much of its memory is resident.
-    pub most_bytes: usize,
 }
 
 /// Where a change lies in the commits.
@@ -153,7 +151,6 @@ impl Tail {
 
     /// Empties the tail and keeps its memory, which is at least `capacity`.
     pub fn emptied(mut self, capacity: usize) -> Tail {
-        self.most_bytes = self.most_bytes.max(self.bytes());
         self.commits.clear();
         self.uncommitted.reserve(capacity);
         self.rows.clear();
