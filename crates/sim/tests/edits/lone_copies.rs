@@ -144,36 +144,54 @@ fn an_edit_is_saved_although_no_witness_answers() {
     assert!(world.run_within(Duration::from_secs(4), |world| world.is_saved(edit)));
 }
 
+/// Relay 0 is cut off with a saved edit. Its other signer has told a longer story since, which Bob has read.
+fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
+    let mut world = world(5, 20);
+    let ([ann, bob, _, dan, eve], group) = team(&mut world);
+    write(&mut world, eve, group, 2);
+    world.run_for(Duration::from_secs(2));
+    let liar = world.federation().owner(relay(4), group.shard());
+    world.distrust(relay(4));
+    world.shut_down(liar);
+    let earlier = world.copy_disk(liar);
+    world.start(liar);
+    world.run_for(Duration::from_secs(20));
+    [(ann, 1), (eve, 4)].into_iter().for_each(|(device, seat)| move_to(&mut world, device, relay(seat)));
+
+    for other in [1, 2, 3].map(relay) {
+        [0, 4].into_iter().for_each(|signer| world.cut(relay(signer), other));
+    }
+    let edit = world.set(eve, group, "saved", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(eve);
+    world.heal();
+    world.isolate(relay(0));
+    world.restore_disk_unnoticed(liar, earlier);
+    world.start(liar);
+    move_to(&mut world, dan, relay(4));
+    write(&mut world, dan, group, 40);
+    world.run_until("the others have trimmed", |world| {
+        (1..5).all(|seat| trimmed_at(world, relay(seat), group) > 10)
+    });
+    (world, bob, group)
+}
+
+/// A known issue: Bob has forgotten his hashes at that place, so he takes the one witness's head for no claim.
+#[test]
+#[should_panic(expected = "synced without the saved edit")]
+fn a_sync_tells_of_a_returning_relays_edit_whose_place_the_others_have_trimmed() {
+    let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
+    crate::claims::keep_records_at(&mut world, &[0]);
+    crate::claims::keep_records_at(&mut world, &[1, 2, 3, 4]);
+    world.heal();
+    world.run_for(Duration::from_secs(1));
+    crate::synced::has_when_synced(&mut world, bob, group, 5);
+}
+
 #[test]
 fn a_returning_relay_keeps_a_saved_edit_whose_place_the_others_have_trimmed() {
     for restarts in [false, true] {
-        let mut world = world(5, 20);
-        let ([ann, bob, _, dan, eve], group) = team(&mut world);
-        write(&mut world, eve, group, 2);
-        world.run_for(Duration::from_secs(2));
-        let liar = world.federation().owner(relay(4), group.shard());
-        world.distrust(relay(4));
-        world.shut_down(liar);
-        let earlier = world.copy_disk(liar);
-        world.start(liar);
-        world.run_for(Duration::from_secs(20));
-        [(ann, 1), (eve, 4)].into_iter().for_each(|(device, seat)| move_to(&mut world, device, relay(seat)));
-
-        for other in [1, 2, 3].map(relay) {
-            [0, 4].into_iter().for_each(|signer| world.cut(relay(signer), other));
-        }
-        let edit = world.set(eve, group, "saved", "1");
-        world.run_until("it is saved", |world| world.is_saved(edit));
-        world.destroy(eve);
-        world.heal();
-        world.isolate(relay(0));
-        world.restore_disk_unnoticed(liar, earlier);
-        world.start(liar);
-        move_to(&mut world, dan, relay(4));
-        write(&mut world, dan, group, 40);
-        world.run_until("the others have trimmed", |world| {
-            (1..5).all(|seat| trimmed_at(world, relay(seat), group) > 10)
-        });
+        let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
         if restarts {
             world.restart(relay(0));
         }
