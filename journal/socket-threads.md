@@ -44,3 +44,13 @@ Above 70% of the time, helpers do every read and write, and the main thread only
 It takes back orders that no helper has begun within 2 ms, so a helper without a processor holds up only the bank in its hands. A node on one processor has no helpers, and serves its sockets as before.
 
 Reads are now ordered before the trunks are read, so that helpers work meanwhile. Desks without orders are no longer locked in each turn. Neither was timed alone.
+
+**The chosen rule has no run on a quiet machine here.** These pairs ran at the same time, at 0.3 of the size, on an overloaded one. All were void, since the generator fell behind.
+
+| Pair | Result |
+|---|---|
+| Release 0.5.0, and the chosen rule with 0.6.0's other changes | 329 and 343 µs an edit. Main threads were 73 and 66% of the CPU. Neither had a violation. |
+| The trial's old rule and the chosen one, with a relay killed, and the generator 0.4 s late | The old rule had six violations: five devices were still catching up at the end, and one edit was never saved. The chosen one had none. |
+| The same without a fault, on a third to a half of the 3.5 cores that they need | Both ended with over 2,000 violations, nearly all of the listed ones for saved edits that a device still lacked. Handshakes took 38 and 18% of the nodes' CPU. |
+
+Those violations were not traced. Starvation is the likely cause, but 0.5.0 was not run under the same.

@@ -28,6 +28,6 @@ Single runs on an overloaded machine, but for the first.
 |---|---|
 | No huge pages | 1,901 to 1,916 MiB against 1,917 to 1,983, in three runs each of [`neighbour.toml`](socket-threads/neighbour.toml). I had expected the set-up's surge to leave far more behind. |
 | The allocator gives free pages back at once | 264 to 269 MiB a node, against 253 to 273. The free room lies inside pages that are in use. |
-| **Keep a flushed tail's memory only if the tail filled up** | Chosen. Under an ordinary load the spare lay idle for 8 s of every 10, and the active tail was resident at its full size from its start. Its pages are now faulted in again, about 1,300 a second in `workday`. |
+| **Keep a flushed tail's memory only if the tail filled up** | Chosen. Under an ordinary load the spare lay idle for 8 s of every 10, and the active tail was resident at its full size from its start. Its pages are now faulted in again, about 1,300 a second in `workday`. It should save about 60 MiB a node there, or 10 KiB a device. Both figures are computed: the runs that followed were too small to keep a spare under either rule. |
 
 The allocator's free room is the largest part left. A node has about 30 threads, each with pages of its own for each size of block. Fewer job threads, or collecting in idle ones, were not tried.
