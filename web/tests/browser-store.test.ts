@@ -3,8 +3,17 @@
 import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
 
-import { type User, buildHarness, createBoard, invite, newUser, resume, save } from './support/harness.js';
-import { World, becomes, openTab } from './support/world.js';
+import {
+  type User,
+  buildHarness,
+  createBoard,
+  invite,
+  newUser,
+  resume,
+  save,
+  userWithQuota,
+} from './support/harness.js';
+import { World, becomes } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -16,15 +25,6 @@ async function pair(second = newUser(world, root)): Promise<[User, User, string]
   const board = await createBoard(ada);
   await invite(ada, bo, 'editor');
   return [ada, bo, board];
-}
-
-async function userWithQuota(quotaSize: number): Promise<User> {
-  // Chromium remembers how much room a database has, so the quota is set before there is one.
-  const visitor = await world.visitor(root, { isOnDisk: true });
-  const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
-  const session = await visitor.context.newCDPSession(page);
-  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize });
-  return { ...visitor, page, id: await page.evaluate(() => lib.start()) };
 }
 
 test('an empty name is a name like any other', async () => {
@@ -132,7 +132,7 @@ test('attachments are stored in a browser that refuses blobs', async () => {
 
 for (const [kind, mask] of Object.entries({ download: 255, 'compressible download': 1 }))
   test(`a ${kind} that does not fit is given up, and the device goes on`, async () => {
-    const [ada, { page }, board] = await pair(userWithQuota(4 << 20));
+    const [ada, { page }, board] = await pair(userWithQuota(world, root, 4 << 20));
     const id = await ada.page.evaluate((mask) => {
       const parts = Array.from({ length: 300 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
       return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
@@ -175,7 +175,7 @@ async function fillStorage({ page, line }: User): Promise<{ attachments: string[
 }
 
 test('a device whose own work fills the browser opens, exports that work and sends it', async () => {
-  const [ada, bo, board] = await pair(userWithQuota(1 << 20));
+  const [ada, bo, board] = await pair(userWithQuota(world, root, 1 << 20));
   const { attachments, keys } = await fillStorage(bo);
   assert.ok(attachments.length > 0);
   const close = () => client.close().catch((error: unknown) => (error as { code: string }).code);
@@ -197,7 +197,7 @@ test('a device whose own work fills the browser opens, exports that work and sen
 });
 
 test('signing out needs no room, and no script that a deployment may have removed', async () => {
-  const [, bo] = await pair(userWithQuota(1 << 20));
+  const [, bo] = await pair(userWithQuota(world, root, 1 << 20));
   await fillStorage(bo);
   await bo.page.evaluate(() => void Reflect.deleteProperty(globalThis, 'Worker'));
   await assert.rejects(

@@ -18,8 +18,11 @@ async function hasAttachments(page: Page, { attachments }: Facts): Promise<void>
   }
 }
 
-for (const archive of readdirSync(ARCHIVES).filter((file) => file.endsWith('.tar.gz'))) {
-  test(`the stores in ${archive} open whole, and their waiting work goes out`, async (context) => {
+const archives = readdirSync(ARCHIVES).filter((file) => file.endsWith('.tar.gz'));
+const cases = archives.flatMap((archive) => [false, true].map((hasKey) => ({ archive, hasKey })));
+
+for (const { archive, hasKey } of cases) {
+  test(`the stores in ${archive} ${hasKey ? 'take a key' : 'open'} whole, and their waiting work goes out`, async (context) => {
     const world = await World.startWith((relays) => startStoredCluster(relays, join(ARCHIVES, archive)));
     context.after(() => world.stop());
     const root = await buildHarness(world);
@@ -36,10 +39,13 @@ for (const archive of readdirSync(ARCHIVES).filter((file) => file.endsWith('.tar
 
     for (const { where, page, line, name } of stores) {
       line.cut();
-      await page.evaluate(({ name, board }) => lib.start({ name }).then(() => lib.open(board)), {
-        name,
-        board: facts.board,
-      });
+      await page.evaluate(
+        async ({ name, board, hasKey }) => {
+          await lib.start({ name, storageKey: hasKey ? new Uint8Array(32) : undefined });
+          lib.open(board);
+        },
+        { name, board: facts.board, hasKey },
+      );
       const isOwn = (key: string) => !key.includes('waiting') || key.endsWith(where);
       await shows(page, Object.fromEntries(Object.entries(facts.contents).filter(([key]) => isOwn(key))));
       await becomes(page, () => provider.saveState, 'local');

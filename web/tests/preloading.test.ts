@@ -7,6 +7,7 @@ import { after, test } from 'node:test';
 import * as Y from 'yjs';
 
 import { buildHarness, createBoard, newUser, resume } from './support/harness.js';
+import type { Line } from './support/line.js';
 import { World, becomes } from './support/world.js';
 
 const world = await World.start();
@@ -29,11 +30,11 @@ const link = await ada.page.evaluate(async (copy) => {
 }, encoded());
 
 /** Its copy has one more key than the board. */
-async function arrive(key: string, { isOffline = false } = {}) {
+async function arrive(key: string, hinder?: (line: Line) => void) {
   const member = await newUser(world, root);
   await member.page.evaluate((link) => client.join(link), link);
   source.getMap('board').set(key, true);
-  if (isOffline) member.line.cut();
+  hinder?.(member.line);
   member.line.bytes.sent = 0;
   await member.page.evaluate(
     ({ board, copy }) => {
@@ -57,10 +58,19 @@ test('only what the board lacks is sent', async () => {
 });
 
 test('the copy is stored if the board cannot be read', async () => {
-  const { page, line } = await arrive('offline', { isOffline: true });
+  const { page, line } = await arrive('offline', (line) => line.cut());
   await becomes(page, () => provider.saveState, 'local');
   await page.reload();
   line.mend();
   await resume(page, board);
   await becomes(ada.page, () => map.has('offline'), true);
+});
+
+test('closing stores the copy, however long the board would take to read', async () => {
+  const { page, line } = await arrive('slow', (line) => (line.kbitPerS = 32));
+  await page.evaluate(() => client.close());
+  line.cut();
+  Object.assign(line, { kbitPerS: Infinity }).mend();
+  await resume(page, board);
+  await becomes(ada.page, () => map.has('slow'), true);
 });

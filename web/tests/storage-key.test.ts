@@ -7,8 +7,8 @@ import { after, test } from 'node:test';
 import type { Page } from 'playwright-core';
 
 import { filesWith, leavesFiles } from './support/files.js';
-import { buildHarness, createBoard, save, shows } from './support/harness.js';
-import { World, becomes, openTab } from './support/world.js';
+import { buildHarness, createBoard, save, shows, userWithQuota } from './support/harness.js';
+import { IN_NODE, World, becomes, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -92,3 +92,46 @@ test('a key is refused while a tab runs the device without one, or if it is not 
     /32 bytes/,
   );
 });
+
+test('an `open()` that is refused gives the store no key', async () => {
+  const { page, id } = await deviceWithSecret();
+  const recoveryKey = await page.evaluate(async () => {
+    await lib.start({ name: 'another' });
+    return client.close().then(() => client.recoveryKey);
+  });
+  for (const options of [{ recoveryKey }, { federation: 'no federation file' }]) {
+    await assert.rejects(
+      page.evaluate((options) => lib.start({ ...options, storageKey: new Uint8Array(32) }), options),
+    );
+    assert.equal(await start(page), id);
+    await close(page);
+  }
+});
+
+if (!IN_NODE) {
+  test('a store that runs out of room as it takes a key still opens, says so and sends its work', async () => {
+    const ada = await userWithQuota(world, root, 12 << 20);
+    const [{ page, line }, board] = [ada, await createBoard(ada)];
+    line.cut();
+    await page.evaluate(async () => {
+      const noise = () => crypto.getRandomValues(new Uint8Array(1 << 16));
+      while (map.size < 10) {
+        const file = new Blob(Array.from({ length: 16 }, noise));
+        map.set(String(map.size), await provider.board.addAttachment(file));
+      }
+      await client.close();
+    });
+    const said = await page.evaluate(async (board) => {
+      await lib.start({ storageKey: new Uint8Array(32).fill(1) });
+      lib.open(board);
+      return new Promise<string>((resolve) => client.on('error', ({ message }) => resolve(message)));
+    }, board);
+    assert.match(said, /unencrypted/);
+    await becomes(page, () => map.size, 10);
+    line.mend();
+    await page.evaluate(() => provider.whenSaved());
+    await page.reload();
+    assert.equal(await start(page), 'wrong-key');
+    assert.equal(await start(page, 1), ada.id);
+  });
+}

@@ -82,9 +82,10 @@ impl<S: Store> Encrypted<S> {
         let Stage::Encrypting(keys, count) = &self.stage else { return Ok(()) };
         let left = keys.len().saturating_sub(*count);
         // All are asked for before any failure counts, so that a store which loads them does so at once.
-        let values: Vec<_> = keys[left..].iter().map(|key| Ok((key.clone(), self.get(key)?))).collect();
+        let values: Vec<_> = keys[left..].iter().map(|key| Ok((key.clone(), self.store.get(key)?))).collect();
         let mut batch = values.into_iter().collect::<Result<Batch, StoreError>>()?;
         let bytes: usize = batch.values().flatten().map(Vec::len).sum();
+        batch.retain(|key, value| value.clone().is_some_and(|value| self.opened(key, value).is_none()));
         batch.insert(MARK.to_vec(), Some(if left == 0 { WHOLLY } else { PARTLY }.to_vec()));
         self.write(batch)?;
         match &mut self.stage {
@@ -162,6 +163,9 @@ impl<S: Store> Store for Encrypted<S> {
         if matches!(self.stage, Stage::Empty) {
             batch.insert(MARK.to_vec(), Some(WHOLLY.to_vec()));
             self.stage = Stage::Done;
+        } else if matches!(self.stage, Stage::Partly) && !batch.is_empty() {
+            // There may have been no room even for the first step.
+            batch.insert(MARK.to_vec(), Some(PARTLY.to_vec()));
         }
         for (row, value) in &mut batch {
             let (Some(key), Some(value)) = (self.key_for(row), value) else { continue };
@@ -223,6 +227,27 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_pass_that_was_cut_short_rewrites_no_row_twice() {
+        let mut taking = unlocked(&plain_store(), Some(1)).unwrap();
+        (0..5).for_each(|_| taking.encrypt_more().unwrap());
+        let mut resumed = Encrypted::new(taking.store.clone(), [9; 32]);
+        resumed.unlock(Some(&[1; 32])).unwrap();
+        while resumed.has_plain_rows() {
+            resumed.encrypt_more().unwrap();
+        }
+        assert_eq!(resumed.store.get(b"b\0"), taking.store.get(b"b\0"));
+    }
+
+    #[test]
+    fn a_write_before_the_first_step_marks_the_store() {
+        let mut store = unlocked(&plain_store(), Some(1)).unwrap();
+        store.write(Batch::from([(b"o".to_vec(), Some(SECRET.to_vec()))])).unwrap();
+        assert_eq!(unlocked(&store.store, None).err(), Some(Error::WrongStorageKey));
+        let finished = encrypted(&store.store, 1).unwrap();
+        assert_eq!(unlocked(&finished, Some(1)).unwrap().scan(&[]), store.scan(&[]));
     }
 
     #[test]

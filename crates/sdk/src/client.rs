@@ -42,7 +42,7 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn create(storage: impl Storage, options: Options, enrolment: Enrolment) -> Result<Client> {
-        let storage = AnyStorage::new(storage, options.storage_key.as_ref())?;
+        let storage = AnyStorage::vacant(storage, options.storage_key.as_ref())?;
         let device = Device::create(options.seeded_config(), storage, enrolment, clock())?;
         Ok(Client::start(device, options))
     }

@@ -44,6 +44,11 @@ export function storageCleared(): TessellateError {
   return new TessellateError('storage-cleared', 'the storage that held this device has been cleared');
 }
 
+export function hasDevice(): TessellateError {
+  const reason = 'there is a device here already; sign it out before using a link code or recovery key';
+  return new TessellateError('has-device', reason);
+}
+
 export function wrongKey(
   reason = 'the store is encrypted, and the storage key is missing or wrong',
 ): TessellateError {

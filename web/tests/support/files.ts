@@ -17,9 +17,15 @@ export function filesWith({ folder }: World, secret: string): string[] {
   return filesIn(folder).filter(holds);
 }
 
-/** Chromium deletes files in the background, and tells no page when it has. */
+/**
+ * Chromium deletes files in the background, and tells no page when it has. One search can miss a secret that a
+ * compaction is moving to a new file, so three in a row must find nothing.
+ */
 export function leavesFiles(world: World, secret: string): Promise<void> {
-  return eventually(() => Promise.resolve(assert.deepEqual(filesWith(world, secret), [])));
+  return eventually(() => {
+    for (let search = 0; search < 3; search++) assert.deepEqual(filesWith(world, secret), []);
+    return Promise.resolve();
+  });
 }
 
 function filesIn(folder: string): string[] {

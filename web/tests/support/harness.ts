@@ -35,6 +35,15 @@ export async function newUser(world: World, root: string, options: Partial<Optio
   return { ...visitor, page, id: await page.evaluate((options) => lib.start(options), options) };
 }
 
+export async function userWithQuota(world: World, root: string, quotaSize: number): Promise<User> {
+  // Chromium remembers how much room a database has, so the quota is set before there is one.
+  const visitor = await world.visitor(root, { isOnDisk: true });
+  const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
+  const session = await visitor.context.newCDPSession(page);
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize });
+  return { ...visitor, page, id: await page.evaluate(() => lib.start()) };
+}
+
 /** Starts the device in a page that has just loaded, and opens the board. */
 export async function resume(page: Page, board: string): Promise<Page> {
   await page.evaluate((board) => lib.start().then(() => lib.open(board)), board);

@@ -42,6 +42,16 @@ pub fn unlock<S: Store>(store: S, key: &StorageKey) -> crate::Result<Encrypted<S
 pub(crate) struct AnyStorage(pub Box<dyn Storage>);
 
 impl AnyStorage {
+    /// For a new device. One that is there already must not take the key, which the app may throw away.
+    pub fn vacant(storage: impl Storage, key: Option<&StorageKey>) -> crate::Result<AnyStorage> {
+        let Some(key) = key else { return Ok(AnyStorage(Box::new(storage))) };
+        let storage = unlock(storage, key)?;
+        if storage.has_plain_rows() {
+            return Err(tessellate_device::Error::AlreadySetUp.into());
+        }
+        Ok(AnyStorage(Box::new(storage)))
+    }
+
     /// With a key, it first encrypts whatever is still plain.
     pub fn new(storage: impl Storage, key: Option<&StorageKey>) -> crate::Result<AnyStorage> {
         let Some(key) = key else { return Ok(AnyStorage(Box::new(storage))) };

@@ -19,7 +19,9 @@ async fn a_store_takes_a_key_and_then_opens_with_no_other() {
     let (blob, saved) = group.open_board().unwrap().add_attachment(WORDS.repeat(9_000).as_bytes()).unwrap();
     saved.await.unwrap();
     client.close().await.unwrap();
-    assert!(holds(&home, WORDS.as_bytes()));
+    let second = Enrolment::NewUser(generate_recovery_key());
+    assert!(Client::create(storage(), relays.options(0).storage_key([3; 32]), second).is_err());
+    assert!(holds(&home, WORDS.as_bytes()), "a refused call gives the store no key");
 
     for _ in 0..2 {
         let client = Client::open(storage(), relays.options(0).storage_key(key)).unwrap();

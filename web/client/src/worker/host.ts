@@ -1,18 +1,18 @@
 // Runs the device for every tab.
 
-import { failureOf, messageOf, storageCleared, wrongKey } from '../errors.js';
+import { failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names } from '../protocol.js';
 import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { makeCalls } from './calls.js';
-import { Core, type CoreEvent, rethrowTrap } from './core.js';
+import { Core, type CoreEvent, type Rows, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { Inbox } from './inbox.js';
 import { EVERY_KEY } from './keys.js';
 import { Lists, PAUSE_PER_WORK } from './lists.js';
 import { OpenBoard } from './open-board.js';
-import { loadDevice } from './rows.js';
+import { encrypt, loadDevice } from './rows.js';
 import { StartedCalls } from './started-calls.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
@@ -63,10 +63,18 @@ export class Host {
       worker.heldLocks(),
     ]);
     if (start.expected && keys.length === 0) throw storageCleared();
-    const rows = await loadDevice(database, start.options.storageKey);
+    const { storageKey } = start.options;
+    let rows = await loadDevice(database, storageKey);
+    let whyPlain: string | undefined;
+    if (rows.hasPlainRows()) {
+      if (start.expected) rows.free();
+      else checkOpens(start, rows);
+      whyPlain = await encrypt(database, storageKey);
+      rows = await loadDevice(database, storageKey);
+    }
     const core = new Core(start.options, rows, keys.length === 0);
     for (const { board, update } of late) core.keepRefused(board, update);
-    const host = new Host(start, worker, database, core, locks);
+    const host = new Host(start, worker, database, core, locks, whyPlain);
     const lackOfRoom = await host.driver.durableOrFull();
     if (lackOfRoom && keys.length === 0) throw lackOfRoom;
     if (late.length > 0) {
@@ -90,6 +98,8 @@ export class Host {
     database: Database,
     private readonly core: Core,
     locks: string[],
+    /** Why the store has not finished taking its key. */
+    private readonly whyPlain: string | undefined,
   ) {
     this.term = database.term;
     const disk = new Disk(database, {
@@ -152,8 +162,7 @@ export class Host {
       return tab.tell({ type: 'failed', ...failureOf(wrongKey(storageKey ? undefined : reason)) });
     }
     if (secret !== undefined && !this.core.standsOn(secret)) {
-      const reason = 'there is a device here already; sign it out before using a link code or recovery key';
-      return tab.tell({ type: 'failed', reason, code: 'has-device' });
+      return tab.tell({ type: 'failed', ...failureOf(hasDevice()) });
     }
     tab.tell({
       type: 'welcome',
@@ -163,6 +172,11 @@ export class Host {
       ...this.lists(),
       connectivity: this.core.connectivity() as Connectivity,
     });
+    if (this.whyPlain)
+      tab.tell({
+        type: 'full',
+        reason: `the store's files may still hold unencrypted data: ${this.whyPlain}`,
+      });
     this.tellIfFull(tab);
   }
 
@@ -346,4 +360,12 @@ export class Host {
   private tellAll(news: News): void {
     for (const tab of this.tabs.values()) tab.tell(news);
   }
+}
+
+/** It writes nothing. An `open()` that is refused must not give the store its key, which may be another user's. */
+function checkOpens({ options }: Start & { job: 'host' }, rows: Rows): void {
+  const [core, secret] = [new Core(options, rows, false), options.linkCode ?? options.recoveryKey];
+  const isOthers = !!secret && !core.standsOn(secret);
+  core.free();
+  if (isOthers) throw hasDevice();
 }

@@ -1,18 +1,14 @@
 // Loads a store's rows before its device starts.
 
-import { wrongKey } from '../errors.js';
+import { messageOf, wrongKey } from '../errors.js';
+import { isFull } from '../indexed-db-schema.js';
 import { Rows, rethrowTrap } from './core.js';
 import type { Database, Readable } from './disk.js';
 import { EVERY_KEY } from './keys.js';
 
-/** All that a device needs to start. With a key, the store is encrypted first if it is not yet. */
+/** All that a device needs to start. */
 export async function loadDevice(database: Database, key: Uint8Array | undefined): Promise<Rows> {
   const rows = await unlock(database, Rows.forDevice(await database.readKeys(Rows.chunkRange())), key);
-  if (rows.hasPlainRows()) {
-    rows.free();
-    await encrypt(database, await unlock(database, Rows.ofKeys(await database.readKeys(EVERY_KEY)), key));
-    return loadDevice(database, key);
-  }
   await loading(database, rows, () => rows.prepareUpgrade());
   return rows;
 }
@@ -33,10 +29,21 @@ export async function unlock(database: Readable, rows: Rows, key: Uint8Array | u
   return rows;
 }
 
-async function encrypt(database: Database, rows: Rows): Promise<void> {
-  while (rows.hasPlainRows())
-    await database.commit(await loading(database, rows, () => rows.encryptMore()), true);
+/**
+ * Encrypts the rows that are plain, and shreds the store. If it has to leave some of that to a later start, it resolves
+ * to the reason. The device must run all the same, since only sending its work can free any room.
+ */
+export async function encrypt(database: Database, key: Uint8Array | undefined): Promise<string | undefined> {
+  const rows = await unlock(database, Rows.ofKeys(await database.readKeys(EVERY_KEY)), key);
+  let obstacle: string | undefined;
+  try {
+    while (rows.hasPlainRows())
+      await database.commit(await loading(database, rows, () => rows.encryptMore()), true);
+  } catch (error) {
+    if (!isFull(error)) throw error;
+    obstacle = 'the browser has too little room';
+  }
   rows.free();
-  // It stays owed if this fails.
-  await database.shred().catch(() => undefined);
+  const failure = await database.shred().then(() => undefined, messageOf);
+  return obstacle ?? failure;
 }
