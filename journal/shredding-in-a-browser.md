@@ -44,6 +44,7 @@ Ending the worker would free the files too, at the price of a new session and of
 
 The tests first searched the files as soon as the call had resolved. Under a load of 145, 6 of 41 sign-outs still had a table with the secret then, and none had 3 s later. Chromium's log shows that it compacts on other threads.
 We found nothing that a page could wait for, so the four tests now wait until the files are clean, and the manual no longer promises that for the moment at which the call resolves.
+A model tester then took out the copy and sign-out's deletion, and three of the four tests failed. The scratch databases are enough for the fourth. It also quit the browser straight after the call 18 times, and found the secret in no file.
 
 ## Cost
 

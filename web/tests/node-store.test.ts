@@ -10,7 +10,7 @@ import { signToken } from 'tessellate-sync/tokens';
 import { buildHarness } from './support/harness.js';
 import { Line } from './support/line.js';
 import { scriptsIn } from './support/scripts.js';
-import { World } from './support/world.js';
+import { World, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -281,4 +281,15 @@ test("on macOS an edit is stored only once the drive's cache has been flushed", 
     console.log('stored');
     await Promise.all([store.close(), file.close()]);`);
   assert.deepEqual(printed, ['flushed 1', 'stored']);
+});
+
+test('LevelDB stays loaded once its worker has ended', async () => {
+  const page = await openTab({ ...(await world.visitor(root)), context: world.nodeProfile(root) });
+  const libraries = await page.evaluate(async () => {
+    await lib.start();
+    await client.close();
+    return (process.report.getReport() as { sharedObjects: string[] }).sharedObjects;
+  });
+  // Its thread for compactions outlives the worker.
+  assert.ok(libraries.some((path) => path.includes('classic-level')));
 });

@@ -52,6 +52,7 @@ function startWorker(start: Start, receive: (message: FromWorker) => void): Devi
     : join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
   const workerData: Start = { ...start, locks: [...queues.keys()] };
   const worker = Reflect.construct(threads.Worker, [file, { workerData, execArgv: [] }]);
+  keepLevelDbLoaded(file);
   let listener: typeof receive | undefined = receive;
   worker.on('message', (message: FromWorker) => listener?.(message));
   worker.on('error', (error) => listener?.({ type: 'ended', failure: failureOf(error) }));
@@ -64,6 +65,19 @@ function startWorker(start: Start, receive: (message: FromWorker) => void): Devi
       return exited;
     },
   };
+}
+
+/**
+ * Node.js unloads a native module with the last thread that has loaded it. LevelDB's own thread for compactions never
+ * ends, and would crash the process if it ran after that.
+ */
+function keepLevelDbLoaded(workerFile: string): void {
+  try {
+    // This too is spelled so that a bundler leaves it alone.
+    process.getBuiltinModule('node:module').createRequire(realpathSync(workerFile))('classic-level');
+  } catch {
+    // The worker says why it cannot start.
+  }
 }
 
 function lock(name: string, signal: AbortSignal): Promise<() => void> {

@@ -52,7 +52,11 @@ export class LevelDb implements Database {
     try {
       level = await openStore(folder);
       file = await openFile(join(level.location, LAST_COMMIT), constants.O_RDWR | constants.O_CREAT, 0o600);
-      return new LevelDb(gate, level, file, isForReading ? 0 : await countCommits(level, file));
+      if (isForReading) return new LevelDb(gate, level, file, 0);
+      const count = await countCommits(level, file);
+      // A new store has nothing to shred.
+      if ((await level.keys({ limit: 1 }).all()).length === 0) await level.put(IS_CLEAN, number(0));
+      return new LevelDb(gate, level, file, count);
     } catch (error) {
       await Promise.all([level?.close(), file?.close()]);
       await gate.close();
