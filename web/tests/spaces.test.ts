@@ -178,3 +178,125 @@ test('subdocuments sync once they are loaded, at any depth, and `whenSaved` cove
   });
   assert.deepEqual(texts, ['deep', 'kept', '']);
 });
+
+test('an edit that comes just after a visit is unread, also once an attachment has been fetched', async () => {
+  const { ada, bo, space, plan } = await team();
+  const file = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array(9)));
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+  await bo.page.evaluate((plan) => lib.open(plan), plan);
+  await shows(bo.page, { title: 'Plan' });
+  await bo.page.evaluate(async (space) => {
+    provider.destroy();
+    await client.space(space).sync();
+  }, space);
+  await lists(bo, space, ['Notes*', 'Plan', 'Team']);
+  await save(ada.page, 'later', 'edit');
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+  await bo.page.evaluate(
+    async ({ space, plan, file }) => {
+      await client.board(plan).attachment(file);
+      await client.space(space).sync();
+    },
+    { space, plan, file },
+  );
+  await lists(bo, space, ['Notes*', 'Plan*', 'Team']);
+});
+
+/** Ada's board has the unloaded subdocument `page`, and Bo is a viewer. Both sync subdocuments. */
+async function workspace() {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, 'viewer');
+  await ada.page.evaluate(() => void map.set('page', new lib.Y.Doc({ guid: 'page', shouldLoad: false })));
+  for (const { page } of [ada, bo]) {
+    await page.evaluate((board) => {
+      provider.destroy();
+      lib.variables.provider = new lib.TessellateProvider(client, board, new lib.Y.Doc(), { subdocs: true });
+      lib.variables.map = provider.doc.getMap('board');
+    }, board);
+    await becomes(page, () => map.has('page') && provider.saveState, 'saved');
+  }
+  return { ada, bo, board };
+}
+
+function savedText({ page }: User, board: string, guid: string): Promise<string> {
+  return page.evaluate(async (id) => {
+    const doc = new lib.Y.Doc();
+    lib.Y.applyUpdate(doc, await client.board(id).export());
+    return doc.getText('text').toJSON();
+  }, `${board}/${guid}`);
+}
+
+for (const isAtOnce of [true, false])
+  test(`a nested edit counts when its parent is reloaded ${isAtOnce ? 'at once' : 'later'}`, async () => {
+    const { ada, bo, board } = await workspace();
+    await ada.page.evaluate(async (isAtOnce) => {
+      if (isAtOnce) return;
+      (map.get('page') as Y.Doc).getMap().set('inner', new lib.Y.Doc({ guid: 'inner' }));
+      await provider.whenSaved();
+    }, isAtOnce);
+    ada.line.cut();
+    await ada.page.evaluate(() => {
+      const page = map.get('page') as Y.Doc;
+      const parts = page.getMap<Y.Doc>();
+      const inner = parts.get('inner') ?? parts.set('inner', new lib.Y.Doc({ guid: 'inner' }));
+      inner.getText('text').insert(0, 'deep');
+      page.destroy();
+      (map.get('page') as Y.Doc).load();
+    });
+    await becomes(ada.page, () => provider.saveState, 'local');
+    ada.line.mend();
+    await ada.page.evaluate(() => provider.whenSaved());
+    assert.equal(await savedText(bo, board, 'inner'), 'deep');
+  });
+
+test('a subdocument that is edited and reloaded while disconnected is sent on connecting', async () => {
+  const { ada, bo, board } = await workspace();
+  await ada.page.evaluate(async () => {
+    const page = () => map.get('page') as Y.Doc;
+    provider.disconnect();
+    page().getText('text').insert(0, 'kept');
+    page().destroy();
+    page().load();
+    provider.providerOf(page());
+    provider.connect();
+    await provider.whenSaved();
+  });
+  assert.equal(await savedText(bo, board, 'page'), 'kept');
+});
+
+test('the refused edit of an unloaded subdocument counts until it is discarded', async () => {
+  const { bo, board } = await workspace();
+  await bo.page.evaluate(() => (map.get('page') as Y.Doc).getText('text').insert(0, 'no'));
+  await becomes(bo.page, () => provider.saveState, 'refused');
+  await bo.page.evaluate(() => (map.get('page') as Y.Doc).destroy());
+  await becomes(bo.page, () => provider.saveState, 'refused');
+  await bo.page.evaluate((board) => client.space(board).discardRefused(), board);
+  await becomes(bo.page, () => provider.saveState, 'saved');
+});
+
+test('a subdocument that loads itself does so once, and one inside a private one stays private', async () => {
+  const { ada } = await workspace();
+  const provided = await ada.page.evaluate(async () => {
+    const elsewhere = await client.createBoard();
+    const loop = () => new lib.Y.Doc({ guid: 'loop', autoLoad: true });
+    const outer = map.set('loop', loop());
+    const apart = map.set('apart', new lib.Y.Doc());
+    const docs = [outer, outer.getMap().set('loop', loop()), apart.getMap().set('inner', new lib.Y.Doc())];
+    new lib.TessellateProvider(client, elsewhere, apart);
+    return docs.map((doc) => !!(provider.providerOf(doc) ?? provider.providerOf(outer)?.providerOf(doc)));
+  });
+  assert.deepEqual(provided, [true, false, false]);
+});
+
+test('a hire cannot read a subdocument that was deleted', { todo: 'a known issue' }, async () => {
+  const [{ ada, board }, hire] = await Promise.all([workspace(), newUser(world, root)]);
+  await ada.page.evaluate(async () => {
+    (map.get('page') as Y.Doc).getText('text').insert(0, 'secret');
+    await provider.whenSaved();
+    map.delete('page');
+    await provider.whenSaved();
+  });
+  await invite(ada, hire, 'viewer');
+  assert.equal(await savedText(hire, board, 'page'), '');
+});

@@ -9,8 +9,8 @@ import { Courier } from './courier.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
-import { StrandedSubdocuments, giveOwnClientId } from './subdocuments.js';
-import { SyncedSubdocuments } from './synced-subdocuments.js';
+import { StrandedSubdocuments, type Subdocuments, giveOwnClientId } from './subdocuments.js';
+import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
@@ -20,6 +20,9 @@ const MISPLACED =
 
 /** The misplaced items that have caused a reset. An app that loads one again would be reset without end. */
 const resetFor = new Set<string>();
+
+/** By the options with which one provider makes another for a subdocument. */
+const makers = new WeakMap<object, SyncedSubdocuments | undefined>();
 
 /** `connecting` also covers being offline, since the device keeps trying. */
 export type Status = 'connected' | 'connecting' | 'disconnected';
@@ -58,11 +61,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   writable = false;
 
   private readonly presence: Presence;
-  private readonly subdocuments: StrandedSubdocuments | SyncedSubdocuments;
+  private readonly subdocuments: Subdocuments;
   /** The same, if they are synced. */
   private readonly inner: SyncedSubdocuments | undefined;
   /** Set if another provider has made this one for a subdocument. */
-  private outer: SyncedSubdocuments | undefined;
+  private readonly outer: SyncedSubdocuments | undefined;
   private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
@@ -105,10 +108,12 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.inner = subdocs
       ? new SyncedSubdocuments(doc, this.refresh, this.board.spaceId, this.provide)
       : undefined;
-    this.subdocuments =
-      this.inner ?? new StrandedSubdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
+    this.outer = makers.get(options);
+    this.subdocuments = this.outer
+      ? new DelegatedSubdocuments(doc, this.refresh)
+      : (this.inner ?? new StrandedSubdocuments(doc, this.refresh, (error) => this.emit('error', [error])));
     this.subdocuments.start();
-    doc.on('destroy', this.handleDestroy);
+    if (!this.outer) doc.on('destroy', this.handleDestroy);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     this.courier.attach(connect);
     if (client.tab.closedBy) {
@@ -135,9 +140,29 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return this.courier.hasGivenUp || !!this.inner?.haveGivenUp;
   }
 
+  /** @internal */
+  get awaitsConnect(): boolean {
+    return !this.courier.isConnected && this.saveState === 'saving';
+  }
+
+  /**
+   * Destroys it, and resolves once its work is saved. Refused work may yet be, or be discarded.
+   * @internal
+   */
+  retire(): Promise<void> {
+    return new Promise((resolve) => {
+      this.waits.add(() => {
+        if (this.saveState === 'saved') resolve();
+        return this.saveState === 'saved' || this.hasGivenUp || !!this.client.tab.closedBy;
+      });
+      this.endWaits();
+      this.destroy();
+    });
+  }
+
   connect(): void {
     if (!this.courier.isConnected && !this.isDestroyed) this.courier.attach(true);
-    this.inner?.providers.forEach((provider) => provider.connect());
+    this.inner?.connect();
   }
 
   /** Edits so far are still stored and sent. Until {@link connect}, new ones stay in the document. */
@@ -168,10 +193,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     });
   }
 
-  /** With `subdocs: true`, the provider of one of the document's own loaded subdocuments. */
+  /** With `subdocs: true`, the provider of a loaded subdocument, at any depth. */
   providerOf(subdoc: Y.Doc): TessellateProvider | undefined {
-    this.inner?.provideDue();
-    return this.inner?.providers.get(subdoc);
+    const subdocuments = this.inner ?? this.outer;
+    subdocuments?.provideDue();
+    return subdocuments?.providers.get(subdoc);
   }
 
   /** The user who signed an awareness client's state. Unlike the state itself, it cannot be made up. */
@@ -197,11 +223,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   private readonly provide = (board: BoardId, subdoc: Y.Doc): TessellateProvider => {
-    const provider = new TessellateProvider(this.client, board, subdoc, {
-      connect: this.courier.isConnected,
-      subdocs: true,
-    });
-    provider.outer = this.inner;
+    const options = { connect: this.courier.isConnected };
+    makers.set(options, this.inner);
+    const provider = new TessellateProvider(this.client, board, subdoc, options);
     // Cursors go through the outermost provider.
     provider.awareness.setLocalState(null);
     provider.on('sync', (synced) => subdoc.emit('sync', [synced, subdoc]));

@@ -28,7 +28,7 @@ export abstract class Subdocuments {
   private readonly watched = new Set<Y.Doc>();
 
   constructor(
-    private readonly doc: Y.Doc,
+    protected readonly doc: Y.Doc,
     protected readonly onChange: () => void,
   ) {}
 

@@ -1,4 +1,4 @@
-// Gives each loaded subdocument of a document a provider, on a board of the same group that its guid names.
+// Gives each loaded subdocument of a document, at any depth, a provider, on a board of the same group that its guid names.
 
 import type * as Y from 'yjs';
 
@@ -13,9 +13,12 @@ function worseOf(one: SaveState, other: SaveState): SaveState {
 }
 
 export class SyncedSubdocuments extends Subdocuments {
+  protected override readonly isDeep = true;
   readonly providers = new Map<Y.Doc, TessellateProvider>();
-  /** The app may be about to give these providers of their own. */
-  private readonly due = new Set<Y.Doc>();
+  /** The app may be about to give these providers of their own, or the subdocuments around them, which each maps to. */
+  private readonly due = new Map<Y.Doc, Y.Doc[]>();
+  /** Unloaded with edits that wait for `connect()`. */
+  private readonly unsent = new Set<Y.Doc>();
   /** Destroyed providers whose edits are not saved. */
   private readonly leaving = new Set<TessellateProvider>();
   private worst: { provider: TessellateProvider; state: SaveState } | undefined;
@@ -57,33 +60,60 @@ export class SyncedSubdocuments extends Subdocuments {
 
   provideDue(): void {
     if (this.due.size === 0) return;
-    for (const subdoc of this.due) {
-      if (hasProvider(subdoc)) continue;
+    for (const [subdoc, around] of this.due) {
+      if (hasProvider(subdoc) || around.some((doc) => hasProvider(doc) && !this.providers.has(doc))) continue;
       // The new provider reports whatever the device holds of that board.
-      for (const earlier of this.leaving) if (earlier.doc.guid === subdoc.guid) this.leaving.delete(earlier);
+      for (const earlier of this.leaving)
+        if (earlier.doc.guid === subdoc.guid && !earlier.hasGivenUp) this.leaving.delete(earlier);
       this.providers.set(subdoc, this.provide(`${this.group}/${subdoc.guid}`, subdoc));
     }
     this.due.clear();
     this.onChange();
   }
 
+  connect(): void {
+    this.providers.forEach((provider) => provider.connect());
+    this.unsent.forEach(this.retire);
+  }
+
+  override destroy(): void {
+    super.destroy();
+    this.unsent.forEach(this.retire);
+  }
+
   protected override notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void {
     if (hasProvider(subdoc) || !(isEdited || isLoaded)) return;
-    this.due.add(subdoc);
+    const around = this.subdocumentsAround(subdoc);
+    // One that lies inside itself would load without end.
+    if (!isEdited && subdoc.autoLoad && around.some(({ guid }) => guid === subdoc.guid)) return;
+    this.due.set(subdoc, around);
     queueMicrotask(() => this.provideDue());
   }
 
   protected override forget(subdoc: Y.Doc): void {
     if (this.due.has(subdoc) && !hasProvider(subdoc)) this.provideDue();
+    if (this.providers.get(subdoc)?.awaitsConnect) this.unsent.add(subdoc);
+    else this.retire(subdoc);
+  }
+
+  private subdocumentsAround(subdoc: Y.Doc): Y.Doc[] {
+    const parent = (subdoc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
+    return parent && parent !== this.doc ? [parent, ...this.subdocumentsAround(parent)] : [];
+  }
+
+  private readonly retire = (subdoc: Y.Doc) => {
     const provider = this.providers.get(subdoc);
     if (!provider) return;
     this.providers.delete(subdoc);
+    this.unsent.delete(subdoc);
     this.leaving.add(provider);
-    const saved = provider.whenSaved();
-    provider.destroy();
-    saved.then(
-      () => this.leaving.delete(provider) && this.onChange(),
-      () => this.onChange(),
-    );
-  }
+    void provider.retire().then(() => this.leaving.delete(provider) && this.onChange());
+  };
+}
+
+/** Those inside a synced subdocument are left to the outermost provider. */
+export class DelegatedSubdocuments extends Subdocuments {
+  protected notice(): void {}
+
+  protected forget(): void {}
 }

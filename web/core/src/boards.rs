@@ -48,9 +48,19 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = closeBoard)]
-    pub fn close_board(&mut self, board: &str) -> Result<()> {
-        self.device.close_board(parse_board(board)?);
+    pub fn close_board(&mut self, board: &str, seen: u64) -> Result<()> {
+        self.device.close_unwatched_board(parse_board(board)?, seen);
         Ok(())
+    }
+
+    #[wasm_bindgen(js_name = hasNews)]
+    pub fn has_news(&self, board: &str) -> Result<bool> {
+        Ok(self.device.has_news(parse_board(board)?))
+    }
+
+    #[wasm_bindgen(js_name = countForeignEdits)]
+    pub fn count_foreign_edits(&self, board: &str) -> Result<u64> {
+        Ok(self.device.count_foreign_edits(parse_board(board)?))
     }
 
     pub fn checkpoint(&mut self) {

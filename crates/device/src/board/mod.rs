@@ -184,6 +184,10 @@ impl<D: Document> Board<D> {
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
     }
 
+    pub fn is_free_of_residue(&self) -> bool {
+        self.has_all_in_reach() && self.full.as_ref().is_some_and(|full| full.content.residue.is_empty())
+    }
+
     pub fn end_share(&mut self) {
         self.full.iter_mut().for_each(|full| full.renewing.end_share());
     }

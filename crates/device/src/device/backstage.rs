@@ -3,6 +3,8 @@
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{BoardId, BoardKey, DeviceId, Time, Topic};
@@ -11,12 +13,12 @@ use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
 use crate::reading::listed::Listed;
-use crate::reading::news::{News, is_untouched};
+use crate::reading::news::{News, has_news, is_untouched};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Edits, Event, Store};
 
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
-const AT_ONCE: usize = 4;
+pub(super) const AT_ONCE: usize = 4;
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(
@@ -102,6 +104,11 @@ impl<S: Store, D: Document> Device<S, D> {
             return true;
         }
         if !self.is_followed_index(id) && self.free_places() == 0 {
+            if self.awaiting_backstage.is_empty() {
+                // Those that only linger make way.
+                let context = &mut self.core.context;
+                context.backstage.keys().for_each(|other| context.agenda.touch(Topic::Board(*other)));
+            }
             self.awaiting_backstage.insert(id);
             return false;
         }
@@ -159,7 +166,8 @@ impl<S: Store, D: Document> Device<S, D> {
             || self.outbox.held_back(id).is_some()
             || self.outbox.has_edits_behind_quota(id)
             || self.needs_reading(id);
-        let until = if is_needed { until } else { busy_at + LINGER };
+        let linger = if self.awaiting_backstage.is_empty() { LINGER } else { Duration::ZERO };
+        let until = if is_needed { until } else { busy_at + linger };
         if !self.is_followed_index(id) && self.core.context.is_due(Topic::Board(id), until) {
             self.leave_backstage(id);
         }
@@ -167,16 +175,42 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Must come before the app changes the board, since the document here is not the app's.
     pub(super) fn leave_backstage(&mut self, id: BoardId) {
-        let (context, board) = (&mut self.core.context, self.boards.get(&id));
-        let Some(backstage) = context.backstage.get(&id) else { return };
-        if let Some(board) =
-            board.filter(|it| backstage.is_read || count_foreign(it, self.core.id) > backstage.seen)
+        let Some(backstage) = self.core.context.backstage.get(&id) else { return };
+        if backstage.is_read || self.count_foreign_edits(id) > backstage.seen {
+            self.report_refreshed(id);
+        }
+        self.close_board(id);
+    }
+
+    /// How many edits of other devices an open board holds.
+    pub fn count_foreign_edits(&self, id: BoardId) -> u64 {
+        self.boards.get(&id).map_or(0, |board| count_foreign(board, self.core.id))
+    }
+
+    /// Whether a closed board is known to have an edit that the app has not seen. Opening it ends that.
+    pub fn has_news(&self, id: BoardId) -> bool {
+        has_news(&self.core.context.rows, id)
+    }
+
+    /// Closes a board that stayed open after the app had last looked, when [its count](Device::count_foreign_edits)
+    /// was `seen`. Later edits are news.
+    pub fn close_unwatched_board(&mut self, id: BoardId, seen: u64) {
+        if self.count_foreign_edits(id) > seen && self.watches_group(id.group) {
+            News::note_read(&mut self.core.context.rows, id, None);
+            self.news.tell(&mut self.core.context, id);
+            self.report_refreshed(id);
+        }
+        self.close_board(id);
+    }
+
+    fn report_refreshed(&mut self, id: BoardId) {
+        let context = &mut self.core.context;
+        if let Some(board) = self.boards.get(&id)
             && Listed::load(&context.rows, id).is_some_and(|listed| listed.is_kept_current)
             && let Some(Ok(update)) = board.state().map(|state| state.showable_of(state.encode()))
         {
             context.emit(Event::Refreshed { board: id, update });
         }
-        self.close_board(id);
     }
 
     /// The edits that an open board holds. [`Event::Merged`](crate::Event::Merged) does not tell of those that it had when it was opened,

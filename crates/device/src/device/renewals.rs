@@ -1,5 +1,7 @@
 //! Renewing the snapshots of boards that the app may have closed: before an add or a link, and after own deletions.
 
+use std::time::Duration;
+
 use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::{BoardId, Time, Topic};
 
@@ -19,6 +21,8 @@ pub(crate) struct Sharing {
     serving: Option<(u64, Time)>,
     /// Those before this one may be signed.
     done: u64,
+    /// How long the last renewal took, if it left no deleted content.
+    pub(super) well_spent: Duration,
 }
 
 impl<S: Store> Context<S> {
@@ -79,7 +83,10 @@ impl<S: Store, D: Document> Device<S, D> {
             };
         if is_over {
             let context = &mut self.core.context;
-            context.sharing.entry(id).and_modify(|sharing| (sharing.done, sharing.serving) = (asked, None));
+            let is_clean = self.boards.get(&id).is_some_and(Board::is_free_of_residue);
+            let sharing = context.sharing.entry(id).or_default();
+            (sharing.done, sharing.serving) = (asked, None);
+            sharing.well_spent = if is_clean { now - began } else { Duration::ZERO };
             context.agenda.touch(topic);
             self.boards.get_mut(&id).into_iter().for_each(Board::end_share);
             self.core.context.agenda.touch(Topic::Group(id.group));

@@ -65,6 +65,8 @@ export class OpenBoard {
   private storing = 0;
   private reads = 0;
   private freshReads = 0;
+  /** How many edits of other devices the board held when the app last looked. It stays open for longer. */
+  private seen = 0n;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -114,7 +116,9 @@ export class OpenBoard {
   }
 
   removeView(id: string): void {
-    this.takeCopy(this.views.get(id));
+    const view = this.views.get(id);
+    this.takeCopy(view);
+    if (view?.isLive) this.noteSeen();
     this.views.delete(id);
   }
 
@@ -182,6 +186,7 @@ export class OpenBoard {
   async export(): Promise<Uint8Array> {
     await (this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh() : this.read());
     const update = this.driver.core.exportBoard(this.id);
+    this.noteSeen();
     if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
       throw new Error('this device has no copy of the board, and cannot read it now');
     return update;
@@ -242,14 +247,21 @@ export class OpenBoard {
   }
 
   close(): void {
-    if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id));
+    if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id, this.seen));
     this.isLoaded = false;
   }
 
   private load(): void {
     if (this.isLoaded) return;
+    const isUnread = this.driver.core.hasNews(this.id);
     this.driver.act((core) => core.openBoard(this.id, (update) => this.forward(update)));
     this.isLoaded = true;
+    if (isUnread) this.seen = 0n;
+    else this.noteSeen();
+  }
+
+  private noteSeen(): void {
+    this.seen = this.driver.core.countForeignEdits(this.id);
   }
 
   /** No view is `local` until the work is on disk. */

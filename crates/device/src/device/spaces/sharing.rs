@@ -3,10 +3,13 @@
 //! The device may store thousands, so it cannot open each. It asks for news, and opens only those that it knows to
 //! have deleted content, or of which it has not read everything.
 
+use std::time::Duration;
+
 use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
 use crate::board::has_residue;
+use crate::device::backstage::AT_ONCE;
 use crate::reading::news::boards_with_news;
 use crate::rows::Table;
 use crate::timers::SHARED_WITHIN;
@@ -16,6 +19,8 @@ pub(super) struct Share {
     /// It serves the wishes before this one.
     wishes: u64,
     began: Time,
+    /// The wishes go ahead then. Time that has left a board free of deleted content does not count.
+    until: Time,
     /// `None` until the news are in.
     boards: Option<Vec<BoardId>>,
 }
@@ -30,7 +35,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut share = self.spaces.shares.remove(&group).unwrap_or_else(|| {
             self.watch_space(group);
             self.ask_for_news(group);
-            Share { wishes, began, boards: None }
+            Share { wishes, began, until: began + SHARED_WITHIN, boards: None }
         });
         let has_news = self.core.epoch(group).is_none()
             || !self.spaces.lists.is_asking_own(group) && self.spaces.checks.are_done_in(group);
@@ -40,13 +45,19 @@ impl<S: Store, D: Document> Device<S, D> {
             share.boards = Some(self.boards_to_renew(group));
         }
         let context = &mut self.core.context;
-        share
-            .boards
-            .iter_mut()
-            .for_each(|boards| boards.retain(|id| !context.may_share_board(*id, share.wishes - 1)));
-        if share.boards.as_ref().is_some_and(Vec::is_empty)
-            || context.is_overdue(topic, share.began + SHARED_WITHIN)
-        {
+        if let Some(boards) = &mut share.boards {
+            // A few at a time, even of open boards, since a confirmer can open no more and is not waited for long.
+            let turn = boards.len().saturating_sub(AT_ONCE)..;
+            let done =
+                Vec::from_iter(boards.extract_if(turn, |id| context.may_share_board(*id, share.wishes - 1)));
+            if !done.is_empty() {
+                context.agenda.touch(topic);
+            }
+            let earned: Duration =
+                done.iter().filter_map(|id| Some(context.sharing.get(id)?.well_spent)).sum();
+            share.until = (share.until + earned).min(context.now() + SHARED_WITHIN);
+        }
+        if share.boards.as_ref().is_some_and(Vec::is_empty) || context.is_overdue(topic, share.until) {
             context.shared_spaces.entry(group).and_modify(|waiting| waiting.start = share.wishes);
             context.agenda.touch(topic);
             self.core.membership.resume_wishes(group);

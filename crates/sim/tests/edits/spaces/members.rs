@@ -2,7 +2,8 @@
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{EditState, Event};
-use tessellate_sim::{Setup, World, ms, nth_board};
+use tessellate_sim::{Dev, Setup, World, ms, nth_board};
+use tessellate_wire::BoardId;
 use tessellate_wire::device::Request;
 
 use super::{await_settled, create, create_boards, visit, write_and_close};
@@ -154,4 +155,43 @@ fn what_has_yet_to_leave_a_closed_board_at_a_removal_is_sealed_again() {
     await_settled(&mut world, ann, group);
     world.run_until("it is uploaded", |world| world.device(ann).board_status(board).unsaved_attachments == 0);
     world.settle();
+}
+
+/// Two writers, and so many closed boards on which the first has deleted the secret.
+fn space_with_deletions(seed: u64, count: usize) -> (World, [Dev; 2], Vec<BoardId>) {
+    let mut world = World::with(Setup { limits: tessellate_relay::Limits::default(), ..Setup::new(seed) });
+    let ([ann, bob], group) = team(&mut world);
+    world.synced_list(bob, group);
+    let boards = create_boards(&mut world, ann, group, count);
+    for value in [SECRET, "for everyone"] {
+        for board in &boards {
+            world.open(ann, *board);
+            world.set(ann, *board, "note", value);
+            world.close(ann, *board);
+        }
+        await_settled(&mut world, ann, group);
+    }
+    (world, [ann, bob], boards)
+}
+
+#[test]
+fn a_hire_waits_for_more_renewals_than_fit_in_the_wait_for_one() {
+    for open in [0, 150] {
+        let (mut world, [ann, _], boards) = space_with_deletions(8, 150);
+        boards[..open].iter().for_each(|board| world.open(ann, *board));
+        let [hire] = world.add_users();
+        world.commit(ann, boards[0].group, Change::Add { users: vec![world.user(hire)], role: Role::Viewer });
+        boards.iter().for_each(|board| assert_eq!(visit(&mut world, hire, *board), ["first", "note"]));
+        assert!(!world.has_ever_stored(hire, SECRET), "it reads deleted text");
+    }
+}
+
+#[test]
+fn a_hire_does_not_wait_for_an_absent_writer_on_board_after_board() {
+    let (mut world, [ann, bob], boards) = space_with_deletions(9, 80);
+    let [hire] = world.add_users();
+    world.isolate(bob);
+    let began = world.now();
+    world.commit(ann, boards[0].group, Change::Add { users: vec![world.user(hire)], role: Role::Viewer });
+    assert!(world.now() - began < ms(15_000));
 }
