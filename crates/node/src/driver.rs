@@ -33,8 +33,6 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
-/// A node is loaded if its turns take more than this share of the time.
-const LOADED_SHARE: f32 = 0.4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -63,8 +61,7 @@ pub struct Driver {
     turns: u64,
     syncs: u64,
     busy: Duration,
-    /// When the load was last judged, and `busy` then.
-    judged: (Instant, Duration),
+    charter_checked_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -114,7 +111,7 @@ impl Driver {
             turns: 0,
             syncs: 0,
             busy: Duration::ZERO,
-            judged: (started, Duration::ZERO),
+            charter_checked_at: started,
         }
     }
 
@@ -146,19 +143,14 @@ impl Driver {
         (Instant::now() >= if self.parts.devices.is_empty() { earliest } else { latest }).then_some(exit)
     }
 
-    /// Lets arrivals gather until the next beat. Only the node's own threads can interrupt, mostly with a sync's end.
+    /// Lets arrivals gather while the node is busy. Only the node's own threads can interrupt, mostly with a sync's end.
     fn rest(&mut self, last_turn: Instant) {
         let beat = self.started + (self.core.next_beat() - Time(0));
         let soon = beat.min(last_turn + Duration::from_micros(self.parts.home.config.tuning.turn_us.into()));
-        let mut turn = last_turn;
         while self.exit().is_none() {
-            let has_backlog = self.core.deadline() <= self.time(turn)
-                || self.has_unread_inputs
-                || self.parts.devices.has_unread()
-                || self.parts.trunks.has_backlog();
-            let left = if has_backlog { soon } else { beat }.checked_duration_since(Instant::now());
+            let left = soon.checked_duration_since(Instant::now());
             let Some(input) = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok()) else { return };
-            turn = Instant::now();
+            let turn = Instant::now();
             self.core.set_clock(clock(self.started, turn));
             self.handle_input(turn, input);
             self.end_turn(turn);
@@ -210,9 +202,8 @@ impl Driver {
         self.carry_out(now);
         self.turns += 1;
         self.busy += now.elapsed();
-        if now >= self.judged.0 + GAUGE_EVERY {
-            let (then, busy) = std::mem::replace(&mut self.judged, (now, self.busy));
-            self.core.set_loaded(self.busy - busy > (now - then).mul_f32(LOADED_SHARE));
+        if now >= self.charter_checked_at + GAUGE_EVERY {
+            self.charter_checked_at = now;
             if !self.parts.home.is_charter_stored() && self.parts.home.store_charter().is_ok() {
                 self.follow_charter(now);
             }

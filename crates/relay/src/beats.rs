@@ -1,17 +1,21 @@
 //! When a node next seals batches, starts a sync and sends to its own relay's other nodes.
 //!
 //! Each of those costs about the same whatever it carries, and so does waking up. So a busy node does them all in one
-//! turn, the *beat*, and rests until the next. A quiet one has beats saved up, and does them at once.
+//! turn, the *beat*. A quiet one has beats saved up, and does them at once. Only what is [`Haste::Urgent`] is done
+//! between beats.
 
 use std::time::Duration;
 
 use tessellate_wire::Time;
 
-use crate::timers::UNHURRIED_SYNC;
+use crate::timers::{STARVED_BEAT, UNHURRIED_SYNC};
 
 /// Enough for the steps of one request.
 const SAVED_UP_BEATS: u32 = 8;
 
+/// An origin that takes more records than this seals a batch in every second beat. Its viewers do not wait for those,
+/// and all five relays are spared signatures, packets and syncs.
+const STEADY_RECORDS_PER_S: f32 = 200.0;
 /// An origin that takes more records than this spaces its batches and syncs out in proportion. Larger batches share
 /// their signatures, and a topic's records in one share an entry.
 const BULK_RECORDS_PER_S: f32 = 10_000.0;
@@ -23,13 +27,15 @@ pub enum Haste {
     Unhurried,
     /// A device is waiting.
     Hurried,
+    /// An edit is waiting to be seen or saved.
+    Urgent,
 }
 
 /// What there is to do.
 #[derive(Clone, Copy)]
 pub struct Work {
     pub batches: bool,
-    pub links: bool,
+    pub links: Option<Haste>,
     pub sync: Option<Haste>,
 }
 
@@ -50,6 +56,8 @@ pub struct Beat {
     pub sync: bool,
     /// The sync also serves what has been put off as [`Haste::Unhurried`].
     pub unhurried: bool,
+    /// The node can afford to do urgent things one by one.
+    pub has_time: bool,
 }
 
 #[derive(Default)]
@@ -64,8 +72,6 @@ pub struct Beats {
     pub has_synced: bool,
     counted_at: Time,
     records_per_s: f32,
-    /// Batches leave out every second beat. See [`crate::Node::set_loaded`].
-    pub is_loaded: bool,
 }
 
 impl Beats {
@@ -77,8 +83,15 @@ impl Beats {
 
     pub fn take(&mut self, now: Time, work: Work, spacing: Spacing) -> Beat {
         let has_synced = std::mem::take(&mut self.has_synced);
+        let has_time = self.records_per_s <= BULK_RECORDS_PER_S
+            && spacing.own.max(spacing.peers) <= spacing.usual
+            && spacing.usual < STARVED_BEAT;
         if now < self.next {
-            return Beat { links: has_synced, ..Beat::default() };
+            let [links, sync] = [work.links, work.sync].map(|haste| has_time && haste == Some(Haste::Urgent));
+            if sync {
+                self.sync = now;
+            }
+            return Beat { links: links || has_synced, sync, has_time, ..Beat::default() };
         }
         let [batches, links, sync] = self.due(work, spacing).map(|due| due.is_some_and(|due| due <= now));
         let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC;
@@ -91,7 +104,7 @@ impl Beats {
         }
         let owed = (now - self.next).saturating_sub(spacing.usual * SAVED_UP_BEATS);
         self.next = self.next + owed + spacing.usual;
-        Beat { batches, links, sync, unhurried }
+        Beat { batches, links, sync, unhurried, has_time }
     }
 
     pub fn deadline(&self, work: Work, spacing: Spacing) -> Option<Time> {
@@ -101,18 +114,18 @@ impl Beats {
     /// Batches and syncs may leave beats out. An edit waits for one batch and two syncs, so syncs leave out fewer.
     fn due(&self, work: Work, Spacing { usual, own, peers }: Spacing) -> [Option<Time>; 3] {
         let for_bulk = usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S));
-        let for_load = if self.is_loaded { 2 * usual } else { Duration::ZERO };
+        let for_load = if self.records_per_s > STEADY_RECORDS_PER_S { 2 * usual } else { Duration::ZERO };
         let own = own.max(for_bulk).max(for_load);
         // To the nearest beat.
         let after =
             |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
         let sync = |haste| match haste {
-            Haste::Hurried => after(self.sync, own / 2),
+            Haste::Hurried | Haste::Urgent => after(self.sync, own / 2),
             Haste::Unhurried => self.unhurried + UNHURRIED_SYNC,
         };
         [
             work.batches.then(|| after(self.batches, own.max(peers))),
-            work.links.then_some(self.next),
+            work.links.map(|_| self.next),
             work.sync.map(sync),
         ]
     }
@@ -124,18 +137,14 @@ mod tests {
 
     const SPACING: Spacing =
         Spacing { usual: Duration::from_millis(5), own: Duration::ZERO, peers: Duration::ZERO };
-    const ALL: Work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
+    const ALL: Work = Work { batches: true, links: Some(Haste::Hurried), sync: Some(Haste::Hurried) };
 
     /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.
     fn counts(records_per_s: usize, work: Work) -> [u32; 4] {
-        counts_of(Beats::default(), records_per_s, work)
-    }
-
-    fn counts_of(mut beats: Beats, records_per_s: usize, work: Work) -> [u32; 4] {
-        let mut counts = [0; 4];
+        let (mut beats, mut counts) = (Beats::default(), [0; 4]);
         beats.count(Time(1_000_000), records_per_s);
         for ms in 1000..3000 {
-            let Beat { batches, links, sync, unhurried } = beats.take(Time(1000 * ms), work, SPACING);
+            let Beat { batches, links, sync, unhurried, .. } = beats.take(Time(1000 * ms), work, SPACING);
             for (count, is_done) in counts.iter_mut().zip([batches, links, sync, unhurried]) {
                 *count += u32::from(is_done && ms >= 2000);
             }
@@ -145,7 +154,7 @@ mod tests {
 
     #[test]
     fn a_busy_node_does_everything_once_a_beat() {
-        assert_eq!(counts(10_000, ALL), [200, 200, 200, 40]);
+        assert_eq!(counts(200, ALL), [200, 200, 200, 40]);
         assert_eq!(counts(0, Work { sync: Some(Haste::Unhurried), ..ALL }), [200, 200, 40, 40]);
     }
 
@@ -157,9 +166,14 @@ mod tests {
 
     #[test]
     fn a_loaded_node_halves_its_batches_and_nothing_else() {
-        let loaded = || Beats { is_loaded: true, ..Beats::default() };
-        assert_eq!(counts_of(loaded(), 2_000, ALL), [100, 200, 200, 40]);
-        assert_eq!(counts_of(loaded(), 90_000, ALL), counts(90_000, ALL));
+        assert_eq!(counts(2_000, ALL), [100, 200, 200, 40]);
+    }
+
+    #[test]
+    fn what_is_urgent_waits_for_a_beat_only_in_bulk() {
+        let urgent = Work { links: Some(Haste::Urgent), sync: Some(Haste::Urgent), ..ALL };
+        assert_eq!(counts(2_000, urgent)[..3], [100, 1000, 1000]);
+        assert_eq!(counts(90_000, urgent), counts(90_000, ALL));
     }
 
     #[test]

@@ -66,7 +66,7 @@ pub struct Limits {
     pub repair_bytes_per_s: u64,
     /// The scheduler's quantum: what each kind of catching up may do, times its weight, before live work goes on.
     pub read_bytes_per_turn: usize,
-    /// The time between two beats of a busy node. In each it reads, sends a batch, syncs and writes to devices.
+    /// The time between two beats of a busy node. In each it may seal a batch and start a sync.
     pub batch_spacing_us: u64,
     /// The least time between two writes of live records to one device.
     pub write_spacing_us: u64,

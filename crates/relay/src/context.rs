@@ -1,6 +1,6 @@
 //! What the gateway and the owner share: who this node is, the time, and the way out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +53,8 @@ pub struct Context {
     pub to_devices: Meter<ToDevice>,
     pub to_nodes: Meter<PeerMessage>,
     pub frames: BTreeMap<(NodeId, Lane), Vec<u8>>,
+    /// Those that leave in this turn, and wait for no beat.
+    pub hurried: BTreeSet<(NodeId, Lane)>,
 }
 
 impl Context {
@@ -85,6 +87,10 @@ impl Context {
         self.to_nodes.count(message);
         let frames = self.frames.remove(&(to, lane)).map(Bytes::from).into_iter().chain([message.clone()]);
         self.outputs.extend(frames.map(|frame| Output::Peer { to, lane, frame }));
+    }
+
+    pub fn hurry(&mut self, to: NodeId, lane: Lane) {
+        self.hurried.insert((to, lane));
     }
 
     /// Hands the driver the frames that pass `is_due`.

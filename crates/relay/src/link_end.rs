@@ -3,6 +3,8 @@
 use tessellate_wire::Time;
 use tessellate_wire::link::LinkFrame;
 
+use crate::beats::Haste;
+
 /// A frame holds no more, or else one message alone.
 const FULL_BYTES: usize = 256 * 1024;
 
@@ -11,6 +13,8 @@ pub struct LinkEnd<T> {
     pub heard_at: Time,
     /// Send a frame even if it has no messages.
     pub owes_frame: bool,
+    /// The queue holds an edit on its way to viewers.
+    pub is_urgent: bool,
     next_in: u64,
     next_out: u64,
     /// Each message with its approximate size.
@@ -19,7 +23,15 @@ pub struct LinkEnd<T> {
 
 impl<T> LinkEnd<T> {
     pub fn new(id: u64, now: Time) -> LinkEnd<T> {
-        LinkEnd { id, heard_at: now, owes_frame: true, next_in: 0, next_out: 0, queue: Vec::new() }
+        LinkEnd {
+            id,
+            heard_at: now,
+            owes_frame: true,
+            is_urgent: false,
+            next_in: 0,
+            next_out: 0,
+            queue: Vec::new(),
+        }
     }
 
     pub fn push(&mut self, message: T, bytes: usize) {
@@ -39,14 +51,17 @@ impl<T> LinkEnd<T> {
         sequence < self.next_in
     }
 
-    pub fn has_output(&self) -> bool {
-        self.owes_frame || !self.queue.is_empty()
+    /// `None` if it has no frame to send.
+    pub fn haste(&self) -> Option<Haste> {
+        (self.owes_frame || !self.queue.is_empty()).then_some(if self.is_urgent {
+            Haste::Urgent
+        } else {
+            Haste::Hurried
+        })
     }
 
     pub fn poll_frame(&mut self) -> Option<LinkFrame<T>> {
-        if !self.has_output() {
-            return None;
-        }
+        self.haste()?;
         let mut bytes = 0;
         let fitting = self.queue.iter().take_while(|(_, size)| {
             let is_first = bytes == 0;
@@ -55,7 +70,7 @@ impl<T> LinkEnd<T> {
         });
         let count = fitting.count();
         let messages = self.queue.drain(..count).map(|(message, _)| message).collect();
-        self.owes_frame = false;
+        (self.owes_frame, self.is_urgent) = (false, false);
         self.next_out += 1;
         Some(LinkFrame { link: self.id, sequence: self.next_out - 1, messages })
     }

@@ -88,6 +88,7 @@ impl<S: Store> Node<S> {
             to_devices: Default::default(),
             to_nodes: Default::default(),
             frames: BTreeMap::new(),
+            hurried: Default::default(),
         };
         let owner = Owner::new(cx, store, config.boot);
         Node {
@@ -235,12 +236,6 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_behind(is_behind);
     }
 
-    /// Set it while turns take a good part of the time. Half as many batches then leave, which spares all five relays
-    /// signatures, packets and syncs. The shorter turns win back the wait: see `journal/what-an-edit-costs.md`.
-    pub fn set_loaded(&mut self, is_loaded: bool) {
-        self.beats.is_loaded = is_loaded;
-    }
-
     /// How much the main thread has lately got of the processor time that it asked for, from 0 to 1.
     pub fn set_processor_share(&mut self, share: f32) {
         self.owner.vitals.share = (share * f32::from(u8::MAX)).ceil().max(1.0) as u8;
@@ -331,9 +326,10 @@ impl<S: Store> Node<S> {
         }
         self.exchange_locally();
         self.gateway.sessions.write_due(&mut self.owner.shared.cx);
-        self.owner.shared.cx.flush(|_, lane| match lane {
+        let hurried = std::mem::take(&mut self.owner.shared.cx.hurried);
+        self.owner.shared.cx.flush(|to, lane| match lane {
             Lane::Control | Lane::Bulk => true,
-            Lane::Live => beat.batches,
+            Lane::Live => beat.batches || hurried.contains(&(to, lane)),
             Lane::Sessions => beat.links,
         });
         self.due = self.deadline().max(now);
@@ -359,8 +355,7 @@ impl<S: Store> Node<S> {
         others.into_iter().flatten().fold(self.next_tick, Time::min)
     }
 
-    /// Until then a driver need not look for arrivals, unless [`Node::deadline`] has passed. It should still report
-    /// syncs and jobs as they end. In the past if the node is quiet.
+    /// In the past if the node is quiet. Until then a driver may let arrivals gather for a moment between turns.
     pub fn next_beat(&self) -> Time {
         self.beats.next
     }
@@ -428,7 +423,9 @@ impl<S: Store> Node<S> {
         let Work { batches, links, sync } = self.owner.work_for_beat();
         Work {
             batches: batches || has_frames(Lane::Live),
-            links: links || has_frames(Lane::Sessions) || self.gateway.uplinks.has_output(),
+            links: links
+                .max(self.gateway.uplinks.haste())
+                .or(has_frames(Lane::Sessions).then_some(Haste::Hurried)),
             // Repair waits for no sync, but what it writes must not pile up until the next tick.
             sync: sync.or(has_frames(Lane::Bulk).then_some(Haste::Unhurried)),
         }

@@ -11,12 +11,12 @@ use tessellate_wire::epoch::{Incarnations, Promise, Promised, Trimmed, Value, Vo
 use tessellate_wire::listing::{Listed, Listing};
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::news::News;
-use tessellate_wire::peer::{BatchEntry, PeerMessage};
+use tessellate_wire::peer::{BatchEntry, Instalment, PeerMessage};
 use tessellate_wire::receipt::{SavedProof, Stored, Taken};
 use tessellate_wire::record::{Cut, Header, Record};
 use tessellate_wire::repair::{RepairMessage, TopicPage};
 use tessellate_wire::{
-    BoardId, DeviceId, GroupId, Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, encode, merkle,
+    BoardId, DeviceId, GroupId, Hash, Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, encode, merkle,
 };
 
 use crate::{Fate, Message, Packet, Place, World};
@@ -71,6 +71,8 @@ struct Liar {
     /// The latest that it has passed on whole.
     checkpoints: Map<GroupId, Epoch>,
     devices: Map<Place, DeviceId>,
+    /// The digests in each, by its receiver, its batch and its place there.
+    forwards: Map<(Place, u32, u16), Vec<Hash>>,
 }
 
 impl World {
@@ -92,6 +94,7 @@ impl World {
             incarnations,
             board_records: Map::default(),
             checkpoints: Map::default(),
+            forwards: Map::default(),
             devices: self
                 .devices()
                 .into_iter()
@@ -167,7 +170,7 @@ impl Liar {
         };
         let is_worth_withholding = match &mut packet.message {
             Message::ToDevice(message) => self.rewrite_for_device(message, is_second_audience),
-            Message::Peer(message) => self.rewrite_for_peer(message, is_second_audience),
+            Message::Peer(message) => self.rewrite_for_peer(message, packet.to, is_second_audience),
             Message::ToRelay(_) => false,
         };
         if !is_worth_withholding {
@@ -226,19 +229,29 @@ impl Liar {
         }
     }
 
-    fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
+    /// The seal covers the forwards as they were retold.
+    fn rebatch(&mut self, instalment: &mut Instalment, to: Place, is_second_audience: bool) {
+        let mut digests: Vec<Vec<Hash>> = Vec::new();
+        for BatchEntry { topic, run, .. } in &mut instalment.entries {
+            self.retell(topic, run, is_second_audience);
+            digests.push(run.records.iter().map(|record| Record::digest(topic, record)).collect());
+        }
+        let places = instalment.forwarded.iter().map(|place| (to, instalment.batch, *place));
+        let Some(seal) = &mut instalment.seal else { return self.forwards.extend(places.zip(digests)) };
+        for name @ (.., place) in places {
+            digests.insert(digests.len().min(place.into()), self.forwards.remove(&name).unwrap_or_default());
+        }
+        let (root, except) =
+            (merkle::Tree::new(digests.concat()).root(), seal.taken.statement.except.clone());
+        seal.taken = self.signer.sign(Taken { root, except });
+    }
+
+    fn rewrite_for_peer(&mut self, message: &mut PeerMessage, to: Place, is_second_audience: bool) -> bool {
         match message {
             PeerMessage::Listing { listing, .. } => self.relist(listing),
             PeerMessage::News { news, .. } => self.hide_news(news),
-            PeerMessage::Batch(batch) if !batch.is_outline => {
-                let mut digests = Vec::new();
-                for BatchEntry { topic, run, .. } in &mut batch.entries {
-                    self.retell(topic, run, is_second_audience);
-                    digests.extend(run.records.iter().map(|record| Record::digest(topic, record)));
-                }
-                let (root, except) =
-                    (merkle::Tree::new(digests).root(), batch.taken.statement.except.clone());
-                batch.taken = self.signer.sign(Taken { root, except });
+            PeerMessage::Batch(instalment) if !instalment.is_outline() => {
+                self.rebatch(instalment, to, is_second_audience)
             }
             PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
                 for page in pages {

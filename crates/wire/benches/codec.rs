@@ -45,7 +45,7 @@ fn main() {
     println!("{:16} {:>8} {:>10} {:>10}", "for each edit", "bytes", "write, ns", "read, ns");
     measure("Submit", &ToRelay::Request(request), 1);
     measure("Up", &PeerMessage::Up(link_frame(up)), TOGETHER);
-    measure("Batch", &PeerMessage::Batch(batch), TOGETHER);
+    measure("Batch", &PeerMessage::Batch(batch.into()), TOGETHER);
     measure("Receipt", &PeerMessage::Receipt(receipt), TOGETHER);
     measure("Down", &PeerMessage::Down(link_frame(down)), TOGETHER);
     measure("Short::Next", &next, 1);

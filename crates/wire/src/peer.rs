@@ -46,7 +46,7 @@ pub enum PeerMessage {
     /// Shows that shards which the receiver takes for its own have moved.
     Moved(Box<Charter>),
     Pong(Pong),
-    Batch(Batch),
+    Batch(Instalment),
     Receipt(Receipt),
     Pledge(PledgeMessage),
     /// See [`Up::LateViewer`].
@@ -264,15 +264,59 @@ pub struct ListingQuestion {
 }
 
 /// Records that an origin took from devices. Their digests, in order, are the leaves of a receipt.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
-    #[serde(with = "crate::packed")]
     pub entries: Vec<BatchEntry>,
     pub taken: RelaySigned<Taken>,
     /// The relays nearest the origin, whose receipts will make the records saved. The others may take their time.
     pub hurried: RelaySet,
     /// The records have been sent before, and each is given only as its [outline](crate::outline).
     pub is_outline: bool,
+}
+
+/// How a [`Batch`] travels. Entries that the receiver has viewers for go ahead, as *forwards*. The others follow with
+/// the seal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instalment {
+    /// What the origin calls the batch, which has no root yet when its forwards leave.
+    #[serde(with = "postcard::fixint::le")]
+    pub batch: u32,
+    /// Places among the batch's entries, ascending. A forward has just those, and the seal comes with all the others.
+    pub forwarded: Vec<u16>,
+    #[serde(with = "crate::packed")]
+    pub entries: Vec<BatchEntry>,
+    pub seal: Option<Seal>,
+}
+
+/// What a [`Batch`] has besides its entries.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub taken: RelaySigned<Taken>,
+    pub hurried: RelaySet,
+    pub is_outline: bool,
+}
+
+impl Seal {
+    pub fn around(self, entries: Vec<BatchEntry>) -> Batch {
+        Batch { entries, taken: self.taken, hurried: self.hurried, is_outline: self.is_outline }
+    }
+}
+
+impl Instalment {
+    pub fn is_outline(&self) -> bool {
+        self.seal.as_ref().is_some_and(|seal| seal.is_outline)
+    }
+}
+
+impl From<Batch> for Instalment {
+    fn from(Batch { entries, taken, hurried, is_outline }: Batch) -> Instalment {
+        Instalment {
+            batch: 0,
+            forwarded: Vec::new(),
+            entries,
+            seal: Some(Seal { taken, hurried, is_outline }),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -173,7 +173,7 @@ impl Devices {
         self.demand.note_turn(now, Instant::now());
     }
 
-    pub fn has_unread(&self) -> bool {
+    fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }
 

@@ -180,10 +180,6 @@ impl Link {
         self.writer.held_bytes(Channel::Lane(Lane::Sessions)) > MAX_FRAME_BYTES
     }
 
-    pub fn has_unwritten_bulk(&self) -> bool {
-        self.writer.has_unwritten_bulk()
-    }
-
     pub fn is_drained(&self) -> bool {
         self.connection.is_drained()
     }

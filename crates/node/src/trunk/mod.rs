@@ -45,8 +45,6 @@ const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 const UNPROVEN_HANDSHAKES: usize = 64;
 /// So that a charter gets round a relay although some of its nodes are down.
 const CALLED_SIBLINGS: usize = 3;
-/// More than this in a turn may come faster than the socket's buffer could hold for a whole beat.
-const FLOOD_BYTES: usize = 128 << 10;
 
 pub struct TrunkConfig {
     pub id: NodeId,
@@ -71,8 +69,6 @@ pub struct Trunks {
     socket: Socket,
     inbox: Inbox,
     turn_began: Instant,
-    /// In this turn.
-    received_bytes: usize,
     turn_length: TurnLength,
     links: BTreeMap<usize, Link>,
     /// The link that carries each peer's frames.
@@ -91,7 +87,6 @@ impl Trunks {
             socket,
             inbox: Inbox::new(),
             turn_began: Instant::now(),
-            received_bytes: 0,
             turn_length: TurnLength::default(),
             config,
             links: BTreeMap::new(),
@@ -107,7 +102,7 @@ impl Trunks {
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
-        (self.turn_began, self.received_bytes) = (Instant::now(), 0);
+        self.turn_began = Instant::now();
         // Each read is passed on before the next, so frames keep roughly the order in which they came, and
         // are handled while the processor's cache still has them.
         loop {
@@ -186,11 +181,6 @@ impl Trunks {
         self.links.values().filter(|link| link.is_full).filter_map(Link::peer).collect()
     }
 
-    /// Whether bulk is passing, which needs turns more often than once a beat.
-    pub fn has_backlog(&self) -> bool {
-        self.received_bytes > FLOOD_BYTES || self.links.values().any(Link::has_unwritten_bulk)
-    }
-
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().filter_map(Link::deadline);
@@ -238,7 +228,6 @@ impl Trunks {
         let mut reply = Vec::new();
         for (meta, packet) in self.socket.receive(&mut self.inbox) {
             reply.clear();
-            self.received_bytes += packet.len();
             match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, &mut reply) {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(link) = self.links.get_mut(&handle.0) {

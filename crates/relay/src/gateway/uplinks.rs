@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessellate_wire::chooser::{Condition, Penalty, Strikes};
+use tessellate_wire::device::Request;
 use tessellate_wire::link::{Down, LinkFrame, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard, Topic};
 
 use super::routes::{Routes, choose};
 use super::timers::{OWNER_QUIET, OWNER_SILENCE};
+use crate::beats::Haste;
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 
@@ -126,7 +128,12 @@ impl Uplinks {
         if owner == cx.id {
             self.local.push(message);
         } else {
-            self.links.open(cx, owner).end.push(message, bytes);
+            let end = &mut self.links.open(cx, owner).end;
+            end.is_urgent |= matches!(
+                message,
+                Up::Request { request: Request::Submit { topic: Topic::Board(_), .. }, .. }
+            );
+            end.push(message, bytes);
         }
     }
 
@@ -190,8 +197,8 @@ impl Uplinks {
         cx.id.relay.others().filter(is_silent).collect()
     }
 
-    pub fn has_output(&self) -> bool {
-        self.links.remote.values().any(|link| link.end.has_output())
+    pub fn haste(&self) -> Option<Haste> {
+        self.links.remote.values().filter_map(|link| link.end.haste()).max()
     }
 
     pub fn flush(&mut self, cx: &mut Context) {

@@ -35,6 +35,7 @@ use repair::notes;
 use repair::peer_reads::PeerReads;
 use repair::pulls::Pulls;
 use replication::copies::Copies;
+use replication::forwards::Forwards;
 use replication::new_logs::NewLogs;
 use replication::origin::Origin;
 use replication::pledges::Pledges;
@@ -72,6 +73,7 @@ pub struct Owner<S> {
     pub shared: Shared<S>,
     disk_behind_since: Option<Time>,
     origin: Origin,
+    forwards: Forwards,
     copies: Copies,
     pledges: Pledges,
     feed: Feed,
@@ -129,6 +131,7 @@ impl<S: Store> Owner<S> {
             feed,
             disk_behind_since: None,
             origin: Origin::new(log),
+            forwards: Forwards::default(),
             copies: Copies::default(),
             follower,
             new_logs: NewLogs::default(),
@@ -213,7 +216,7 @@ impl<S: Store> Owner<S> {
                 }
             }
             PeerMessage::Batch(_) if self.is_disk_stuck() => {}
-            PeerMessage::Batch(batch) => self.handle_batch(from, batch),
+            PeerMessage::Batch(instalment) => self.handle_instalment(from, instalment),
             PeerMessage::Receipt(receipt) => {
                 self.origin.handle_receipt(&mut self.shared, &mut self.pledges, from, receipt)
             }
@@ -301,6 +304,7 @@ impl<S: Store> Owner<S> {
         }
         self.copies.expire(&mut self.shared);
         let now = self.shared.cx.now();
+        self.forwards.expire(now);
         let is_due = |peer| self.disk_behind_since.is_none() && self.follower.is_backlog_due(peer, now);
         if self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
             self.act_on_epochs();
@@ -320,12 +324,13 @@ impl<S: Store> Owner<S> {
     pub fn work_for_beat(&self) -> Work {
         Work {
             batches: self.origin.has_open_batch(),
-            links: self.shared.audiences.links.has_output(),
+            links: self.shared.audiences.links.haste(),
             sync: self.shared.when_synced.haste.max(self.copies.haste()).max(self.witnesses.haste()),
         }
     }
 
     pub fn beat(&mut self, beat: Beat) {
+        self.origin.is_forwarding = beat.has_time;
         if beat.batches {
             self.origin.seal_batches(&mut self.shared, &mut self.pledges);
         }
@@ -434,7 +439,7 @@ impl<S: Store> Owner<S> {
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
         Table::Log.put(&mut self.shared.store, &[], &self.origin.log());
-        self.beat(Beat { batches: true, links: true, sync: true, unhurried: true });
+        self.beat(Beat { batches: true, links: true, sync: true, unhurried: true, has_time: false });
     }
 
     pub fn status(&self) -> Status {
@@ -542,7 +547,7 @@ impl<S: Store> Owner<S> {
                 continue;
             }
             self.shared.cx.send(to, lane, &message);
-            if haste == Haste::Hurried && !hurried.contains(&(to, lane)) {
+            if haste >= Haste::Hurried && !hurried.contains(&(to, lane)) {
                 hurried.push((to, lane));
             }
         }

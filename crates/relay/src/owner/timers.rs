@@ -11,6 +11,8 @@ pub const WINDOW: Duration = LATE.saturating_mul(2);
 pub const BATCH_LIFE: Duration = Duration::from_secs(5);
 /// The same while a full trunk still holds it. Its receipts will come, and would otherwise be wasted.
 pub const QUEUED_BATCH_LIFE: Duration = Duration::from_secs(30);
+/// A batch still lacks an instalment: it is lost. A trunk would have sent that again by then.
+pub const INSTALMENTS_WITHIN: Duration = WINDOW.saturating_mul(2);
 /// Missing records are pulled, at the earliest. Mere reordering has sorted itself out by then.
 pub const LEAST_PATIENCE: Duration = Duration::from_millis(40);
 /// They are pulled at the latest, well within the time that a device gives its relay to deliver what a witness named.
@@ -72,6 +74,8 @@ pub const CURSOR_GAP: Duration = Duration::from_millis(40);
 pub const CURSOR_BURST: Duration = Duration::from_millis(500);
 /// A relay that has said it has no viewers gets a state, in case its news of one was lost.
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// An edit of a board with viewers was not forwarded: peers may be told of those again.
+pub const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// A writer is asked again for a snapshot. On a board that stays quiet it doubles a few times.
 pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
 /// A full group's next closed board that may free space gets a snapshot.

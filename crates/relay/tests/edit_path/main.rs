@@ -194,12 +194,9 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 builds_on: Default::default(),
                 revoked: Default::default(),
             };
-            let frame = encode(&PeerMessage::Batch(Batch {
-                is_outline: false,
-                entries: vec![entry],
-                taken,
-                hurried: Default::default(),
-            }));
+            let frame = encode(&PeerMessage::Batch(
+                Batch { is_outline: false, entries: vec![entry], taken, hurried: Default::default() }.into(),
+            ));
             rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, Lane::Live, &frame);
         }
         rig.run_ms(45_000);

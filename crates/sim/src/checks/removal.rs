@@ -64,7 +64,7 @@ impl Removals {
                 EpochPeerMessage::Recover { .. } => self.forget(node),
                 _ => {}
             },
-            (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node), _) if !batch.is_outline => {
+            (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node), _) if !batch.is_outline() => {
                 batch.entries.iter().for_each(|entry| self.see_taken(node, &entry.topic, &entry.run))
             }
             (Message::ToDevice(ToDevice::Run { topic, run }), Place::Node(node), Place::Device(device)) => {

@@ -38,7 +38,7 @@ pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except:
         hurried: Default::default(),
     };
     let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, topic.shard()).into());
-    world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch)) });
+    world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch.into())) });
 }
 
 /// Relay 4 gives the run to one device alone.

@@ -89,7 +89,7 @@ fn an_outline_with_a_false_header_gets_a_removed_writer_no_receipt() {
     world.inject(Packet {
         from: liar.into(),
         to: owner.into(),
-        message: Message::Peer(PeerMessage::Batch(batch)),
+        message: Message::Peer(PeerMessage::Batch(batch.into())),
     });
     world.run_for(ms(1_000));
     assert_eq!((receipts.get(), covering.get()), (1, 0));

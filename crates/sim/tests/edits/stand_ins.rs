@@ -102,7 +102,8 @@ fn while_an_owner_is_too_slow_for_its_batches() {
     world.tamper(move |packet| match packet.message {
         Message::Peer(PeerMessage::Batch(ref batch))
             if packet.to == Place::from(owner)
-                && *lost.get_or_insert(batch.taken.statement.root) == batch.taken.statement.root =>
+                && (batch.entries.iter().map(|entry| (entry.topic, entry.run.log, entry.run.after)))
+                    .any(|start| *lost.get_or_insert(start) == start) =>
         {
             Fate::Drop
         }

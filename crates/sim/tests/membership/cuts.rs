@@ -158,7 +158,7 @@ fn a_relay_signs_for_no_intent_that_it_has_skipped() {
         if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
             && matches!(&batch.entries[..], [one] if one.topic == Topic::Intents(group) && one.run.after.position < base)
         {
-            skipped.push(batch.taken.statement.root);
+            skipped.push(batch.seal.as_ref().unwrap().taken.statement.root);
             world.inject(packet);
         }
     }

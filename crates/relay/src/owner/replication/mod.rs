@@ -2,6 +2,7 @@
 
 pub mod absorb;
 pub mod copies;
+pub mod forwards;
 pub mod new_logs;
 mod open_batch;
 pub mod origin;

@@ -8,7 +8,7 @@ use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records};
 use tessellate_wire::peer::BatchEntry;
 use tessellate_wire::prefetch::{prefetch, prefetch_room};
-use tessellate_wire::{Hash, NodeId};
+use tessellate_wire::{Hash, NodeId, RelaySet};
 
 const FULL_BYTES: usize = 384 * 1024;
 const PARTS_AHEAD: usize = 4;
@@ -17,6 +17,9 @@ pub struct OpenBatch {
     pub peers: SmallVec<[NodeId; 4]>,
     /// Its records have been in a batch before.
     pub is_repeat: bool,
+    pub number: u32,
+    /// The places of the entries that have gone ahead, and to which relays. No further records join those.
+    pub forwarded: Vec<(u16, RelaySet)>,
     /// Without their records, and each with its log's head after it.
     entries: Vec<(BatchEntry, Head)>,
     leaves: Vec<Leaf>,
@@ -49,10 +52,12 @@ pub struct Leaf {
 }
 
 impl OpenBatch {
-    pub fn new(peers: SmallVec<[NodeId; 4]>, expected: Size, is_repeat: bool) -> OpenBatch {
+    pub fn new(peers: SmallVec<[NodeId; 4]>, number: u32, expected: Size, is_repeat: bool) -> OpenBatch {
         OpenBatch {
-            peers,
             is_repeat,
+            peers,
+            number,
+            forwarded: Vec::new(),
             entries: Vec::with_capacity(expected.leaves),
             leaves: Vec::with_capacity(expected.leaves),
             records: Vec::with_capacity(expected.bytes),
@@ -81,6 +86,7 @@ impl OpenBatch {
         let is_continued = |(earlier, earlier_end): &&mut (BatchEntry, Head)| {
             *earlier_end == entry.run.after
                 && (earlier.topic, earlier.run.log) == (entry.topic, entry.run.log)
+                && self.forwarded.binary_search_by_key(&likely, |(place, _)| (*place).into()).is_err()
         };
         let index = match self.entries.get_mut(likely).filter(is_continued) {
             Some((earlier, earlier_end)) => {
@@ -132,7 +138,7 @@ mod tests {
     #[test]
     fn records_join_only_an_entry_that_they_continue_whatever_the_guess() {
         let head = |position| Head { position, hash: Hash::ZERO };
-        let mut batch = OpenBatch::new(SmallVec::new(), Size::default(), false);
+        let mut batch = OpenBatch::new(SmallVec::new(), 0, Size::default(), false);
         let mut push = |group: u8, position: u64, likely| {
             let log = LogId { relay: RelayId::ALL[0], run: 1 };
             let run = Run { log, after: head(position), records: Records::default() };

@@ -12,7 +12,7 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
-use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
+use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Instalment, Lane, PeerMessage, Seal};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, decode, encode};
 
@@ -28,9 +28,13 @@ use crate::peers::Peer;
 use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
 
 const MAX_SENT_BYTES: usize = 256 << 20;
+/// A larger run takes longer to travel than it waits for its batch.
+const MAX_FORWARD_BYTES: usize = 16 << 10;
 
 pub struct Origin {
     log: LogId,
+    /// Otherwise the node is short of time, and a topic's records should share an entry.
+    pub is_forwarding: bool,
     /// One for each set of peers, since every peer must get a batch whole to compute its root. Repeats have their own.
     open: Vec<OpenBatch>,
     /// Of the batch that was sealed last.
@@ -71,6 +75,7 @@ impl Origin {
     pub fn new(log: LogId) -> Origin {
         Origin {
             log,
+            is_forwarding: true,
             open: Vec::new(),
             last_size: Size::default(),
             batched: 0,
@@ -225,9 +230,51 @@ impl Origin {
         let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
         let index = self.batch_with_room(shared, pledges, topic, digests.len(), is_repeat);
-        let likely = shared.topic(&topic).likely_entry;
-        shared.topic(&topic).likely_entry = self.open[index].push(entry, &run.records, head, leaves, likely);
+        let viewed = self.peers_with_viewers(shared, index, &topic, run);
+        let batch = &mut self.open[index];
+        if viewed.is_empty() {
+            let likely = shared.topic(&topic).likely_entry;
+            shared.topic(&topic).likely_entry = batch.push(entry, &run.records, head, leaves, likely);
+            return head;
+        }
+        let entries = vec![BatchEntry { run: run.clone(), ..entry.clone() }];
+        let place = batch.push(entry, &run.records, head, leaves, usize::MAX) as u16;
+        batch.forwarded.push((place, viewed.iter().map(|peer| peer.relay).collect()));
+        let forward = Instalment { batch: batch.number, forwarded: vec![place], entries, seal: None };
+        let message = encode(&PeerMessage::Batch(forward)).into();
+        for peer in viewed {
+            shared.cx.send_encoded(peer, Lane::Live, &message);
+            shared.cx.hurry(peer, Lane::Live);
+        }
         head
+    }
+
+    /// Those of an open batch's peers that are to get the run ahead of it.
+    fn peers_with_viewers<S>(
+        &self,
+        shared: &Shared<S>,
+        index: usize,
+        topic: &Topic,
+        run: &Run,
+    ) -> SmallVec<[NodeId; 4]> {
+        if !self.is_forwarding || self.open[index].is_repeat || run.records.0.len() > MAX_FORWARD_BYTES {
+            return SmallVec::new();
+        }
+        let (viewed, cx) = (shared.audiences.relays_with_viewers(topic), &shared.cx);
+        let is_live = |node: &NodeId| {
+            let round_trip =
+                cx.peers.get(*node).filter(|peer| !peer.is_behind).and_then(|peer| peer.round_trip());
+            round_trip.is_some_and(|round_trip| {
+                let progress = self.progress.get(node);
+                progress.is_none_or(|it| !it.is_congested && it.lateness(cx.now(), round_trip).is_some())
+            })
+        };
+        self.open[index]
+            .peers
+            .iter()
+            .copied()
+            .filter(|peer| viewed.contains(peer.relay) && is_live(peer))
+            .collect()
     }
 
     pub fn seal_batches(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
@@ -307,15 +354,16 @@ impl Origin {
             let full = self.open.swap_remove(index);
             self.seal(shared, pledges, full);
         }
-        self.open.push(OpenBatch::new(peers, self.last_size, is_repeat));
+        self.open.push(OpenBatch::new(peers, shared.cx.random() as u32, self.last_size, is_repeat));
         self.open.len() - 1
     }
 
-    fn seal(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges, batch: OpenBatch) {
+    fn seal(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges, mut batch: OpenBatch) {
         let now = shared.cx.now();
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
         let peers = shared.cx.peers.enough_of(batch.peers.iter().copied());
-        let (size, is_repeat) = (batch.size(), batch.is_repeat);
+        let (size, number, forwarded) = (batch.size(), batch.number, std::mem::take(&mut batch.forwarded));
+        let is_repeat = batch.is_repeat;
         let (entries, leaves) = batch.close();
         self.last_size = size;
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
@@ -340,16 +388,24 @@ impl Origin {
         if except.is_empty() {
             pledges.announce_covered(&shared.cx, &mut shared.store, root);
         }
-        let mut message = Vec::with_capacity(size.bytes);
-        encode_into(&PeerMessage::Batch(sealed), &mut message);
-        let message = Bytes::from(message);
-        for (peer, sent_at) in &mut unanswered {
+        let encoded = |instalment| {
+            let mut message = Vec::with_capacity(size.bytes);
+            encode_into(&PeerMessage::Batch(instalment), &mut message);
+            Bytes::from(message)
+        };
+        let rests =
+            unanswered.iter().map(|(peer, _)| rest_for(peer.relay, &sealed, number, &forwarded).map(encoded));
+        let rests: SmallVec<[Option<Bytes>; 4]> = rests.collect();
+        let message = encoded(sealed.into());
+        for ((peer, sent_at), rest) in unanswered.iter_mut().zip(&rests) {
             let progress = self.progress.entry(*peer).or_default();
             let recipient = peers.iter().find(|(recipient, _)| recipient == peer);
+            // A peer that had forwards was live a moment ago, and the whole batch would bring it those again.
             if recipient.is_some_and(|(_, round_trip)| progress.admit(now, *round_trip, root, message.len()))
+                || rest.is_some()
             {
                 *sent_at = Some(now);
-                shared.cx.send_encoded(*peer, Lane::Live, &message);
+                shared.cx.send_encoded(*peer, Lane::Live, rest.as_ref().unwrap_or(&message));
             } else {
                 progress.missed += 1;
             }
@@ -395,8 +451,21 @@ impl Origin {
 }
 
 fn outline_of(message: &[u8], tree: &Tree) -> Bytes {
-    let Ok(PeerMessage::Batch(batch)) = decode(message) else { unreachable!("this node has encoded it") };
-    encode(&PeerMessage::Batch(batch.into_outline(tree.leaves()))).into()
+    let Ok(PeerMessage::Batch(Instalment { entries, seal: Some(seal), .. })) = decode(message) else {
+        unreachable!("this node has encoded it")
+    };
+    encode(&PeerMessage::Batch(seal.around(entries).into_outline(tree.leaves()).into())).into()
+}
+
+/// The batch without what has been forwarded to the relay, unless that is nothing.
+fn rest_for(relay: RelayId, batch: &Batch, number: u32, forwarded: &[(u16, RelaySet)]) -> Option<Instalment> {
+    let forwarded: Vec<u16> =
+        forwarded.iter().filter(|(_, to)| to.contains(relay)).map(|(place, _)| *place).collect();
+    forwarded.first()?;
+    let rest = (0..).zip(&batch.entries).filter(|(place, _)| forwarded.binary_search(place).is_err());
+    let entries = rest.map(|(_, entry)| entry.clone()).collect();
+    let seal = Some(Seal { taken: batch.taken.clone(), hurried: batch.hurried, is_outline: false });
+    Some(Instalment { batch: number, forwarded, entries, seal })
 }
 
 impl SentBatch {

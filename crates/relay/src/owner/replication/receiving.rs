@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use tessellate_storage::Store;
+use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{LogId, Run};
-use tessellate_wire::peer::{Batch, BatchEntry};
+use tessellate_wire::peer::{BatchEntry, Instalment};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Holding, TopicPage};
 use tessellate_wire::{NodeId, Set, Topic, outline};
 
 use super::absorb::Absorbed;
 use super::copies::{Copy, Kept, Place, Waiting};
+use super::forwards::Whole;
 use super::parked::{Need, Slot};
 use crate::owner::Owner;
 use crate::owner::repair::pulls::{self, Answer};
@@ -19,7 +21,43 @@ use crate::scheduler::Class;
 const READ_BYTES: usize = 4096;
 
 impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
+    pub(in crate::owner) fn handle_instalment(&mut self, from: NodeId, mut instalment: Instalment) {
+        let now = self.shared.cx.now();
+        let whole = if instalment.seal.is_some() {
+            let fresh = instalment.entries.iter().filter(|entry| entry.run.log.relay == from.relay);
+            fresh.for_each(|entry| self.shared.audiences.note_unforwarded(&entry.topic, now));
+            self.forwards.add_rest(from, instalment, now)
+        } else if let (&[place], 1) = (&instalment.forwarded[..], instalment.entries.len()) {
+            let entry = instalment.entries.remove(0);
+            let is_held = self.store_forward(from, &entry);
+            self.forwards.add_forward((from, instalment.batch), place, (entry, is_held), now)
+        } else {
+            None
+        };
+        whole.into_iter().for_each(|whole| self.handle_batch(from, whole));
+    }
+
+    /// Returns whether it is stored. One that would have to wait for anything is tried again with its batch.
+    fn store_forward(&mut self, from: NodeId, BatchEntry { topic, run, revoked, .. }: &BatchEntry) -> bool {
+        let Topic::Board(board) = *topic else { return false };
+        let digests =
+            Record::digests(run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (topic, record)));
+        let is_sound = self.shared.cx.owns(topic.shard())
+            && run.log.relay == from.relay
+            && (1..=MAX_BATCH_RECORDS).contains(&digests.len())
+            && run.records.is_well_formed();
+        let is_held = is_sound
+            && self.shared.confirm_viewers(from.relay, board, true)
+            && !self.reserve.is_reached()
+            && !self.shared.awaits_revocation(from, topic, *revoked)
+            && self.absorb(topic, run, &digests, run.after.followed_by(&digests)) == Absorbed::Held;
+        if is_held {
+            self.retry_parked(*topic);
+        }
+        is_held
+    }
+
+    fn handle_batch(&mut self, from: NodeId, Whole { batch, held }: Whole) {
         let Some((mut copy, places)) = Copy::of(&mut self.shared.cx, from, &batch) else { return };
         self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
         // A resent batch starts afresh, since the same records may now sit at other positions.
@@ -27,6 +65,7 @@ impl<S: Store> Owner<S> {
         let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
         for (index, (entry, mut place)) in batch.entries.iter().zip(places).enumerate() {
             self.shared.step_to(&lookahead, index);
+            place.is_held = held.binary_search(&index).is_ok();
             let copied = self.shared.cx.counters.records_copied;
             let need = self.try_cover(&mut copy, entry, &mut place);
             if self.shared.cx.counters.records_copied > copied {

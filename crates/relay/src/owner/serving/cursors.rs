@@ -11,7 +11,7 @@ use tessellate_wire::budget::Budget;
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
+use tessellate_wire::{DeviceId, RelayId, Time};
 
 use crate::owner::timers::{CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
 
@@ -34,7 +34,6 @@ pub struct Cursors {
     bytes: Budget,
     /// No tick comes before this.
     rests_until: Time,
-    without_viewers: RelaySet,
     probed_at: Time,
 }
 
@@ -114,20 +113,12 @@ impl Cursors {
         Some(Shown { records: Records(records.into()), only_author, wait_ms })
     }
 
-    /// The relays that have said they have no viewers, and whether they are to get this state all the same.
-    pub fn relays_to_spare(&mut self, now: Time) -> (RelaySet, bool) {
+    /// Whether the relays that have said they have no viewers are to get this state all the same.
+    pub fn take_probe(&mut self, now: Time) -> bool {
         let is_probe = now - self.probed_at >= PROBE_EVERY;
         if is_probe {
             self.probed_at = now;
         }
-        (self.without_viewers, is_probe)
-    }
-
-    pub fn note_viewers(&mut self, relay: RelayId, has_viewers: bool) {
-        if has_viewers {
-            self.without_viewers.remove(relay);
-        } else {
-            self.without_viewers.insert(relay);
-        }
+        is_probe
     }
 }

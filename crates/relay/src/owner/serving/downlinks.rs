@@ -9,6 +9,7 @@ use tessellate_wire::link::{Down, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Refusal, Time, encode};
 
+use crate::beats::Haste;
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 use crate::owner::timers::GATEWAY_SILENCE;
@@ -106,6 +107,7 @@ impl Downlinks {
         } else if link == LinkNumber::LOCAL {
             self.local.push(message);
         } else if let Some((_, end)) = self.links.get_mut(&link) {
+            end.is_urgent |= matches!(message, Down::FanOut { pace: Pace::Soon, .. });
             end.push(message, bytes);
         }
     }
@@ -142,8 +144,8 @@ impl Downlinks {
         gateways.into_iter().for_each(|gateway| self.end(gateway));
     }
 
-    pub fn has_output(&self) -> bool {
-        self.links.values().any(|(_, end)| end.has_output())
+    pub fn haste(&self) -> Option<Haste> {
+        self.links.values().filter_map(|(_, end)| end.haste()).max()
     }
 
     pub fn flush(&mut self, cx: &mut Context) {

@@ -29,12 +29,12 @@ impl<S: Store> Shared<S> {
         let state = State::parse(record.clone(), own, Some(caller.session), waited_ms)
             .filter(|state| state.header.author == caller.device)
             .ok_or_else(|| Refusal::Malformed("this is not a presence record of this device".into()))?;
-        let (without_viewers, is_probe) =
-            self.audiences.cursors(board).map(|cursors| cursors.relays_to_spare(now)).unwrap_or_default();
+        let viewed = self.audiences.relays_with_viewers(&Topic::Board(board));
+        let is_probe = self.audiences.cursors(board).is_none_or(|cursors| cursors.take_probe(now));
         self.audiences.hold_presence(board, state, now);
-        for relay in own.others().filter(|relay| is_probe || !without_viewers.contains(*relay)) {
+        for relay in own.others().filter(|relay| is_probe || viewed.contains(*relay)) {
             let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(board)));
-            let expects_viewers = !without_viewers.contains(relay);
+            let expects_viewers = viewed.contains(relay);
             self.tell(
                 relay,
                 board,
@@ -47,11 +47,7 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn handle_presence(&mut self, from: NodeId, message: PresenceMessage) {
         match message {
             PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers } => {
-                let has_viewers = self.audiences.has_viewers(board);
-                if has_viewers != expects_viewers {
-                    self.tell(from.relay, board, PresenceMessage::Viewers { board, has_viewers });
-                }
-                if has_viewers
+                if self.confirm_viewers(from.relay, board, expects_viewers)
                     && record.len() <= MAX_RECORD_BYTES
                     && !self.awaits_revocation(from, &Topic::Board(board), revoked)
                     && let Some(state) = State::parse(record, from.relay, None, waited_ms)
@@ -60,12 +56,23 @@ impl<S: Store> Shared<S> {
                 }
             }
             PresenceMessage::Viewers { board, has_viewers } => {
-                self.audiences
-                    .cursors(board)
-                    .into_iter()
-                    .for_each(|c| c.note_viewers(from.relay, has_viewers));
+                self.audiences.note_viewers(board, from.relay, has_viewers)
             }
         }
+    }
+
+    /// Whether the board has viewers here. A relay that has expected otherwise is told.
+    pub(in crate::owner) fn confirm_viewers(
+        &mut self,
+        relay: RelayId,
+        board: BoardId,
+        is_expected: bool,
+    ) -> bool {
+        let has_viewers = self.audiences.has_viewers(board);
+        if has_viewers != is_expected {
+            self.tell(relay, board, PresenceMessage::Viewers { board, has_viewers });
+        }
+        has_viewers
     }
 
     pub(in crate::owner) fn announce_viewers(&mut self) {

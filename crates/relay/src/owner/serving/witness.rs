@@ -51,7 +51,7 @@ impl Unsigned {
 
     fn of(&mut self, haste: Haste) -> &mut Vec<(NodeId, Asker, Holds)> {
         match haste {
-            Haste::Hurried => &mut self.hurried,
+            Haste::Hurried | Haste::Urgent => &mut self.hurried,
             Haste::Unhurried => &mut self.routine,
         }
     }

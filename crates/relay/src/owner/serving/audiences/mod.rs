@@ -1,5 +1,6 @@
 //! Who listens to each topic, and telling them.
 
+mod abroad;
 mod groups;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
-use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelaySet, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -68,6 +69,9 @@ struct Audience {
     pacing: Pacing,
     shorthand: shorthand::Writer,
     cursors: Option<Box<Cursors>>,
+    /// The relays that have said that they have no viewers.
+    unviewed_at: RelaySet,
+    may_remind_at: Time,
     /// When records last left for the listeners.
     delivered_at: Time,
     /// When a record last came, or a live reader.
