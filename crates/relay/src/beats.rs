@@ -54,6 +54,8 @@ pub struct Beat {
     pub batches: bool,
     pub links: bool,
     pub sync: bool,
+    /// The sync is that of a beat, and so first signs what has gathered since the last.
+    pub signs: bool,
     /// The sync also serves what has been put off as [`Haste::Unhurried`].
     pub unhurried: bool,
     /// The node can afford to do urgent things one by one.
@@ -104,7 +106,7 @@ impl Beats {
         }
         let owed = (now - self.next).saturating_sub(spacing.usual * SAVED_UP_BEATS);
         self.next = self.next + owed + spacing.usual;
-        Beat { batches, links, sync, unhurried, has_time }
+        Beat { batches, links, sync, signs: sync, unhurried, has_time }
     }
 
     pub fn deadline(&self, work: Work, spacing: Spacing) -> Option<Time> {

@@ -334,13 +334,15 @@ impl<S: Store> Owner<S> {
         if beat.batches {
             self.origin.seal_batches(&mut self.shared, &mut self.pledges);
         }
-        if beat.sync {
+        if beat.signs {
             self.copies.sign_improved(&mut self.shared, &mut self.pledges);
             self.witnesses.sign(Haste::Hurried, &self.shared.cx.signer, &mut self.shared.when_synced);
             if beat.unhurried {
                 self.witnesses.sign(Haste::Unhurried, &self.shared.cx.signer, &mut self.shared.when_synced);
             }
             self.pledges.tell_covered(&self.shared.cx, &mut self.shared.when_synced);
+        }
+        if beat.sync {
             self.feed.write(&mut self.shared.store);
             self.shared.when_synced.handle_committed(self.shared.store.commit(), self.shared.cx.now());
             self.release_synced();
@@ -439,7 +441,14 @@ impl<S: Store> Owner<S> {
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
         Table::Log.put(&mut self.shared.store, &[], &self.origin.log());
-        self.beat(Beat { batches: true, links: true, sync: true, unhurried: true, has_time: false });
+        self.beat(Beat {
+            batches: true,
+            links: true,
+            sync: true,
+            signs: true,
+            unhurried: true,
+            has_time: false,
+        });
     }
 
     pub fn status(&self) -> Status {

@@ -256,7 +256,7 @@ impl Copies {
 
     fn note_improved(&mut self, batch: BatchId, haste: Haste) {
         self.improved.push(batch);
-        self.haste = self.haste.max(Some(haste));
+        self.haste = self.haste.max(Some(haste.min(Haste::Hurried)));
     }
 }
 
@@ -289,7 +289,11 @@ impl Copy {
         }
         // What the origin does not vouch for could be called saved and then not be shown to be.
         let statement = Stored { root, except: taken.statement.except.clone(), stale: Vec::new() };
-        let haste = if batch.hurried.contains(cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
+        let haste = match batch.hurried.contains(cx.id.relay) {
+            true if batch.entries.iter().any(|entry| matches!(entry.topic, Topic::Board(_))) => Haste::Urgent,
+            true => Haste::Hurried,
+            false => Haste::Unhurried,
+        };
         let chains = batch.entries.iter().zip(&leaves);
         let ends = Head::ends_of(chains.map(|(entry, leaves)| (entry.run.after, those(&digests, leaves))));
         let places = leaves.into_iter().zip(ends).map(|(leaves, end)| Place { leaves, end, is_held: false });

@@ -302,7 +302,7 @@ impl Origin {
                 pledges.note_covered(&shared.cx, &mut shared.store, from.relay, &root);
             }
             let Some(batch) = self.sent.get_mut(&root) else { return };
-            let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
+            let haste = if batch.unsaved_authors() > 0 { Haste::Urgent } else { Haste::Unhurried };
             let own = batch.back(&receipt, &mut shared.cx).map(|own| shared.cx.signer.sign(own));
             let is_kept = pledges.keep_receipt(&mut shared.store, &receipt);
             if let Some(own) = own {
