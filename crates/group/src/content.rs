@@ -62,6 +62,12 @@ impl ContentKey {
         decrypt(&self.0.0, nonce, context, &mut body, tag).then_some(body)
     }
 
+    /// Encrypts or decrypts in place, with AES-256 in counter mode under a key for `context` alone. No context may serve
+    /// two plaintexts, and nothing shows a change, so the ciphertext must be signed.
+    pub fn apply_keystream(&self, context: &impl Serialize, body: &mut [u8]) {
+        encrypt(&Hash::of("tessellate keystream", &(self, context)).0, &[0; NONCE_BYTES], &[], body);
+    }
+
     pub(crate) fn hash(&self) -> Hash {
         Hash::of("tessellate content key", self)
     }

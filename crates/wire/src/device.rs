@@ -18,8 +18,9 @@ use crate::log::{Heads, Records, Run};
 use crate::news::{Known, News};
 use crate::objection::Retained;
 use crate::parts::{Part, Took};
+use crate::presence::BaseName;
 use crate::receipt::{Receipt, SavedProof, Witness};
-use crate::shorthand::Short;
+use crate::shorthand::{BoardName, Short};
 use crate::time::Dated;
 use crate::{
     BlobId, BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard,
@@ -107,7 +108,7 @@ pub enum Request {
         /// Nobody waits for the answers, so they may ride along with other traffic.
         is_routine: bool,
     },
-    /// An encoded record of kind `Presence` or `PresenceChange`, for the board's live subscribers.
+    /// A [base or a patch](crate::presence), for the board's live subscribers.
     Presence {
         board: BoardId,
         record: Bytes,
@@ -164,6 +165,11 @@ pub enum Request {
         from: Vec<(StreamId, u64)>,
         /// Whether the answer must also cover the records that those may build on.
         covers_all: bool,
+    },
+    /// The device has been sent patches to bases that it lacks. Those that the relay has come in a [`ToDevice::Presence`].
+    AskPresence {
+        board: BoardId,
+        bases: Vec<BaseName>,
     },
 }
 
@@ -282,7 +288,7 @@ pub enum ToDevice {
     Charter(Box<Charter>),
     /// The newest from each device that has spoken since the last, perhaps with the receiver's own.
     Presence {
-        board: BoardId,
+        board: BoardName,
         records: Records,
     },
     /// The records of the user's `Keys` topic that an adder needs.
@@ -347,6 +353,11 @@ pub enum ToDevice {
     /// The relay has not found all the records of a `Recall`.
     Lacks {
         topic: Topic,
+    },
+    /// The relay lacks the base of a patch that the device has sent, and needs its whole state.
+    AskPresence {
+        board: BoardId,
+        base: BaseName,
     },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
@@ -422,6 +433,7 @@ impl Request {
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
             Request::Presence { board, .. }
+            | Request::AskPresence { board, .. }
             | Request::Notice { board, .. }
             | Request::AskFenced { board, .. }
             | Request::MakeRoom { board, .. } => Topic::Board(*board),
@@ -439,7 +451,7 @@ impl Request {
             Request::Subscribe { .. } | Request::Unsubscribe { .. } => Operation::Subscribe,
             Request::Fetch { .. } => Operation::Fetch,
             Request::AskWitnesses { .. } => Operation::AskWitnesses,
-            Request::Presence { .. } => Operation::Presence,
+            Request::Presence { .. } | Request::AskPresence { .. } => Operation::Presence,
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
             Request::MakeRoom { .. } => Operation::MakeRoom,

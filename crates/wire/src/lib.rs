@@ -31,6 +31,7 @@ mod packed;
 pub mod parts;
 pub mod peer;
 pub mod prefetch;
+pub mod presence;
 mod reader;
 pub mod receipt;
 pub mod record;

@@ -13,6 +13,7 @@ use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::listing::{Breadth, Listing};
 use crate::log::{LogId, Run};
 use crate::news::{Known, News};
+use crate::presence::BaseName;
 use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
@@ -243,6 +244,8 @@ pub enum PresenceMessage {
     },
     /// Whether any device has the board open at the sender.
     Viewers { board: BoardId, has_viewers: bool },
+    /// The sender has been sent a patch to this base, which it lacks.
+    Ask { board: BoardId, base: BaseName },
 }
 
 /// Where a witness's answer goes. The witness only sends it back.

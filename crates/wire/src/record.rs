@@ -66,7 +66,7 @@ pub enum Kind {
     Mail,
     /// Never stored: a sealed cursor or selection.
     Presence,
-    /// Never stored: how that differs from the author's last `Presence`.
+    /// Unused since release 0.5. It keeps the numbers of the stored kinds below.
     PresenceChange,
     /// Board: an encoded [`Objection`](crate::objection::Objection).
     Objection,

@@ -34,7 +34,7 @@ pub enum Short {
 }
 
 /// The start of a hash, which a group's id is already. So nobody can make a board that is mistaken for another.
-type BoardName = [u8; 8];
+pub type BoardName = [u8; 8];
 
 /// For one board at an owner. Each thread has the position that its log has reached.
 #[derive(Default)]
@@ -142,6 +142,19 @@ impl Reader {
         Some(run_or_hint(topic, log, after, records))
     }
 
+    /// The one of the open boards that has this name.
+    pub fn board_named(
+        &mut self,
+        name: BoardName,
+        mut open: impl Iterator<Item = BoardId>,
+    ) -> Option<BoardId> {
+        if let Some((board, _)) = self.0.get(&name) {
+            return Some(*board);
+        }
+        open.find(|board| name_of(*board) == name)
+            .inspect(|board| _ = self.0.insert(name, (*board, Vec::new())))
+    }
+
     /// Subscribing again restarts the board's threads, so nothing of them is needed once it is closed.
     pub fn forget(&mut self, board: BoardId) {
         self.0.remove(&name_of(board));
@@ -159,7 +172,7 @@ fn advance<'a, End: Copy + 'a>(threads: impl Iterator<Item = &'a mut Thread<End>
     threads.filter(|thread| thread.log == log).for_each(|thread| thread.end = end);
 }
 
-fn name_of(board: BoardId) -> BoardName {
+pub fn name_of(board: BoardId) -> BoardName {
     let hash = if board.is_first() { board.group.0 } else { Hash::of("tessellate board name", &board).0 };
     *hash.first_chunk().expect("32 bytes")
 }

@@ -35,6 +35,7 @@ use bytes::Bytes;
 use tessellate_wire::device::Opening;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
+use tessellate_wire::presence::BaseName;
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic};
 
 use self::content::Content;
@@ -402,9 +403,12 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, records: &Records) {
-        for record in records.iter().take_while(|_| self.full.is_some()) {
-            self.presence.get_or_insert_default().handle_record(core, self.id, record);
-        }
+        self.presence.get_or_insert_default().handle_records(core, self.id, records, self.full.is_none());
+    }
+
+    pub fn handle_lacked_presence<S: Store>(&mut self, core: &mut Core<S>, base: BaseName) {
+        self.presence.iter_mut().for_each(|presence| presence.handle_lacked(base, core.context.now()));
+        core.context.agenda.touch(self.feed.topic);
     }
 
     pub fn handle_snapshot_wanted<S: Store>(&mut self, core: &mut Core<S>, confirm: Option<&[u8]>) {

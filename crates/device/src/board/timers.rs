@@ -34,8 +34,10 @@ pub const COPY_WITHIN: Duration = Duration::from_secs(20);
 pub const SEND_EVERY: Duration = Duration::from_millis(30);
 /// In a drag, a state stops waiting to share the next edit's frame.
 pub const EDIT_WITHIN: Duration = Duration::from_millis(60);
-/// A base may be asked for again, or sent again.
-pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// The relay may be asked again for the bases of others' presence.
+pub const ASK_FOR_BASES_EVERY: Duration = Duration::from_millis(200);
+/// The next state is sent whole, since relays are about to forget the last that was.
+pub const BASE_LIFE: Duration = Duration::from_secs(50);
 /// A proposal has not been confirmed: the board is shared all the same. A writer that has it closed takes about a
 /// third of this.
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);

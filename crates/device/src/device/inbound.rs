@@ -234,11 +234,15 @@ impl<S: Store, D: Document> Device<S, D> {
                 core.context.agenda.touch(topic);
             }
             ToDevice::Presence { board, records } => {
-                self.boards
-                    .get_mut(&board)
-                    .into_iter()
-                    .for_each(|board| board.handle_presence(core, &records));
+                let board = self.shorthand.board_named(board, self.boards.keys().copied());
+                let board = board.and_then(|board| self.boards.get_mut(&board));
+                board.into_iter().for_each(|board| board.handle_presence(core, &records));
             }
+            ToDevice::AskPresence { board, base } => self
+                .boards
+                .get_mut(&board)
+                .into_iter()
+                .for_each(|board| board.handle_lacked_presence(core, base)),
             ToDevice::SnapshotWanted { board, confirm } => {
                 self.handle_snapshot_wanted(board, confirm.clone(), confirm)
             }

@@ -252,7 +252,10 @@ impl Link {
 
     /// Dropped if there is no session.
     pub fn send(&mut self, request: Request, now: Time) {
-        if !matches!(request, Request::Presence { .. } | Request::Unsubscribe { .. }) {
+        if !matches!(
+            request,
+            Request::Presence { .. } | Request::AskPresence { .. } | Request::Unsubscribe { .. }
+        ) {
             self.expect_answer(now);
         }
         self.send_message(&ToRelay::Request(request));

@@ -96,6 +96,10 @@ impl Gateway {
     }
 
     fn reply(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &Bytes) {
+        if matches!(pace, Pace::Droppable { .. }) {
+            self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
+            return;
+        }
         if let Some(session) = self.sessions.get_mut(id) {
             session.answered_bytes = session.answered_bytes.min(session.unread()) + message.len();
         }

@@ -413,7 +413,7 @@ impl<S: Store> Owner<S> {
     pub fn sweep(&mut self) {
         self.shared.evict_topics();
         self.allowances.settle(&mut self.shared);
-        self.shared.audiences.shrink();
+        self.shared.audiences.sweep(self.shared.cx.now());
     }
 
     pub fn deadline(&self) -> Option<Time> {

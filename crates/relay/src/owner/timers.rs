@@ -74,6 +74,8 @@ pub const CURSOR_GAP: Duration = Duration::from_millis(40);
 pub const CURSOR_BURST: Duration = Duration::from_millis(500);
 /// A relay that has said it has no viewers gets a state, in case its news of one was lost.
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A base of presence is forgotten. Its device has stopped patching it.
+pub const BASE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// An edit of a board with viewers was not forwarded: peers may be told of those again.
 pub const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// A writer is asked again for a snapshot. On a board that stays quiet it doubles a few times.

@@ -14,6 +14,7 @@ use tessellate_wire::log::Run;
 use tessellate_wire::peer::{PeerMessage, RemovalMark};
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::shorthand::name_of;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::{
@@ -338,9 +339,11 @@ fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
         if let Message::Peer(PeerMessage::Down(frame)) = &mut packet.message
             && packet.from != owner.into()
         {
-            let message =
-                encode(&ToDevice::Presence { board: group.first_board(), records: Default::default() })
-                    .into();
+            let message = encode(&ToDevice::Presence {
+                board: name_of(group.first_board()),
+                records: Default::default(),
+            })
+            .into();
             frame.messages.push(Down::FanOut {
                 topic: Topic::Board(group.first_board()),
                 pace: Pace::Soon,

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
-use tessellate_device::membership::Role;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::GroupId;
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::peer::{PeerMessage, PresenceMessage};
+use tessellate_wire::presence::{BaseId, SignedPatch};
+use tessellate_wire::record::Header;
+use tessellate_wire::{GroupId, encode};
 
-use crate::{add_member, message_to, meter, move_to, team};
+use crate::{add_member, message_to, meter, move_to, request_from, team};
 
 fn point(world: &mut World, device: Dev, group: GroupId, state: &[u8]) {
     world.act(device, |core| core.set_presence(group.first_board(), state.to_vec())).unwrap();
@@ -156,4 +158,116 @@ fn a_crowd_of_cursors_takes_turns_within_a_share_of_the_link() {
     assert!(crowd[1..].iter().all(|mover| shown(&world, viewer, *mover).is_some_and(|state| state[0] > 35)));
     world.run_for(Duration::from_secs(1));
     assert!(crowd[1..].iter().all(|mover| shown(&world, viewer, *mover) == Some(vec![49; 500])));
+}
+
+/// What the app's Yjs awareness sends at this step of a wave.
+fn awareness(step: usize) -> Vec<u8> {
+    let (x, y) = (400 + 7 * step, 300 + 3 * step);
+    let state =
+        format!(r##"{{"user":{{"name":"Ada Lovelace","color":"#30bced"}},"pointer":{{"x":{x},"y":{y}}}}}"##);
+    [&[90, 1, 200, 201, 202, 203, 4, step as u8, 80], state.as_bytes()].concat()
+}
+
+fn wave(world: &mut World, device: Dev, group: GroupId, steps: std::ops::Range<usize>) {
+    for step in steps {
+        point(world, device, group, &awareness(step));
+        world.run_for(ms(200));
+    }
+}
+
+#[test]
+fn a_move_costs_a_viewer_little_more_than_its_signature() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    wave(&mut world, ann, group, 0..5);
+    let bytes = meter(&mut world, move |packet| match message_to(packet, bob) {
+        Some(message @ ToDevice::Presence { .. }) => encode(message).len(),
+        _ => 0,
+    });
+    wave(&mut world, ann, group, 5..105);
+    assert_eq!(shown(&world, bob, ann), Some(awareness(104)));
+    assert!(bytes.get() < 100 * 112, "{} bytes for 100 moves", bytes.get());
+}
+
+#[test]
+fn a_single_move_is_shown_whichever_hop_lacks_its_base() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    let near = add_member(&mut world, ann, group, 0, Role::Viewer);
+    world.close(bob, group);
+    wave(&mut world, ann, group, 0..5);
+    [bob, near].into_iter().for_each(|viewer| world.open(viewer, group));
+    for (step, seat) in [(5, 0), (6, 2)] {
+        move_to(&mut world, ann, relay(seat));
+        world.run_for(Duration::from_secs(1));
+        point(&mut world, ann, group, &awareness(step));
+        world.run_for(Duration::from_secs(1));
+        assert_eq!([bob, near].map(|viewer| shown(&world, viewer, ann)), [step; 2].map(awareness).map(Some));
+    }
+}
+
+/// Bob's relay passes on Cat's moves as Ann's, and then Ann's with a bit changed.
+#[test]
+fn no_move_is_shown_that_its_author_did_not_sign() {
+    let mut world = World::new(8);
+    let ([ann, bob, cat], group) = team(&mut world);
+    world.run_for(Duration::from_secs(1));
+    let mut anns = None;
+    world.tamper(move |packet| {
+        if let (Message::ToDevice(ToDevice::Presence { records, .. }), true) =
+            (&mut packet.message, packet.to == bob.into())
+        {
+            let forge = |record: &[u8]| {
+                let Some(patch) = SignedPatch::parse(record) else { return record.to_vec() };
+                let (base, mut sealed) = (*anns.get_or_insert(patch.base), patch.sealed.to_vec());
+                sealed[2] ^= u8::from(base == patch.base);
+                SignedPatch { base, sealed: &sealed, ..patch }.encode()
+            };
+            *records = records.iter().map(forge).collect();
+        }
+        Fate::Deliver
+    });
+    for mover in [ann, cat] {
+        for place in 0..5 {
+            point(&mut world, mover, group, &[place]);
+            world.run_for(ms(300));
+        }
+    }
+    assert_eq!(shown(&world, cat, ann), Some(vec![4]));
+    assert_eq!([ann, cat].map(|mover| shown(&world, bob, mover)), [Some(vec![0]), Some(vec![0])]);
+}
+
+#[test]
+fn no_patch_builds_on_a_base_from_before_a_removal() {
+    let mut world = World::new(9);
+    let ([ann, bob, eve], group) = team(&mut world);
+    wave(&mut world, ann, group, 0..5);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let epoch = world.group(ann, group).unwrap().epoch;
+    let mut base = None;
+    world.tamper(move |packet| {
+        if let Some(Request::Presence { board, record, .. }) = request_from(packet, ann) {
+            match SignedPatch::parse(record) {
+                Some(patch) => assert_eq!(Some(patch.base), base),
+                None if Header::of(record).unwrap().epoch == epoch => {
+                    base = Some(BaseId::of(*board, record).name())
+                }
+                None => panic!("a state is sealed under an old key"),
+            }
+        }
+        Fate::Deliver
+    });
+    wave(&mut world, ann, group, 5..10);
+    assert_eq!(shown(&world, bob, ann), Some(awareness(9)));
+}
+
+#[test]
+fn relays_can_read_no_patch() {
+    let mut world = World::new(10);
+    let ([ann, bob], group) = team(&mut world);
+    wave(&mut world, ann, group, 0..5);
+    // The simulator searches every frame for this word.
+    point(&mut world, ann, group, b"plaintext");
+    world.run_for(ms(400));
+    assert_eq!(shown(&world, bob, ann), Some(b"plaintext".to_vec()));
 }

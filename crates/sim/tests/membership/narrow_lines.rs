@@ -7,6 +7,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
+use tessellate_wire::shorthand::name_of;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::support::{Membership, seconds};
@@ -38,7 +39,7 @@ fn count_answers(world: &mut World, device: Dev, is_it: fn(&ToDevice) -> bool) -
 fn fill_line(world: &mut World, ann: Dev, bob: Dev, busy: GroupId, for_s: usize) {
     let from = world.federation().owner(relay(0), busy.shard()).into();
     let records = [world.device_id(bob).0.repeat(30)].into_iter().collect();
-    let message = Message::ToDevice(ToDevice::Presence { board: busy.first_board(), records });
+    let message = Message::ToDevice(ToDevice::Presence { board: name_of(busy.first_board()), records });
     (0..8 * for_s).for_each(|_| world.inject(Packet { from, to: ann.into(), message: message.clone() }));
 }
 

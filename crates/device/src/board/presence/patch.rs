@@ -6,6 +6,9 @@ use tessellate_wire::Map;
 
 /// A stretch that both strings share is found if it covers one block of the base.
 const BLOCK_BYTES: usize = 16;
+/// In a small base, such as a name and a pointer, short stretches matter and seldom recur.
+const SMALL_BLOCK_BYTES: usize = 5;
+const SMALL_BASE_BYTES: usize = 512;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Patch(Vec<Step>);
@@ -20,10 +23,11 @@ struct Step {
 
 impl Patch {
     pub fn between(base: &[u8], target: &Bytes) -> Patch {
-        let blocks = base.as_chunks::<BLOCK_BYTES>().0.iter().enumerate().rev();
-        let starts: Map<_, _> = blocks.map(|(index, block)| (block, index * BLOCK_BYTES)).collect();
+        let size = if base.len() <= SMALL_BASE_BYTES { SMALL_BLOCK_BYTES } else { BLOCK_BYTES };
+        let blocks = base.chunks_exact(size).enumerate().rev();
+        let starts: Map<_, _> = blocks.map(|(index, block)| (block, index * size)).collect();
         let (mut steps, mut done, mut at) = (Vec::new(), 0, 0);
-        while let Some(block) = target[at..].first_chunk() {
+        while let Some(block) = target.get(at..at + size) {
             let Some(&from) = starts.get(block) else {
                 at += 1;
                 continue;
@@ -34,7 +38,7 @@ impl Patch {
             steps.push(Step { new, from: (from - before) as u32, length: (before + after) as u32 });
             (done, at) = (at + after, at + after);
         }
-        steps.push(Step { new: target.slice(done..), from: 0, length: 0 });
+        steps.extend((done < target.len()).then(|| Step { new: target.slice(done..), from: 0, length: 0 }));
         Patch(steps)
     }
 

@@ -1,19 +1,21 @@
-//! The presence that one board holds back for its next tick: the newest from each device.
+//! A board's presence: the newest [base and patch](tessellate_wire::presence) of each device, and which of them wait
+//! for the next tick.
 //!
 //! A tick costs a socket write for each viewer, however many cursors it carries. So it comes as late as the
 //! oldest move allows, unless an edit is about to make those writes anyway.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use indexmap::IndexMap;
 use tessellate_wire::budget::Budget;
-use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::Records;
+use tessellate_wire::presence::{BaseId, BaseName, SignedPatch};
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{DeviceId, RelayId, Time};
+use tessellate_wire::{BoardId, DeviceId, Map, RelayId, Time};
 
-use crate::owner::timers::{CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
+use crate::owner::timers::{BASE_KEPT_FOR, CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
 
 /// More than this does not leave early with an edit. Sending it more often would cost more than a write of its own.
 const EARLY_BYTES: usize = 2 << 10;
@@ -23,27 +25,51 @@ const TICK_BYTES: usize = 12 << 10;
 /// From each relay, so that one which lies can delay the others' states but not displace them.
 const HELD_BYTES: usize = 256 << 10;
 
+/// A device, and the relay that took its states.
+type Source = (RelayId, DeviceId);
+
 #[derive(Default)]
 pub struct Cursors {
-    /// The longest waiting first. A change is kept apart from the whole state that it refers to.
-    held: IndexMap<(RelayId, DeviceId, bool), State, MapHasher>,
-    held_bytes: [usize; RelayId::ALL.len()],
-    /// When the oldest move that is held has waited for a tick.
+    held: Map<Source, Cursor>,
+    authors: Map<(RelayId, BaseName), DeviceId>,
+    held_bytes: [usize; RELAYS],
+    /// The longest waiting first.
+    waiting: VecDeque<Source>,
+    /// When the oldest move that waits has waited for a tick.
     wanted_by: Time,
     released_at: Time,
     bytes: Budget,
     /// No tick comes before this.
     rests_until: Time,
     probed_at: Time,
+    /// Of the bases that each relay has asked for.
+    answered_bytes: [Budget; RELAYS],
+}
+
+struct Cursor {
+    header: Header,
+    name: BaseName,
+    base: Bytes,
+    came_at: Time,
+    /// Empty until there is one.
+    patch: Bytes,
+    patch_number: u32,
+    session: Option<u64>,
+    is_waiting: bool,
+    is_base_shown: bool,
 }
 
 pub struct State {
-    pub header: Header,
+    pub form: Form,
     record: Bytes,
-    /// That took it from its device.
-    relay: RelayId,
     session: Option<u64>,
     waited: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub enum Form {
+    Base(Header, BaseName),
+    Patch(BaseName, u32),
 }
 
 pub struct Shown {
@@ -55,62 +81,146 @@ pub struct Shown {
 }
 
 impl State {
-    pub fn parse(record: Bytes, relay: RelayId, session: Option<u64>, waited_ms: u8) -> Option<State> {
-        let header =
-            Header::of(&record).filter(|it| matches!(it.kind, Kind::Presence | Kind::PresenceChange))?;
-        Some(State { header, record, relay, session, waited: Duration::from_millis(waited_ms.into()) })
+    pub fn parse(board: BoardId, record: Bytes, session: Option<u64>, waited_ms: u8) -> Option<State> {
+        let form = match SignedPatch::parse(&record) {
+            Some(patch) => Form::Patch(patch.base, patch.number),
+            None => Form::Base(
+                Header::of(&record).filter(|it| it.kind == Kind::Presence)?,
+                BaseId::of(board, &record).name(),
+            ),
+        };
+        Some(State { form, record, session, waited: Duration::from_millis(waited_ms.into()) })
+    }
+}
+
+impl Cursor {
+    fn records(&self, with_base: bool) -> impl Iterator<Item = &Bytes> {
+        [&self.base, &self.patch].into_iter().skip((!with_base).into()).filter(|record| !record.is_empty())
     }
 
-    /// Trunks keep no order.
-    fn is_older_than(&self, other: &State) -> bool {
-        self.header.stream == other.header.stream && self.header.sequence < other.header.sequence
+    fn bytes(&self) -> usize {
+        self.base.len() + self.patch.len()
     }
 }
 
 impl Cursors {
     pub fn due(&self) -> Option<Time> {
-        (!self.held.is_empty()).then(|| self.wanted_by.max(self.rests_until))
+        (!self.waiting.is_empty()).then(|| self.wanted_by.max(self.rests_until))
     }
 
-    pub fn hold(&mut self, state: State, now: Time) {
-        let (relay, author, is_whole) =
-            (state.relay, state.header.author, state.header.kind == Kind::Presence);
-        let (key, change) = ((relay, author, is_whole), (relay, author, false));
-        let bytes = &mut self.held_bytes[relay.index()];
-        let held = self.held.get(&key);
-        let grows = state.record.len() > held.map_or(0, |held| held.record.len());
-        if (grows && *bytes > HELD_BYTES) || held.is_some_and(|held| state.is_older_than(held)) {
+    /// Whose state it is, or else the base that it would take to tell.
+    pub fn author_of(cursors: Option<&Cursors>, relay: RelayId, form: Form) -> Result<DeviceId, BaseName> {
+        match form {
+            Form::Base(header, _) => Ok(header.author),
+            Form::Patch(base, _) => {
+                cursors.and_then(|cursors| cursors.authors.get(&(relay, base))).copied().ok_or(base)
+            }
+        }
+    }
+
+    /// Trunks keep no order, so the state may be older than the one held.
+    pub fn hold(&mut self, source @ (relay, author): Source, state: State, now: Time) {
+        let held = self.held.get(&source);
+        let (is_newer, replaced_bytes) = match state.form {
+            Form::Base(new, _) => (
+                held.is_none_or(|held| {
+                    held.header.stream != new.stream || held.header.sequence < new.sequence
+                }),
+                held.map_or(0, Cursor::bytes),
+            ),
+            Form::Patch(_, number) => {
+                held.map_or((false, 0), |held| (held.patch_number < number, held.patch.len()))
+            }
+        };
+        if !is_newer || (state.record.len() > replaced_bytes && !self.make_room(source)) {
             return;
         }
+        self.held_bytes[relay.index()] += state.record.len();
+        self.held_bytes[relay.index()] -= replaced_bytes;
         let is_quiet = now - self.released_at > 2 * CURSOR_TICK;
         let wanted_by = if is_quiet { now } else { now + CURSOR_TICK.saturating_sub(state.waited) };
-        self.wanted_by = if self.held.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
-        if is_whole && self.held.get(&change).is_some_and(|change| !state.is_older_than(change)) {
-            *bytes -= self.held.shift_remove(&change).map_or(0, |change| change.record.len());
+        self.wanted_by = if self.waiting.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
+        if !self.held.get(&source).is_some_and(|held| held.is_waiting) {
+            self.waiting.push_back(source);
         }
-        *bytes += state.record.len();
-        *bytes -= self.held.insert(key, state).map_or(0, |older| older.record.len());
+        match state.form {
+            Form::Base(header, name) => {
+                let cursor = Cursor {
+                    header,
+                    name,
+                    base: state.record,
+                    came_at: now,
+                    patch: Bytes::new(),
+                    patch_number: 0,
+                    session: state.session,
+                    is_waiting: true,
+                    is_base_shown: false,
+                };
+                if let Some(older) = self.held.insert(source, cursor) {
+                    self.authors.remove(&(relay, older.name));
+                }
+                self.authors.insert((relay, name), author);
+            }
+            Form::Patch(_, number) => {
+                let cursor = self.held.get_mut(&source).expect("the patch is newer than its own");
+                (cursor.patch, cursor.patch_number) = (state.record, number);
+                (cursor.session, cursor.is_waiting) = (state.session, true);
+            }
+        }
     }
 
     /// What viewers get now, unless it is better left for the next tick.
     pub fn release(&mut self, now: Time) -> Option<Shown> {
         let wait_ms = (self.due()? - now).as_millis() as u8;
-        if now < self.rests_until || (wait_ms > 0 && self.held_bytes.iter().sum::<usize>() > EARLY_BYTES) {
+        if now < self.rests_until || (wait_ms > 0 && self.has_more_waiting_than(EARLY_BYTES)) {
             return None;
         }
-        let mut only_author = self.held[0].session;
-        let (mut records, mut count) = (Vec::with_capacity(TICK_BYTES.min(256 * self.held.len())), 0);
-        while let Some((_, state)) = self.held.get_index(count).filter(|_| records.len() < TICK_BYTES) {
-            Records::push(&mut records, &state.record);
-            self.held_bytes[state.relay.index()] -= state.record.len();
-            only_author = only_author.filter(|session| state.session == Some(*session));
-            count += 1;
+        let (mut records, mut only_author) = (Vec::with_capacity(256), self.held[&self.waiting[0]].session);
+        while let Some(source) = self.waiting.pop_front_if(|_| records.len() < TICK_BYTES) {
+            let cursor = self.held.get_mut(&source).expect("one that waits is not forgotten");
+            cursor.records(!cursor.is_base_shown).for_each(|record| Records::push(&mut records, record));
+            (cursor.is_waiting, cursor.is_base_shown) = (false, true);
+            only_author = only_author.filter(|session| cursor.session == Some(*session));
         }
-        self.held.drain(..count);
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
         (self.released_at, self.rests_until) =
             (now, now + self.bytes.wait(now, CURSOR_BURST).max(CURSOR_GAP));
         Some(Shown { records: Records(records.into()), only_author, wait_ms })
+    }
+
+    /// These bases, each with its newest patch, as far as a tick would hold them.
+    pub fn answer_viewer(&self, names: &[BaseName]) -> Records {
+        let mut records = Vec::new();
+        for cursor in
+            names.iter().flat_map(|name| RelayId::ALL.map(|relay| self.named(relay, *name))).flatten()
+        {
+            if records.len() < TICK_BYTES {
+                cursor.records(true).for_each(|record| Records::push(&mut records, record));
+            }
+        }
+        Records(records.into())
+    }
+
+    /// The same for one base that `own` took, unless the peer has asked for too much.
+    pub fn answer_peer(&mut self, own: RelayId, peer: RelayId, name: BaseName, now: Time) -> Vec<Bytes> {
+        let cursor = self
+            .named(own, name)
+            .filter(|_| self.answered_bytes[peer.index()].wait(now, CURSOR_BURST).is_zero());
+        let records: Vec<Bytes> =
+            cursor.into_iter().flat_map(|cursor| cursor.records(true)).cloned().collect();
+        self.answered_bytes[peer.index()].spend(
+            now,
+            records.iter().map(|record| record.len() as u64).sum(),
+            BYTES_PER_S,
+        );
+        records
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        let old =
+            self.held.iter().filter(|(_, cursor)| !cursor.is_waiting && now - cursor.came_at > BASE_KEPT_FOR);
+        Vec::from_iter(old.map(|(source, _)| *source)).into_iter().for_each(|source| self.forget(source));
+        self.held.shrink_to(2 * self.held.len());
     }
 
     /// Whether the relays that have said they have no viewers are to get this state all the same.
@@ -120,5 +230,37 @@ impl Cursors {
             self.probed_at = now;
         }
         is_probe
+    }
+
+    fn named(&self, relay: RelayId, name: BaseName) -> Option<&Cursor> {
+        self.held.get(&(relay, *self.authors.get(&(relay, name))?))
+    }
+
+    fn has_more_waiting_than(&self, bytes: usize) -> bool {
+        let cursors = self.waiting.iter().map(|source| &self.held[source]);
+        let mut records = cursors.flat_map(|cursor| cursor.records(!cursor.is_base_shown));
+        records.try_fold(bytes, |left, record| left.checked_sub(record.len())).is_none()
+    }
+
+    /// The largest of the relay's other cursors go, once they have been shown. Returns whether that was enough.
+    fn make_room(&mut self, source @ (relay, _): Source) -> bool {
+        while self.held_bytes[relay.index()] > HELD_BYTES {
+            let shown = self
+                .held
+                .iter()
+                .filter(|(other, cursor)| other.0 == relay && **other != source && !cursor.is_waiting);
+            let Some((_, largest)) = shown.map(|(other, cursor)| (cursor.bytes(), *other)).max() else {
+                return false;
+            };
+            self.forget(largest);
+        }
+        true
+    }
+
+    fn forget(&mut self, source @ (relay, _): Source) {
+        if let Some(cursor) = self.held.remove(&source) {
+            self.held_bytes[relay.index()] -= cursor.bytes();
+            self.authors.remove(&(relay, cursor.name));
+        }
     }
 }

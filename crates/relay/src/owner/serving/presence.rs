@@ -1,13 +1,20 @@
 //! Presence between relays. A state goes on at once, but only to relays where the board has viewers.
 //! Each of those gathers states for its own [tick](super::cursors), so a state waits only once.
+//!
+//! Whoever gets a patch without its base asks the one that it came from: a viewer its relay, that relay the origin, and
+//! the origin the author.
 
 use bytes::Bytes;
 use tessellate_storage::Store;
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage, PresenceMessage};
+use tessellate_wire::presence::{BaseName, MAX_ASKED_BASES};
+use tessellate_wire::shorthand::name_of;
 use tessellate_wire::{BoardId, NodeId, Refusal, RelayId, Topic};
 
-use super::cursors::State;
+use super::cursors::{Cursors, State};
 use crate::epochs::Caller;
 use crate::owner::shared::Shared;
 
@@ -26,12 +33,20 @@ impl<S: Store> Shared<S> {
             });
         }
         let (now, own) = (self.cx.now(), self.cx.id.relay);
-        let state = State::parse(record.clone(), own, Some(caller.session), waited_ms)
-            .filter(|state| state.header.author == caller.device)
-            .ok_or_else(|| Refusal::Malformed("this is not a presence record of this device".into()))?;
+        let malformed = || Refusal::Malformed("this is not a presence record of this device".into());
+        let state =
+            State::parse(board, record.clone(), Some(caller.session), waited_ms).ok_or_else(malformed)?;
+        match Cursors::author_of(self.audiences.cursors(board).as_deref(), own, state.form) {
+            Ok(author) if author == caller.device => {}
+            Ok(_) => return Err(malformed()),
+            Err(base) => {
+                self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::AskPresence { board, base });
+                return Ok(());
+            }
+        }
         let viewed = self.audiences.relays_with_viewers(&Topic::Board(board));
         let is_probe = self.audiences.cursors(board).is_none_or(|cursors| cursors.take_probe(now));
-        self.audiences.hold_presence(board, state, now);
+        self.audiences.hold_presence(board, (own, caller.device), state, now);
         for relay in own.others().filter(|relay| is_probe || viewed.contains(*relay)) {
             let (record, revoked) = (record.clone(), self.removal_mark(&Topic::Board(board)));
             let expects_viewers = viewed.contains(relay);
@@ -44,15 +59,55 @@ impl<S: Store> Shared<S> {
         Ok(())
     }
 
+    pub(super) fn send_bases(
+        &mut self,
+        session: u64,
+        board: BoardId,
+        bases: &[BaseName],
+    ) -> Result<(), Refusal> {
+        if bases.len() > MAX_ASKED_BASES {
+            return Err(Refusal::TooLarge {
+                what: "a question for presence".into(),
+                limit: MAX_ASKED_BASES as u64,
+            });
+        }
+        let records = self.audiences.cursors(board).map(|cursors| cursors.answer_viewer(bases));
+        if let Some(records) = records.filter(|records| !records.0.is_empty()) {
+            let message = ToDevice::Presence { board: name_of(board), records };
+            self.audiences.links.reply(session, Pace::Droppable { wait_ms: 0 }, &message);
+        }
+        Ok(())
+    }
+
     pub(in crate::owner) fn handle_presence(&mut self, from: NodeId, message: PresenceMessage) {
         match message {
             PresenceMessage::State { board, record, waited_ms, revoked, expects_viewers } => {
                 if self.confirm_viewers(from.relay, board, expects_viewers)
                     && record.len() <= MAX_RECORD_BYTES
                     && !self.awaits_revocation(from, &Topic::Board(board), revoked)
-                    && let Some(state) = State::parse(record, from.relay, None, waited_ms)
+                    && let Some(state) = State::parse(board, record, None, waited_ms)
                 {
-                    self.audiences.hold_presence(board, state, self.cx.now());
+                    match Cursors::author_of(self.audiences.cursors(board).as_deref(), from.relay, state.form)
+                    {
+                        Ok(author) => {
+                            self.audiences.hold_presence(board, (from.relay, author), state, self.cx.now())
+                        }
+                        Err(base) => self.tell(from.relay, board, PresenceMessage::Ask { board, base }),
+                    }
+                }
+            }
+            PresenceMessage::Ask { board, base } => {
+                let Some(cursors) = self.audiences.cursors(board) else { return };
+                for record in cursors.answer_peer(self.cx.id.relay, from.relay, base, self.cx.now()) {
+                    let revoked = self.removal_mark(&Topic::Board(board));
+                    let state = PresenceMessage::State {
+                        board,
+                        record,
+                        waited_ms: u8::MAX,
+                        revoked,
+                        expects_viewers: true,
+                    };
+                    self.tell(from.relay, board, state);
                 }
             }
             PresenceMessage::Viewers { board, has_viewers } => {

@@ -156,6 +156,10 @@ impl<S: Store> Owner<S> {
                 self.check_access(caller, board.group, Access::Read)?;
                 self.shared.take_presence(caller, board, record, waited_ms)?;
             }
+            Request::AskPresence { board, bases } => {
+                self.check_reader(caller, Topic::Board(board))?;
+                self.shared.send_bases(caller.session, board, &bases)?;
+            }
             Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
             Request::Epoch { group, request } => {
                 if matches!(request, EpochRequest::Create(_)) && self.shared.group(group).epoch().is_none() {

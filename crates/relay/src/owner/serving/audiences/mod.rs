@@ -16,7 +16,7 @@ use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
-use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelaySet, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Map, RelayId, RelaySet, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -266,10 +266,16 @@ impl Audiences {
     }
 
     /// Has the board's viewers here get the state by its next tick.
-    pub(super) fn hold_presence(&mut self, board: BoardId, state: State, now: Time) {
+    pub(super) fn hold_presence(
+        &mut self,
+        board: BoardId,
+        source: (RelayId, DeviceId),
+        state: State,
+        now: Time,
+    ) {
         let Some(cursors) = self.cursors(board) else { return };
         let earlier = cursors.due();
-        cursors.hold(state, now);
+        cursors.hold(source, state, now);
         let due = cursors.due();
         reschedule(&mut self.ticks, board, earlier, due);
         // In a drag the state follows an edit, whose writes have yet to be made.
@@ -290,7 +296,11 @@ impl Audiences {
         }
     }
 
-    pub fn shrink(&mut self) {
+    pub fn sweep(&mut self, now: Time) {
+        self.by_topic
+            .values_mut()
+            .flat_map(|audience| &mut audience.cursors)
+            .for_each(|cursors| cursors.expire(now));
         self.by_topic.shrink_to(self.by_topic.len() * 2);
     }
 
@@ -334,7 +344,8 @@ impl Audience {
         let earlier = cursors.due();
         let Some(shown) = cursors.release(now) else { return };
         reschedule(ticks, board, earlier, cursors.due());
-        let message = encode(&ToDevice::Presence { board, records: shown.records });
+        let message =
+            encode(&ToDevice::Presence { board: shorthand::name_of(board), records: shown.records });
         self.fan_out(
             links,
             topic,
