@@ -7,8 +7,11 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::epoch::EpochPeerMessage::Accept;
-use tessellate_wire::peer::{Instalment, PeerMessage, PresenceMessage};
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::peer::{BatchEntry, Instalment, PeerMessage, PresenceMessage, Seal};
+use tessellate_wire::receipt::Taken;
+use tessellate_wire::{GroupId, Hash, Topic};
 
 use crate::late_relays::{handed_to, is_epoch_news_for, with_eve_at_relay_4};
 use crate::{add_member, await_key, cut_from_peers, meter, pin, team};
@@ -224,4 +227,35 @@ fn a_suspended_viewer_is_handed_no_forward_and_others_are() {
     assert_eq!((handed.get(), world.group(bob, group).unwrap().epoch), (0, earlier));
     world.stop_tampering();
     world.settle();
+}
+
+/// The last bytes of a stored forward would otherwise pass for the digest of a record that the relay lacks.
+#[test]
+fn a_forward_cannot_be_sealed_as_an_outline() {
+    let mut world = World::new(9);
+    let ([_], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    let [from, to] = [4, 0].map(|seat| world.federation().owner(relay(seat), group.shard()).into());
+    let digest = Hash([7; 32]);
+    let root = Tree::new(vec![digest]).root();
+    let receipts = meter(&mut world, move |packet| {
+        matches!(&packet.message, Message::Peer(PeerMessage::Receipt(it)) if it.statement.root == root).into()
+    });
+    let run =
+        Run { log: LogId { relay: relay(4), run: 1 }, after: Head::START, records: Records::one(&digest.0) };
+    let entry = BatchEntry {
+        topic: Topic::of_group(group),
+        run,
+        builds_on: Default::default(),
+        revoked: Default::default(),
+    };
+    let taken = world.signer(relay(4)).sign(Taken { root, except: Vec::new() });
+    let seal = Seal { taken, hurried: Default::default(), is_outline: true };
+    world.distrust(relay(4));
+    for (entries, seal) in [(vec![entry], None), (Vec::new(), Some(seal))] {
+        let instalment = Instalment { batch: 1, forwarded: vec![0], entries, seal };
+        world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(instalment)) });
+    }
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(receipts.get(), 0);
 }
