@@ -530,6 +530,8 @@ fn what_a_lying_stand_in_hands_a_removed_device_is_not_held_against_its_gateway(
 
     world.tamper(move |packet| match &packet.message {
         Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
+        // She would carry the removal to the liar, if her own relay answered before it turned to that.
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.to == eve.into() => Fate::Drop,
         _ => Fate::Deliver,
     });
     world.start(relay(1));
