@@ -50,6 +50,7 @@ In the simulator, with six seeds, for a viewer in Washington of an edit that is 
 - A standby whose own relay had been isolated delivered its warning 20 s late, when the cut healed, and the device went there. A standby now counts only while it says that it hears a majority.
 - A standby needs no handshake, so it won every race against a relay that a reader had chosen to visit for a story. It now waits its turn during a visit.
 - The first page overtook the epoch that a returning reader lacked, so it showed a removed writer's late edit. The old round trip had ordered them by accident. The request now names the reader's epoch.
+- Apps open a board and sync it at once. Both subscriptions then asked for the first page, and each copy drew a further request, so the whole board came twice. Only a test on real processes showed it. A session's first subscription alone asks now.
 - I first gave a resumed board a round of three witnesses. That would have weakened what the next `Synced` event promises, so it gets a whole sync.
 - For the tenfold overload of devices' lines, I let every handshake that a relay had begun to answer wait twice as long as the last. Abandoned dials are about a quarter of the bytes there. It still took 250 to 311 s with 1,100 to 1,300 dials, so I took it out.
 

@@ -180,6 +180,7 @@ pub struct Opening {
     pub epoch: Option<u64>,
     /// As in [`Request::Fetch`]. No page comes if the reader lacks nothing, or should start from a snapshot.
     pub cursor: Heads,
+    /// Zero asks for none.
     pub max_bytes: u32,
     /// As in [`Request::AskWitnesses`].
     pub nonce: u64,

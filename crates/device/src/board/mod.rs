@@ -219,7 +219,7 @@ impl<D: Document> Board<D> {
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        if self.takes_pages { self.witnesses.opening(core, &self.feed) } else { None }
+        if self.takes_pages { self.witnesses.opening(core, &mut self.feed) } else { None }
     }
 
     pub fn await_page<S: Store>(&mut self, context: &mut Context<S>) {
@@ -230,8 +230,14 @@ impl<D: Document> Board<D> {
 
     /// Goes with a new subscription.
     pub fn resync(&mut self) {
-        self.is_resumed = false;
         self.feed.restart();
+        self.sync_again();
+    }
+
+    /// The same, while the last subscription and its requests stand.
+    pub fn sync_again(&mut self) {
+        self.is_resumed = false;
+        self.feed.forget_heads();
         self.witnesses.resync();
         self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);

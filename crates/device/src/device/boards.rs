@@ -97,7 +97,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
     pub fn sync_board(&mut self, id: BoardId) {
         if let Some(board) = self.boards.get_mut(&id) {
-            board.resync();
+            board.sync_again();
             self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
         }
     }

@@ -36,6 +36,8 @@ pub(crate) struct Feed {
     fetch: Exchange,
     /// The page on its way was asked for before the heads were known, so the relay is not to blame if it is of no use.
     is_page_a_guess: bool,
+    /// A subscription of this session has asked for a page. Another would get the same one again.
+    has_opened: bool,
     page_size: PageSize,
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
@@ -61,14 +63,28 @@ impl Feed {
             paged_to: Heads::new(),
             fetch: Exchange::for_page(),
             is_page_a_guess: false,
+            has_opened: false,
             page_size: PageSize::default(),
         }
     }
 
     /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
+        (self.fetch, self.is_page_a_guess, self.has_opened) = (Exchange::for_page(), false, false);
+        self.forget_heads();
+    }
+
+    /// The session goes on, so a page that is on its way will still come.
+    pub fn forget_heads(&mut self) {
         (self.target, self.conflicts, self.contradicted, self.paged_to) = Default::default();
-        (self.fetch, self.is_page_a_guess) = (Exchange::for_page(), false);
+        if !self.fetch.is_asked() {
+            self.fetch = Exchange::for_page();
+        }
+    }
+
+    /// Whether the subscription that is about to leave should ask for a page.
+    pub fn open(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_opened, true) && !self.fetch.is_asked()
     }
 
     /// The relay says that a page follows its heads.

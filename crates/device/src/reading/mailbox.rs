@@ -35,7 +35,7 @@ impl Mailbox {
     }
 
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
-        if core.membership.is_revoked() { None } else { self.witnesses.opening(core, &self.feed) }
+        if core.membership.is_revoked() { None } else { self.witnesses.opening(core, &mut self.feed) }
     }
 
     /// The user's keys have changed, and with them perhaps what a revoked device may read.

@@ -93,7 +93,7 @@ impl Witnesses {
     }
 
     /// Begins a round whose question goes with the subscription, as does the request for a page.
-    pub fn opening<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed) -> Option<Opening> {
+    pub fn opening<S: Store>(&mut self, core: &mut Core<S>, feed: &mut Feed) -> Option<Opening> {
         let epoch = feed.topic.group().map(|group| core.epoch(group));
         if epoch == Some(None) || feed.is_subscribed() {
             return None;
@@ -102,7 +102,8 @@ impl Witnesses {
         let &Round { question, asked: relays, is_routine, .. } =
             self.begin(context, feed, epoch.flatten())?;
         context.holdings.ask(feed.topic, question, relays, is_routine, context.clock.now);
-        let (cursor, max_bytes) = (feed.cursor.heads(), context.config.page_bytes);
+        let (cursor, max_bytes) =
+            (feed.cursor.heads(), if feed.open() { context.config.page_bytes } else { 0 });
         Some(Opening { epoch: epoch.flatten(), cursor, max_bytes, nonce: question.nonce, relays, is_routine })
     }
 

@@ -65,3 +65,24 @@ fn a_first_page_that_never_comes_is_asked_for() {
     world.set(bob, group, "key", "1");
     await_key(&mut world, ann, group, "key");
 }
+
+#[test]
+fn a_sync_just_after_opening_brings_no_page_twice() {
+    for pause_ms in [1, 50, 500] {
+        let mut world = World::new(pause_ms);
+        let ([ann, bob], group) = team(&mut world);
+        world.close(ann, group);
+        (0..200).for_each(|step| _ = world.set(bob, group, &step.to_string(), &"x".repeat(1000)));
+        world.run_for(Duration::from_secs(5));
+        world.narrow(ann, 256, 256);
+        let paged = meter(&mut world, move |packet| match message_to(packet, ann) {
+            Some(ToDevice::Page { runs, .. }) => runs.iter().map(|run| run.records.0.len()).sum(),
+            _ => 0,
+        });
+        world.open(ann, group);
+        world.run_for(ms(pause_ms));
+        world.act(ann, |core| core.sync_board(group.first_board()));
+        world.run_until("it is synced", |world| is_synced(world, ann, group));
+        assert!((200_000..260_000).contains(&paged.get()), "{} bytes after {pause_ms} ms", paged.get());
+    }
+}

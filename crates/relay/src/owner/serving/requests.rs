@@ -265,13 +265,15 @@ impl<S: Store> Owner<S> {
             let state = self.shared.topic(&topic);
             let (epoch, heads) = (state.epoch(), state.heads());
             let [heads, trimmed] = [heads, trimmed].map(|heads| self.shared.abridge(topic, heads));
-            let is_fetching = opening.as_deref().is_some_and(|Opening { epoch: known, cursor, .. }| {
-                let needs_snapshot =
-                    is_behind(cursor, &trimmed) || cursor.is_empty() && !snapshots.0.is_empty();
-                // Only the heads tell the reader what this relay calls each story.
-                let has_stories = cursor.iter().chain(&heads).any(|(log, _)| log.is_branch());
-                is_behind(cursor, &heads) && *known >= epoch && !needs_snapshot && !has_stories
-            });
+            let is_fetching = opening.as_deref().filter(|it| it.max_bytes > 0).is_some_and(
+                |Opening { epoch: known, cursor, .. }| {
+                    let needs_snapshot =
+                        is_behind(cursor, &trimmed) || cursor.is_empty() && !snapshots.0.is_empty();
+                    // Only the heads tell the reader what this relay calls each story.
+                    let has_stories = cursor.iter().chain(&heads).any(|(log, _)| log.is_branch());
+                    is_behind(cursor, &heads) && *known >= epoch && !needs_snapshot && !has_stories
+                },
+            );
             let heads = ToDevice::Heads { topic, epoch, heads, trimmed, snapshots, retained, is_fetching };
             self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
             if let Some(Opening { cursor, max_bytes, nonce, relays, is_routine, .. }) = opening.map(|it| *it)
