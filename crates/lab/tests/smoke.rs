@@ -8,6 +8,7 @@ use serde_json::Value;
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/smoke.toml");
 const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml");
 const COMPANY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/company.toml");
+const LIGHT_GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/light-guests.toml");
 const GOING_HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/going-home.toml");
 
 fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {
@@ -109,4 +110,11 @@ fn a_company_changes_its_members_once_for_all_boards_and_each_hire_looks_around(
     let report = json(&scratch.path().join("report.json"));
     assert_eq!((&report["groups"], &report["changes_committed"]), (&1.into(), &6.into()));
     assert_eq!(report["look_around_ms"]["count"], 2);
+}
+
+#[test]
+fn a_light_guest_has_the_edits_in_the_snapshot_that_it_starts_from() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(LIGHT_GUESTS, scratch.path(), "run", &["--report=report.json"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
 }

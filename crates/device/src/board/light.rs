@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tessellate_wire::log::Run;
-use tessellate_wire::record::Kind;
+use tessellate_wire::log::{Records, Run};
+use tessellate_wire::record::{Kind, SnapshotNotice};
 use tessellate_wire::{BoardId, Map, StreamId};
 
+use super::offers::snapshot_merged;
+use super::rounds::notice_in;
+use super::snapshot::{Fetched, Purpose, Snapshot};
 use crate::context::Core;
 use crate::reading::feed::Feed;
 use crate::sealing::{edits_of, parse_authored};
@@ -21,11 +24,28 @@ pub(super) struct Tally {
     skimmed: Vec<(Run, u64)>,
     /// Trimmed records were skipped, so a stream may start anywhere.
     has_skipped: bool,
+    /// Only these say which edits were skipped.
+    snapshots: Vec<SnapshotNotice>,
 }
 
 impl Tally {
-    pub fn after_skip() -> Tally {
-        Tally { has_skipped: true, ..Tally::default() }
+    pub fn after_skip(offered: &Records) -> Tally {
+        let mut snapshots: Vec<SnapshotNotice> = offered.iter().filter_map(notice_in).collect();
+        snapshots.dedup();
+        Tally { has_skipped: true, snapshots, ..Tally::default() }
+    }
+
+    /// Reports the edits in the snapshots. Returns whether any has yet to come.
+    pub fn load<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) -> bool {
+        while let Some(notice) = self.snapshots.last() {
+            match Snapshot::fetch(core, board, notice, Purpose::Load) {
+                Fetched::NotYet => return true,
+                Fetched::Ready(snapshot) => core.context.emit(snapshot_merged(board, snapshot.streams)),
+                Fetched::Unusable => {}
+            }
+            self.snapshots.pop();
+        }
+        false
     }
 
     /// Reports a run that continues its log without hashing it, since the next will say where it led.

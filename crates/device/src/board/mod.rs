@@ -334,7 +334,7 @@ impl<D: Document> Board<D> {
         #[cfg(feature = "light")]
         if self.full.is_none() && self.feed.cursor.distance_to(&trimmed) > 0 {
             self.feed.cursor.skip_to(&trimmed);
-            self.tally = light::Tally::after_skip();
+            self.tally = light::Tally::after_skip(&snapshots);
         }
         if let Some(full) = &mut self.full {
             full.handle_offers(Offers::new(snapshots, trimmed, retained));
@@ -440,6 +440,8 @@ impl<D: Document> Board<D> {
         }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
+        #[cfg(feature = "light")]
+        let is_loading = is_loading || self.tally.load(core, self.id);
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
         let is_outdated = self.full.as_ref().is_some_and(|full| full.content.replica.has_unreadable);
         if !std::mem::replace(&mut self.is_outdated, is_outdated) && is_outdated {

@@ -302,9 +302,13 @@ impl Snapshot {
         content.note_snapshot(core, reach, cursor, is_base);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &streams);
-        let streams = self.streams.into_iter().map(|(stream, count)| first_edits(stream, count));
-        core.context.emit(Event::SnapshotMerged { board: content.board, streams: streams.collect() });
+        core.context.emit(snapshot_merged(content.board, self.streams));
     }
+}
+
+pub(super) fn snapshot_merged(board: BoardId, streams: Vec<(StreamKey, u64)>) -> Event {
+    let streams = streams.into_iter().map(|(stream, count)| first_edits(stream, count));
+    Event::SnapshotMerged { board, streams: streams.collect() }
 }
 
 /// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
