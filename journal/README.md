@@ -42,6 +42,11 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Retiring logs](retiring-logs.md)
 - [A snapshot is a fold of the logs](snapshots-as-folds.md)
 - [Undoing a snapshot](undoing-a-snapshot.md)
+- [Fencing a group with 10,000 boards](fencing-many-boards.md)
+- [Which of a group's boards have changed](news-at-relays.md)
+- [Reading a board afresh](reading-afresh.md)
+- [Spaces on devices](spaces-on-devices.md)
+- [What a share waits for](what-a-share-waits-for.md)
 
 ## Consensus
 
@@ -94,6 +99,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [What one device or one peer can cost the rest](asking-too-much.md)
 - [A protocol that can grow](a-protocol-that-can-grow.md)
 - [Records of a later release](records-of-a-later-release.md)
+- [A move in one round trip](a-move-in-one-round-trip.md)
+- [Taking dormant groups to a new relay](dormant-groups.md)
+- [Send once](send-once.md)
 
 ## Failures, before the chooser and flow control
 
@@ -127,6 +135,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The figures of single parts](figures-of-the-parts.md)
 - [The figures of 0.5.0, in the lab's new terms](figures-of-0.5.md)
 - [What 0.6 costs an edit](what-0.6-costs-an-edit.md)
+- [Chasers: a second segment for each lone write on a lossy line](chasers.md)
+- [Forward first, batch afterwards](forwarding.md)
+- [Who serves devices' sockets](socket-threads.md)
+- [What a node keeps in memory](what-a-node-keeps-in-memory.md)
 
 ## The app and the package
 
@@ -137,6 +149,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The size of the package](the-size-of-the-package.md)
 - [Moving in: Node.js, tokens and imports](moving-in.md)
 - [Points are stored where they are on the board](points-on-the-board.md)
+- [Reading the package's store on demand](a-store-on-demand.md)
+- [Deleting a shape takes it out of the document](deleting-shapes.md)
+- [Encrypting a device's store](encrypting-a-store.md)
+- [Shredding in a browser](shredding-in-a-browser.md)
 
 ## Testing
 
@@ -156,6 +172,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
+- [Many boards in the outbox](many-boards-in-the-outbox.md)
+- [Cursors as patches](patched-cursors.md)
 
 ## Trials with their code
 
@@ -234,6 +252,16 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The package took senseless arguments, and a closed client kept things](bugs/senseless-arguments-and-closed-clients.md)
 - [Clearing a board filled the disk, and the device no longer opened](bugs/shredding-fills-the-disk.md)
 - [Two new checks turned down what 0.5.0 allowed](bugs/checks-that-refused-too-much.md)
+- [The browser's test of claims failed in one run of five](bugs/claims-test-met-the-claimant.md)
+- [A device dialled without a pause when four relays refused it](bugs/dial-loop-with-one-relay.md)
+- [An edit just after a visit was never unread](bugs/edit-after-a-visit-is-never-unread.md)
+- [A store that ran out of room as it took a key did not open](bugs/no-room-to-take-a-key.md)
+- [Each member who came with a copy of a board uploaded all of it](bugs/preloaded-copy-sent-again.md)
+- [A refused call gave a store its key](bugs/refused-open-takes-key.md)
+- [Reloading a subdocument lost edits that were called saved](bugs/reloaded-subdocuments-lose-edits.md)
+- [A device whose relay was behind shared a board without a renewal](bugs/sharer-at-a-lagging-relay.md)
+- [Two stories opened a board's past to newcomers](bugs/two-stories-open-the-past.md)
+- [The package did not start from esbuild's bundle, or from another origin](bugs/worker-not-found.md)
 
 ### The command line
 
@@ -316,6 +344,14 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - **Open:** [A liar's short story under the others' trim stops every sync](bugs/story-under-a-trim-stops-syncs.md)
 - [A device that stepped back in a retired log never synced again](bugs/mark-outlives-its-logs.md)
 - [A closed board's news waited for the end of a snapshot's check](bugs/news-waits-for-a-snapshot-check.md)
+- [Two writers computed different snapshots after a relay changed its key](bugs/folds-differ-after-a-key-change.md)
+- [An heir freed the snapshot that its retained records start from](bugs/heir-frees-its-starting-snapshot.md)
+- [A hire read deleted text in a space with a few dozen boards](bugs/hire-outruns-a-spaces-renewals.md)
+- [An objector asked only its own relay](bugs/objector-asks-one-relay.md)
+- [A rebuild that skipped the snapshot left members with different boards](bugs/rebuild-skips-the-snapshot.md)
+- [A sync overlooks one witness's head under a trim](bugs/sync-overlooks-a-claim-under-a-trim.md)
+- [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
+- [A wrong snapshot that raced the new round made its loss permanent](bugs/wrong-snapshot-races-the-new-round.md)
 
 ### Removal, revocation and consensus
 
@@ -498,6 +534,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A node that had stopped counted as up](bugs/stopped-node-counts-as-up.md)
 - [A full node blocked its own remedy](bugs/full-node-refuses-add-node.md)
 - [Commands panicked when their reader had gone](bugs/commands-panic-on-a-closed-pipe.md)
+- [Closing a client could crash Node.js](bugs/crash-after-closing-in-node.md)
 
 ### The whiteboard app
 
@@ -528,6 +565,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [One user's Undo or move displaced another's tip, bend or corner](bugs/app-undo-displaced-points.md)
 - [Undo took back an older step, or nothing](bugs/app-undo-took-the-wrong-step.md)
 - [The app said untrue things about recovery keys, device codes and links](bugs/app-wrong-about-secrets.md)
+- [A line missed a move if someone resized it at the same time](bugs/app-line-missed-a-move.md)
 
 ### Tests and their checks
 
@@ -540,3 +578,6 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The lab miscounted nodes' work around a fault](bugs/lab-miscounts-nodes-around-a-fault.md)
 - [The simulator blamed a gateway for what another relay's owner served](bugs/check-blames-a-gateway.md)
 - [A browser test missed the word that the store was full](bugs/test-missed-a-full-store.md)
+- [A liar made a committer skip its own checkpoint](bugs/committer-skips-own-checkpoint.md)
+- [The lab reported saved edits as missing at a light guest](bugs/lab-light-guest-skips-its-snapshot.md)
+- [The check of trunk bytes left out forgers' records](bugs/trunk-check-misses-forged-records.md)
