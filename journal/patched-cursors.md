@@ -24,6 +24,21 @@ The lab's state is mostly constant zeros, so it patches a little better than a r
 
 A viewer's first sight of a cursor now costs a round trip to its relay, and one to the origin if it is that relay's first viewer. Light boards ask for bases too, so the lab counts them.
 
+## Results
+
+`workday --scale 0.25 --time-scale 0.4 --seed 108000001`, once before and once at 6d6ce2cc, on a loaded machine. The second run also has [forwards](forwarding.md) and other changes of that day.
+
+| Bytes an edit | Before | After |
+|---|---|---|
+| Cursors to devices | 1,561, in 207,000 messages | 910, in 235,000 |
+| Cursors on trunks | 301 | 154 |
+| All to devices | 3,357 | 2,328 |
+| Of those, epochs, which this change does not touch | 478 | 112 |
+| All on trunks | 2,267 | 2,125 |
+
+**The target of 2,200 in all was missed, at 4,450.** The formats promised about 560 for cursors to devices. The further messages and the bases are part of the difference, but neither was counted apart.
+An earlier run of an earlier build was void, since its nodes got an eighth of a core each. One device ended an epoch behind in it, which was not traced.
+
 ## The floor is the signature
 
 | Option | Why not |
