@@ -174,7 +174,7 @@ impl<S: Store, D: Document> Device<S, D> {
             .into_iter()
             .for_each(|it| self.subscribe_if_due(it));
         let context = &mut self.core.context;
-        self.outbox.restart(context, shards);
+        self.outbox.restart(context, shards, is_handover);
         self.core.membership.handle_connected(context, shards);
         self.review_all_withheld();
         self.restart_checks(shards);

@@ -317,11 +317,11 @@ impl Outbox {
     }
 
     /// The relay knows nothing of what was sent before to these shards.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>, is_handover: bool) {
         self.upload_window = UploadWindow::default();
         let hears_majority = context.link.reachable().len() >= MAJORITY;
         let groups = self.groups.iter_mut().filter(|(group, _)| shards.contains(&group.shard().0));
-        groups.for_each(|(_, shared)| shared.opinion.restart(context.now()));
+        groups.for_each(|(_, shared)| shared.opinion.restart(context.now(), is_handover));
         for queue in self.queues.values_mut().filter(|queue| shards.contains(&queue.topic.shard().0)) {
             queue.assume_delivered(|_, entry| entry.has_receipts && hears_majority);
             queue.rewind();

@@ -40,6 +40,8 @@ pub(super) struct Opinion {
     fresh_until: Time,
     /// Missing receipts count from then at the earliest.
     renewed_at: Time,
+    /// The same, but only as a reason to dial a second relay.
+    restarted_at: Time,
     /// The board that has lacked receipts for the longest.
     unsigned: Option<(Topic, Time)>,
     question: Option<Question>,
@@ -150,7 +152,7 @@ impl Queue {
         let own = self.doubt.unsigned.map(|(_, since)| (self.topic, since));
         let other = opinion.unsigned.filter(|(topic, _)| *topic != self.topic);
         opinion.unsigned = other.into_iter().chain(own).min_by_key(|(_, since)| *since);
-        own.map(|(_, since)| since.max(opinion.renewed_at))
+        own.map(|(_, since)| since.max(opinion.renewed_at).max(opinion.restarted_at))
     }
 
     /// Whether more edits would seem to wait on their way to the own relay anyway.
@@ -204,9 +206,12 @@ impl Doubt {
 }
 
 impl Opinion {
-    /// A new session owes no answer.
-    pub fn restart(&mut self, now: Time) {
-        (self.question, self.renewed_at) = (None, now);
+    /// A new session owes no answer. A handover ends no hold, since a relay can bring one about at will.
+    pub fn restart(&mut self, now: Time, is_handover: bool) {
+        (self.question, self.restarted_at) = (None, now);
+        if !is_handover {
+            self.renewed_at = now;
+        }
     }
 
     /// The queue has nothing to send, and lacks no receipts.
@@ -233,7 +238,7 @@ impl Opinion {
     fn renew<S: Store>(&mut self, context: &mut Context<S>) {
         self.askers.drain().for_each(|topic| context.agenda.touch(topic));
         self.note_receipt(context);
-        self.restart(context.now());
+        (self.question, self.renewed_at) = (None, context.now());
     }
 }
 

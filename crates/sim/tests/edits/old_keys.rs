@@ -1,16 +1,18 @@
 //! Connected senders give up the old key when a removal commits, however long the word to apps has to wait.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::{GroupId, Refusal, RelayId, Topic};
 
 use crate::late_relays::{is_epoch_news_for, make_relay_4_say_it_is_busy};
 use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
@@ -212,6 +214,57 @@ fn so_does_one_whose_relay_feigns_a_slow_line() {
         _ => Fate::Deliver,
     });
     assert_the_old_key_ends_soon_at_a_relay_that_tells(world, &[Lie::IgnoreRemovals, Lie::Withhold]);
+}
+
+const GOODBYE: ToDevice = ToDevice::Goodbye(Refusal::Later { retry_ms: 0 });
+
+/// The liar sends the message just before one of the sender's waits would end. The sender has just lost its standby.
+fn assert_the_old_key_ends_soon_despite(interruption: &ToDevice, every_steps: u32) {
+    let mut world = hide_witnesses_at_relay_4(with_relay_4_feigning_overload(4));
+    let ([ann, eve, _, _, bob], group) = team(&mut world);
+    assert_eq!(relay_of(&world, bob), Some(relay(4)));
+    let lies = [Lie::IgnoreRemovals, Lie::Withhold];
+    let earlier = remove_eve_behind_a_liar(&mut world, [ann, bob, eve], group, &lies);
+    let (committed_at, mut last_old, seen) = (world.now(), Duration::ZERO, RefCell::new(BTreeSet::new()));
+    let sealed_in_old = meter(&mut world, move |packet| match request_from(packet, bob) {
+        Some(Request::Submit { topic: Topic::Board(_), records, .. }) => {
+            let old = records.iter().filter_map(Header::of).filter(|header| header.epoch == earlier);
+            old.filter(|header| seen.borrow_mut().insert(header.sequence)).count()
+        }
+        _ => 0,
+    });
+    let tell = |world: &mut World, relay, message| {
+        let from = world.federation().owner(relay, group.shard()).into();
+        world.inject(Packet { from, to: bob.into(), message: Message::ToDevice(message) });
+    };
+    relay(4).others().for_each(|other| tell(&mut world, other, GOODBYE));
+    for step in 1..150 {
+        world.set(bob, group, "typing", "1");
+        if step % every_steps == 0 && relay_of(&world, bob) == Some(relay(4)) {
+            tell(&mut world, relay(4), interruption.clone());
+        }
+        world.run_for(ms(100));
+        if sealed_in_old.take() > 0 {
+            last_old = world.now() - committed_at;
+        }
+    }
+    println!("{interruption:?}: the last edit under the old key {last_old:?} after the commit");
+    assert!((ms(100)..=ms(2100)).contains(&last_old), "the old key was in use for {last_old:?}");
+    assert!(world.group(bob, group).unwrap().epoch > earlier);
+}
+
+#[test]
+fn a_liar_gains_no_time_by_restarting_the_session() {
+    for every_steps in [9, 19, 30] {
+        assert_the_old_key_ends_soon_despite(&ToDevice::Restart(0..SHARDS), every_steps);
+    }
+}
+
+#[test]
+fn a_liar_gains_no_time_by_ending_the_session() {
+    for every_steps in [9, 19, 30] {
+        assert_the_old_key_ends_soon_despite(&GOODBYE, every_steps);
+    }
 }
 
 #[test]
