@@ -111,7 +111,9 @@ async fn keys_rotate_once_they_are_a_week_old() {
         eventually(|| {
             let strings = bob.lock();
             let membership = strings.core.membership();
-            membership.is_account_settled() && membership.is_settled(group)
+            // A group is also settled before its rotation has begun.
+            let has_rotated = membership.group(group).unwrap().epoch >= seated_in + rotations;
+            has_rotated && membership.is_account_settled() && membership.is_settled(group)
         });
         assert_eq!(bob.lock().core.membership().group(group).unwrap().epoch, seated_in + rotations);
     }
