@@ -142,13 +142,14 @@ impl World {
     #[track_caller]
     pub fn synced_list(&mut self, device: Dev, group: GroupId) -> Vec<tessellate_device::BoardInfo> {
         self.act(device, |core| core.sync_list(group));
-        loop {
+        for _ in 0..1_000 {
             self.run_until("the list is synced", |world| world.device(device).is_list_synced(group));
             if let (boards, true) = self.act(device, |core| (core.boards(group), core.is_list_synced(group)))
             {
                 return boards;
             }
         }
+        panic!("no progress: each look at {device:?}'s list gives it more to check")
     }
 
     /// Asks for a change, without waiting.

@@ -53,12 +53,6 @@ impl Checks {
         self.queued.insert(id);
     }
 
-    pub fn prove(&mut self, id: BoardId) {
-        if *self.unproven.entry(id).or_insert(true) {
-            self.queue(id);
-        }
-    }
-
     pub fn restart(&mut self, shards: &Range<u16>) {
         let is_void = |id: &BoardId| shards.contains(&id.shard().0);
         self.queued.extend(self.running.extract_if(.., |id, _| is_void(id)).map(|(id, _)| id));
@@ -79,6 +73,14 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn resume_checks(&mut self, group: GroupId) {
         let listed = Listed::of_group(&self.core.context.rows, group).into_iter();
         listed.filter(|(_, it)| !it.unchecked.is_empty()).for_each(|(id, _)| self.spaces.checks.queue(id));
+    }
+
+    /// A check that cannot start would be queued again by each look at the list, which would never be synced.
+    pub(super) fn seek_proof(&mut self, id: BoardId) {
+        let is_due = *self.spaces.checks.unproven.entry(id).or_insert(true);
+        if is_due && self.may_check(id) && !self.boards.contains_key(&id) {
+            self.spaces.checks.queue(id);
+        }
     }
 
     /// Call it before the board's news are forgotten. It may be closed again before it has read them.

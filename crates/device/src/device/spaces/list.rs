@@ -44,7 +44,7 @@ impl<S: Store, D: Document> Device<S, D> {
             if touched.contains(&id) || listed[&id].is_proven {
                 titles.entry(id).or_default();
             } else if !titles.contains_key(&id) && self.is_index_synced(group) {
-                self.spaces.checks.prove(id);
+                self.seek_proof(id);
             }
         }
         let further = titles.into_iter().map(|(id, (title, titled_unix_s))| {

@@ -116,6 +116,11 @@ fn a_board_that_the_index_lacks_is_untitled_and_one_that_a_liar_makes_up_is_not_
     });
     assert_eq!(titles(&mut world, bob, group), ["", "board 0"]);
     assert!(list(&mut world, bob, group).iter().any(|info| info.id == unindexed) && looks.get() > 0);
+    world.open(bob, made_up);
+    assert_eq!(titles(&mut world, bob, group), ["", "board 0"]);
+    world.restart(bob);
+    world.open(bob, made_up);
+    assert_eq!(titles(&mut world, bob, group), ["", "board 0"]);
 }
 
 #[test]
