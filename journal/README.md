@@ -47,6 +47,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Reading a board afresh](reading-afresh.md)
 - [Spaces on devices](spaces-on-devices.md)
 - [What a share waits for](what-a-share-waits-for.md)
+- [Many boards in the outbox](many-boards-in-the-outbox.md)
 
 ## Consensus
 
@@ -139,6 +140,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Forward first, batch afterwards](forwarding.md)
 - [Who serves devices' sockets](socket-threads.md)
 - [What a node keeps in memory](what-a-node-keeps-in-memory.md)
+- [Cursors as patches](patched-cursors.md)
 
 ## The app and the package
 
@@ -172,8 +174,6 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
-- [Many boards in the outbox](many-boards-in-the-outbox.md)
-- [Cursors as patches](patched-cursors.md)
 
 ## Trials with their code
 
@@ -262,6 +262,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A device whose relay was behind shared a board without a renewal](bugs/sharer-at-a-lagging-relay.md)
 - [Two stories opened a board's past to newcomers](bugs/two-stories-open-the-past.md)
 - [The package did not start from esbuild's bundle, or from another origin](bugs/worker-not-found.md)
+- [A rebuild hides a removed writer's saved edits](bugs/rebuild-hides-saved-edits.md)
 
 ### The command line
 
@@ -352,6 +353,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A sync overlooks one witness's head under a trim](bugs/sync-overlooks-a-claim-under-a-trim.md)
 - [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
 - [A wrong snapshot that raced the new round made its loss permanent](bugs/wrong-snapshot-races-the-new-round.md)
+- [A list never synced while an unproven board was open](bugs/list-never-syncs-beside-an-open-board.md)
 
 ### Removal, revocation and consensus
 
@@ -447,6 +449,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - **Partly open:** [A sync waited for an owner that was down](bugs/sync-waits-for-an-owner-that-is-down.md)
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
 - **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
+- [A liar could keep a sender on the old key by restarting its session](bugs/restarts-put-off-the-second-opinion.md)
 
 ### Hostile input at relays
 

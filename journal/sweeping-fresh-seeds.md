@@ -151,3 +151,19 @@ Parts of the ranges that begin at 64,000,000 and 97,000,000, and at each million
 
 The audit's first list kept all 17 of its rules on five real relays at that commit, without the lab's background load. Three recorded loads had 15,000 edits and 83 faults, with no lost edit or fork.
 In one of them a removed device read edits while it and their senders were cut off with the same two relays, which the guarantees list as what cannot hold.
+
+## The sweep at 0694ad73
+
+The failures of the last sweep had been fixed and scripted, and spaces, sending once, forwarding and the quicker failover were new. Five batches of 3,000 fresh seeds ran whole, and a hang ended three others early, so about 20,000 ran.
+Sixteen failed, which is a worse rate than before. Parts of each million from 101 to 112, and of the seeds up to 120,100,000, are now used.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 120002571, 120071012, 120080267 | The run never ended. | [A list that never synced](bugs/list-never-syncs-beside-an-open-board.md), traced in the first. All three pass with the fix. |
+| 120080796, 120082446 | Members' boards differed at rest. | Not traced. Both have rival edits, a liar and retired logs. |
+| 120070796, 120072219, 120080209 | The same edits gave different boards. | Each follows refused edits. It is probably [the interim board](reading-afresh.md#a-board-that-sheds-edits), which lacks what a shed edit has deleted. |
+| 120072427 | A relay signed for a record before syncing it. | The records are intents. The relay had just skipped to a peer's cut, and `try_cover` seems to take what lies under a cut for held. |
+| 120040391, 120050446, 120050964 | A reader never caught up. | It reloads one snapshot at each honest relay. The relay's page is of a liar's branch, and fits nothing in the reader's cursor. All have retired logs. Hiding the past on boards with two stories may have caused this. |
+| 120052301, 120052557, 120071470, 120090824 | The same | Not traced |
+
+Of the runs with wrong snapshots, 600 fresh ones passed after the two fixes that earlier seeds led to.
