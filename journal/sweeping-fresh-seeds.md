@@ -154,12 +154,12 @@ In one of them a removed device read edits while it and their senders were cut o
 
 ## The sweep at 0694ad73
 
-The failures of the last sweep had been fixed and scripted, and spaces, sending once, forwarding and the quicker failover were new. Five batches of 3,000 fresh seeds ran whole, and a hang ended three others early, so about 20,000 ran.
-Sixteen failed, which is a worse rate than before. Parts of each million from 101 to 112, and of the seeds up to 120,100,000, are now used.
+The failures of the last sweep had been fixed and scripted, and spaces, sending once, forwarding and the quicker failover were new. Four batches of 3,000 fresh seeds ran whole, and a hang ended four others early, so about 20,000 ran.
+Seventeen failed, which is a worse rate than before. Parts of each million from 101 to 112, and of the seeds up to 120,100,000, are now used.
 
 | Seeds | What failed | Cause |
 |---|---|---|
-| 120002571, 120071012, 120080267 | The run never ended. | [A list that never synced](bugs/list-never-syncs-beside-an-open-board.md), traced in the first. All three pass with the fix. |
+| 120002571, 120071012, 120080267, 120092151 | The run never ended. | [A list that never synced](bugs/list-never-syncs-beside-an-open-board.md), traced in the first. All four pass with the fix. |
 | 120080796, 120082446 | Members' boards differed at rest. | Not traced. Both have rival edits, a liar and retired logs. |
 | 120070796, 120072219, 120080209 | The same edits gave different boards. | Each follows refused edits. It is probably [the interim board](reading-afresh.md#a-board-that-sheds-edits), which lacks what a shed edit has deleted. |
 | 120072427 | A relay signed for a record before syncing it. | The records are intents. The relay had just skipped to a peer's cut, and `try_cover` seems to take what lies under a cut for held. |
