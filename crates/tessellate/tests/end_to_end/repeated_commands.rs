@@ -27,6 +27,8 @@ fn a_removal_that_waited_does_not_stand_in_for_one_after_a_new_add() {
     alice.run(&[&remove[..], &["--timeout", "6"]].concat()).expect(3);
     relays.restart(2..5);
     relays.wait_until_repaired();
+    // An intent that was never confirmed may reach her relay after her sync.
+    eventually(|| !carol.run(&["group", "status", &group, "--json"]).stdout.contains(&bob.user));
     carol.ok(&["sync"]);
     carol.assert_members(&group, &[&alice, &carol]);
     carol.ok(&add);
