@@ -141,6 +141,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Who serves devices' sockets](socket-threads.md)
 - [What a node keeps in memory](what-a-node-keeps-in-memory.md)
 - [Cursors as patches](patched-cursors.md)
+- [The figures of 0.6, beside 0.5](figures-of-0.6.md)
 
 ## The app and the package
 
