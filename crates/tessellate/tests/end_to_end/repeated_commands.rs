@@ -26,9 +26,7 @@ fn a_removal_that_waited_does_not_stand_in_for_one_after_a_new_add() {
     // Carol can commit it only if the command has had the time to post it, and her relay has a copy.
     alice.run(&[&remove[..], &["--timeout", "6"]].concat()).expect(3);
     relays.restart(2..5);
-    relays.wait_until_repaired();
-    // An intent that was never confirmed may reach her relay after her sync.
-    eventually(|| !carol.run(&["group", "status", &group, "--json"]).stdout.contains(&bob.user));
+    relays.wait_until(|report| report.is_voting() && report.core.is_repaired && report.core.is_level);
     carol.ok(&["sync"]);
     carol.assert_members(&group, &[&alice, &carol]);
     carol.ok(&add);

@@ -124,7 +124,7 @@ impl Relays {
         self.wait_until(Report::is_voting);
     }
 
-    /// Until every running node has also copied what its peers hold.
+    /// Until every running node has also got back any data that it has lost.
     #[track_caller]
     pub fn wait_until_repaired(&mut self) {
         self.wait_until(|report| report.is_voting() && report.core.is_repaired);
