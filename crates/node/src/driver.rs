@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
@@ -20,6 +20,7 @@ use crate::devices::Devices;
 use crate::devices::listener::IS_STARVED;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
+use crate::orders::Orders;
 use crate::report::Effort;
 use crate::share::ShareGauge;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
@@ -47,12 +48,14 @@ pub struct Parts {
     pub trunks: Trunks,
     pub jobs: Jobs,
     pub devices: Devices,
+    pub orders: Arc<Orders>,
 }
 
 pub struct Driver {
     parts: Parts,
     core: Node<DiskStore>,
     boot: Boot,
+    run: u32,
     started: Instant,
     space: DiskSpace,
     share: ShareGauge,
@@ -103,6 +106,7 @@ impl Driver {
             core,
             parts,
             boot,
+            run: u32::from_le_bytes(files::random()),
             started,
             space: DiskSpace::default(),
             share: ShareGauge::open(),
@@ -215,6 +219,7 @@ impl Driver {
         self.parts.trunks.receive(now, |arrival| match arrival {
             Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
             Arrival::Stopped(peer) => self.core.handle_peer_stopped(peer),
+            Arrival::Order(call, order) => self.parts.orders.take(call, order),
             Arrival::Charter(charter) => charters.push(charter),
         });
         charters.iter().for_each(|charter| self.learn(now, charter));
@@ -256,6 +261,8 @@ impl Driver {
             }
             Input::Charter(charter) => self.learn(now, &charter),
             Input::Report(reply) => drop(reply.send(self.report(now))),
+            Input::Home(reply) => drop(reply.send(self.parts.home.clone())),
+            Input::Answer(call, answer) => self.parts.trunks.answer_call(call, answer),
             Input::Stop => {
                 let is_repeated = self.leaving.is_some_and(|leaving| leaving.exit == Exit::Stop);
                 self.leave(Exit::Stop, now, if is_repeated { now } else { now + LONGEST_DRAIN });
@@ -322,6 +329,7 @@ impl Driver {
             name: home.name(),
             id: home.id,
             pid: std::process::id(),
+            run: self.run,
             release: Some(Release::own()),
             shards: home.shards(),
             edition: federation.edition(),

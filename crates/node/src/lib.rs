@@ -15,6 +15,7 @@ mod jobs;
 mod mailbox;
 mod memory;
 mod metrics;
+mod orders;
 mod process;
 pub mod report;
 mod services;
@@ -25,5 +26,6 @@ mod watcher;
 
 pub use config::NodeFile;
 pub use home::Home;
-pub use process::run;
+pub use orders::OrderRefused;
+pub use process::{check, run};
 pub use report::{Report, TrunkReport};

@@ -3,14 +3,17 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
+use anyhow::Context;
+use bytes::Bytes;
 use mio::{Registry, Token, Waker};
 use tessellate_relay::JobDone;
 use tessellate_storage::Ticket;
 use tessellate_wire::Charter;
 use tokio::sync::oneshot;
 
-use crate::Report;
 use crate::devices::Accepted;
+use crate::trunk::CallId;
+use crate::{Home, Report};
 
 /// Each sender is bounded by something else: descriptors, turns, syncs, jobs in progress, or a timer.
 pub enum Input {
@@ -23,6 +26,9 @@ pub enum Input {
     /// Not verified.
     Charter(Box<Charter>),
     Report(oneshot::Sender<Report>),
+    Home(oneshot::Sender<Home>),
+    /// To an order of the operator's.
+    Answer(CallId, Bytes),
     Stop,
 }
 
@@ -42,6 +48,13 @@ impl Mailbox {
     pub fn new(registry: &Registry, token: Token) -> io::Result<(Mailbox, mpsc::Receiver<Input>)> {
         let (sender, receiver) = mpsc::channel();
         Ok((Mailbox { sender, waker: Arc::new(Waker::new(registry, token)?) }, receiver))
+    }
+
+    /// Blocks until the main thread has answered.
+    pub fn ask<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> Input) -> anyhow::Result<T> {
+        let (reply, answer) = oneshot::channel();
+        self.post(question(reply));
+        answer.blocking_recv().context("the node is stopping")
     }
 
     /// Does nothing once the node has stopped.

@@ -20,6 +20,7 @@ use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
 use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
+use crate::orders::Orders;
 use crate::trunk::Trunks;
 use crate::watcher::Watcher;
 use crate::{Home, boot, files, memory, services};
@@ -66,6 +67,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
+    let orders = Orders::new(config, mailbox.clone());
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;
     // The store's lock is held, so no other process is this node.
@@ -74,14 +76,19 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
 
     tracing::info!(name, shards = ?home.shards(), version = env!("CARGO_PKG_VERSION"), "started");
-    let exit =
-        Driver::new(Parts { home, poll, inputs, trunks, jobs, devices }, store, boot, vouched).run()?;
+    let parts = Parts { home, poll, inputs, trunks, jobs, devices, orders: orders.clone() };
+    let exit = Driver::new(parts, store, boot, vouched).run()?;
     drop(services);
-    if exit == Exit::StartOver && !stop_signals.end_process_from_now_on() {
-        return Err(start_over());
+    if (exit == Exit::StartOver || orders.wants_restart()) && !stop_signals.end_process_from_now_on() {
+        return Err(if orders.wants_restart() { restart() } else { start_over() });
     }
     tracing::info!(name, "stopped");
     files::remove(&pid_file)
+}
+
+/// Fails if a node would refuse these files. It changes nothing, so the node may be running.
+pub fn check(config: &Path) -> anyhow::Result<()> {
+    Watcher::new(&Home::open(config)?).map(drop)
 }
 
 /// A signal that comes after the driver's last turn would otherwise be lost when the node starts over.
@@ -127,6 +134,16 @@ fn start_over() -> anyhow::Error {
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { name.clone() };
     let error = Command::new(program).arg0(name).args(arguments).exec();
     anyhow::Error::new(error).context("cannot start over")
+}
+
+/// Returns only on failure.
+fn restart() -> anyhow::Error {
+    anyhow::Error::new(installed_program().args(std::env::args_os().skip(1)).exec()).context("cannot restart")
+}
+
+/// Whatever now has the name that this process was started by.
+pub fn installed_program() -> Command {
+    Command::new(std::env::args_os().next().unwrap_or_default())
 }
 
 /// Supervisors take SIGHUP for a request to reload, and a node follows its files unasked.

@@ -20,6 +20,9 @@ pub struct Report {
     pub name: String,
     pub id: NodeId,
     pub pid: u32,
+    /// Drawn at each start. A node that restarts itself keeps its process id.
+    #[serde(default)]
+    pub run: u32,
     /// `None` for one from before protocol 6.
     pub release: Option<Release>,
     pub shards: Range<u16>,
@@ -118,7 +121,7 @@ impl Report {
         fetch().with_context(|| format!("no status from the node at {admin}"))
     }
 
-    fn read(as_sent: Value) -> anyhow::Result<Report> {
+    pub(crate) fn read(as_sent: Value) -> anyhow::Result<Report> {
         let mut report = Report::deserialize(&as_sent).with_context(|| {
             format!(
                 "it is of a release that this one, {}, cannot read; use the node's own program",

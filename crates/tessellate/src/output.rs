@@ -37,6 +37,11 @@ pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()
     Ok(output.flush()?)
 }
 
+/// A step of a long job, which goes on even if nobody reads of it.
+pub fn progress(text: impl Display) {
+    _ = line(text);
+}
+
 /// A note that cannot be written is dropped, so that it changes neither what a command does nor its exit code.
 pub fn note(text: impl Display) {
     _ = writeln!(std::io::stderr(), "{text}");

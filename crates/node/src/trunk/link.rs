@@ -14,6 +14,7 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, Release, decode, encode, framed};
 
+use super::CallId;
 use super::congestion::{NARROW_WINDOW_BYTES, Path};
 use super::live::Live;
 use super::ration::BulkRation;
@@ -46,6 +47,9 @@ pub enum LinkMessage {
     TurnLength {
         ms: u8,
     },
+    /// From the relay's own operator, in place of a greeting.
+    Order(Bytes),
+    Answer(Bytes),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -68,6 +72,8 @@ pub struct Link {
     peer: Option<NodeId>,
     /// The peer's.
     pub release: Option<Release>,
+    /// Set if the operator is at the other end.
+    pub call: Option<CallId>,
     writer: Writer,
     reader: Reader,
     live: Live,
@@ -98,6 +104,7 @@ impl Link {
             dialled,
             peer: None,
             release: None,
+            call: None,
             writer: Writer::default(),
             reader: Reader::default(),
             live: Live::default(),

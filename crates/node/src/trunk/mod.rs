@@ -4,6 +4,7 @@
 //! any number of [`Trunks::send`], then [`Trunks::flush`].
 
 mod burst;
+mod calls;
 mod congestion;
 mod dial;
 mod link;
@@ -33,6 +34,7 @@ use tessellate_wire::{Charter, NodeId, Release, SecretKey};
 use self::timers::LONGEST_READING;
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
+pub use calls::{CallId, Caller};
 use dial::Dial;
 use link::{Heard, Link, LinkMessage, STOPPING};
 use socket::{Inbox, Socket};
@@ -61,6 +63,8 @@ pub enum Arrival<'a> {
     Charter(Box<Charter>),
     /// The node has closed its trunk because it is stopping.
     Stopped(NodeId),
+    /// From a holder of this relay's key. Reply with [`Trunks::answer_call`].
+    Order(CallId, Bytes),
 }
 
 pub struct Trunks {
@@ -127,6 +131,11 @@ impl Trunks {
         }
         for (handle, message) in messages {
             match message {
+                Some(LinkMessage::Order(order)) => {
+                    if let Some(call) = self.accept_call(now, handle) {
+                        deliver(Arrival::Order(call, order));
+                    }
+                }
                 Some(message) => self.handle_message(now, handle, message),
                 None => self.greet(handle),
             }

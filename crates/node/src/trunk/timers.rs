@@ -8,6 +8,8 @@ pub const REDIAL: Duration = Duration::from_millis(500);
 pub const LOOKUP_POLL: Duration = Duration::from_millis(5);
 /// A frame that waits for a dial is dropped. It is time for a handshake across the world that loses a packet.
 pub const HOLD: Duration = Duration::from_millis(2_500);
+/// An operator gives up a call to a node that has answered the handshake.
+pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// QUIC pings on a silent link.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// A link that has carried no frame is closed, as is one left over from a failover.

@@ -4,8 +4,10 @@ mod activating;
 mod amending;
 mod cluster;
 mod description;
+mod fleet;
 mod forming;
 mod maps;
+mod rolling_restart;
 mod seat;
 mod status;
 mod vouch;
@@ -21,6 +23,9 @@ pub enum Command {
         /// The node's node.toml
         #[arg(long)]
         config: PathBuf,
+        /// Only check that the configuration, the keys, the certificate and the federation file can be used
+        #[arg(long)]
+        check: bool,
     },
     /// Run all five relays on this machine
     #[command(subcommand)]
@@ -36,6 +41,8 @@ pub enum Task {
     Forming(forming::Command),
     /// Show a node's health, its peers' lag, and whether it is safe to restart
     Status(status::Arguments),
+    /// Restart your nodes in turn, each when that is safe. They take up their node.toml and the installed program
+    RollingRestart(rolling_restart::Arguments),
     #[command(flatten)]
     Maps(maps::Command),
     #[command(flatten)]
@@ -47,10 +54,12 @@ pub enum Task {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Node { config } => tessellate_node::run(&config),
+            Command::Node { config, check: false } => tessellate_node::run(&config),
+            Command::Node { config, check: true } => tessellate_node::check(&config),
             Command::Cluster(command) => command.run(),
             Command::Operator(Task::Forming(command)) => command.run(),
             Command::Operator(Task::Status(arguments)) => arguments.run(),
+            Command::Operator(Task::RollingRestart(arguments)) => arguments.run(),
             Command::Operator(Task::Vouch(arguments)) => arguments.run(),
             Command::Operator(Task::Maps(command)) => command.run(),
             Command::Operator(Task::Amending(command)) => command.run(),

@@ -1,25 +1,27 @@
 //! `tessellate operator status`.
 
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
-use serde::Deserialize;
-use tessellate_node::{Report, files};
-use tessellate_trust::{FederationFile, toml_file};
+use serde_json::{Value, json};
+use tessellate_node::Report;
+use tessellate_trust::FederationFile;
 use tessellate_wire::{Features, Release};
 
+use super::fleet::{Answer, Fleet, NodeSettings, Whereabouts};
 use crate::output;
 
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The node's node.toml
+    #[command(flatten)]
+    relay: Whereabouts,
+    /// Show every node of your relay, one on each line. Exits with 1 if any is out of reach
     #[arg(long)]
-    config: PathBuf,
+    all: bool,
     #[arg(long)]
     json: bool,
     /// First wait, for at most this long, until the node and its peers can all vote and have caught up
@@ -27,41 +29,67 @@ pub struct Arguments {
     wait: Option<u32>,
 }
 
-/// What is needed of a node.toml, which may have settings of another release.
-#[derive(Deserialize)]
-struct Whereabouts {
-    federation: PathBuf,
-    listen: Listen,
-}
-
-#[derive(Deserialize)]
-struct Listen {
-    admin: SocketAddr,
-}
-
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let config: Whereabouts = toml_file::read(&self.config, toml_file::parse)?;
-        let (admin, federation) =
-            (config.listen.admin, files::folder_of(&self.config).join(config.federation));
-        let report = match self.wait {
-            Some(seconds) => wait_until_safe(
-                || ensure_has_read(&federation, Report::fetch(admin)?),
-                obstacle_to_restart,
-                Duration::from_secs(seconds.into()),
-            )?,
-            None => Report::fetch(admin).context("is the node running?")?,
+        let wait = self.wait.map(|seconds| Duration::from_secs(seconds.into()));
+        if self.all {
+            return show_all(Fleet::open(self.relay)?, wait, self.json);
+        }
+        let config = self.relay.config.context("pass --all, or one node's node.toml with --config")?;
+        let NodeSettings { federation, listen, .. } = NodeSettings::load(&config)?;
+        let fetch = || Report::fetch(listen.admin);
+        let report = match wait {
+            Some(longest) => {
+                wait_until_safe(|| ensure_has_read(&federation, fetch()?), obstacle_to_restart, longest)?
+            }
+            None => fetch().context("is the node running?")?,
         };
         if self.json {
-            let mut json = report.as_sent;
-            json["safe_to_restart"] = report.unready_peers.is_empty().into();
-            output::line(format!("{json:#}"))?;
-        } else {
-            print_node(&report)?;
-            print_peers(&report)?;
+            return output::line(format!("{:#}", as_json(&report)));
         }
-        Ok(())
+        print_node(&report)?;
+        print_peers(&report)
     }
+}
+
+fn show_all(mut fleet: Fleet, wait: Option<Duration>, is_json: bool) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let (answers, faults) = loop {
+        let answers = fleet.survey();
+        let edition = fleet.seat.file.charter.federation.edition();
+        let fault = |answer: &Answer<Report>| match &answer.outcome {
+            Err(_) => Some("out of reach".into()),
+            Ok(_) if wait.is_none() => None,
+            Ok(report) if edition.is_ahead_of(&report.edition) => Some("has an older federation file".into()),
+            Ok(report) => obstacle_to_restart(report),
+        };
+        let faults: Vec<String> = answers
+            .iter()
+            .filter_map(|answer| Some(format!("{}: {}", answer.name, fault(answer)?)))
+            .collect();
+        if faults.is_empty() || start.elapsed() >= wait.unwrap_or_default() {
+            break (answers, faults);
+        }
+        std::thread::sleep(POLL);
+    };
+    if is_json {
+        let rows = answers.iter().map(|Answer { name, outcome, .. }| {
+            outcome
+                .as_ref()
+                .map_or_else(|error| json!({ "name": name, "error": format!("{error:#}") }), as_json)
+        });
+        output::line(format!("{:#}", Value::from_iter(rows)))?;
+    } else {
+        print_nodes(&answers)?;
+    }
+    ensure!(faults.is_empty(), "{}", faults.join("; "));
+    Ok(())
+}
+
+fn as_json(report: &Report) -> Value {
+    let mut json = report.as_sent.clone();
+    json["safe_to_restart"] = report.unready_peers.is_empty().into();
+    json
 }
 
 /// Draws a bar if standard error is a terminal.
@@ -102,7 +130,7 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-fn obstacle_to_restart(report: &Report) -> Option<String> {
+pub fn obstacle_to_restart(report: &Report) -> Option<String> {
     obstacle_to_move(report).or_else(|| (!report.core.is_level).then(|| repair(report)))
 }
 
@@ -142,7 +170,7 @@ fn repair(report: &Report) -> String {
     format!("{left}, {} records fetched", core.records_repaired)
 }
 
-fn release(release: Option<Release>) -> String {
+pub fn release(release: Option<Release>) -> String {
     release.map_or("0.5.0 or earlier".into(), |release| release.to_string())
 }
 
@@ -156,6 +184,35 @@ fn devices(report: &Report) -> String {
     let releases =
         report.core.device_releases.iter().map(|(release, count)| format!("; {count} of {release}"));
     format!("{}{}", report.core.sessions, releases.collect::<String>())
+}
+
+fn print_nodes(answers: &[Answer<Report>]) -> anyhow::Result<()> {
+    let width = answers.iter().map(|answer| answer.name.len()).max().unwrap_or(0);
+    let row = |[name, shards, map, devices, stored, free, release, state]: [&str; 8]| {
+        format!(
+            "{name:width$}  {shards:>6} {map:>5} {devices:>8} {stored:>11} {free:>11}  {release:8} {state}"
+        )
+    };
+    output::line(row(["node", "shards", "map", "devices", "stored", "free", "release", "state"]))?;
+    output::lines(answers.iter().map(|Answer { node, name, outcome }| {
+        let shards = node.shards.len().to_string();
+        let report = match outcome {
+            Ok(report) => report,
+            Err(error) => return row([name, &shards, "-", "-", "-", "-", "-", &format!("{error:#}")]),
+        };
+        let state = state(report);
+        let obstacle = obstacle_to_restart(report).filter(|obstacle| *obstacle != state);
+        row([
+            name,
+            &shards,
+            &report.edition.map_versions[report.id.relay.index()].to_string(),
+            &report.core.sessions.to_string(),
+            &HumanBytes(report.stored_bytes).to_string(),
+            &HumanBytes(report.disk_free_bytes).to_string(),
+            &release(report.release),
+            &obstacle.map_or(state.clone(), |obstacle| format!("{state}; {obstacle}")),
+        ])
+    }))
 }
 
 fn print_node(report: &Report) -> anyhow::Result<()> {

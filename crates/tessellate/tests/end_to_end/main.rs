@@ -14,6 +14,7 @@ mod durability;
 mod failing_disks;
 mod faulty_members;
 mod federation;
+mod fleet;
 mod group_rules;
 mod harness;
 mod limits;

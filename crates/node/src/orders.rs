@@ -1,0 +1,123 @@
+//! What an operator can ask of its nodes from afar, and how a node carries that out.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, to_value};
+use tessellate_trust::FederationFile;
+use tessellate_wire::Charter;
+use tessellate_wire::federation::NodeInfo;
+
+use crate::mailbox::{Input, Mailbox};
+use crate::trunk::{CallId, Caller};
+use crate::{Report, process};
+
+/// It travels as JSON, as does its answer, since the two ends may be of different releases. Each is safe to repeat.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    Report,
+    SendFederation,
+    TakeUpFederation(String),
+    Restart { run: u32 },
+}
+
+impl Caller {
+    pub fn report(&self, node: &NodeInfo) -> anyhow::Result<Report> {
+        Report::read(self.give(node, &Order::Report)?)
+    }
+
+    /// The newest that the node knows. Its history is not verified.
+    pub fn fetch_charter(&self, node: &NodeInfo) -> anyhow::Result<Charter> {
+        Ok(FederationFile::parse_signed(&self.give::<String>(node, &Order::SendFederation)?)?.charter)
+    }
+
+    /// The node's reports show when it has taken it up.
+    pub fn offer_charter(&self, node: &NodeInfo) -> anyhow::Result<()> {
+        self.give(node, &Order::TakeUpFederation(text_of(&self.charter)))
+    }
+
+    /// Has the node start the installed program in its own place, unless that [`Report::run`] is over.
+    pub fn restart(&self, node: &NodeInfo, run: u32) -> anyhow::Result<()> {
+        self.give(node, &Order::Restart { run })
+    }
+
+    fn give<T: DeserializeOwned>(&self, node: &NodeInfo, order: &Order) -> anyhow::Result<T> {
+        let answer = self.call(node, serde_json::to_vec(order)?.into())?;
+        Ok(serde_json::from_slice::<Result<T, String>>(&answer)?.map_err(OrderRefused)?)
+    }
+}
+
+/// The node's own answer. After any other error it is not known whether the order was carried out.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OrderRefused(String);
+
+/// A node's end of its operator's calls.
+pub struct Orders {
+    config: PathBuf,
+    mailbox: Mailbox,
+    wants_restart: AtomicBool,
+}
+
+impl Orders {
+    pub fn new(config: &Path, mailbox: Mailbox) -> Arc<Orders> {
+        Arc::new(Orders { config: config.to_owned(), mailbox, wants_restart: AtomicBool::new(false) })
+    }
+
+    /// An order may wait for the disk, so it gets a thread. Its answer comes through the mailbox.
+    pub fn take(self: &Arc<Self>, call: CallId, order: Bytes) {
+        let orders = self.clone();
+        let answer = move || {
+            let outcome = orders.carry_out(&order).map_err(|error| format!("{error:#}"));
+            let answer = serde_json::to_vec(&outcome).expect("a value can be written");
+            orders.mailbox.post(Input::Answer(call, answer.into()));
+        };
+        if let Err(error) = std::thread::Builder::new().name("order".into()).spawn(answer) {
+            tracing::warn!(%error, "cannot take the operator's order");
+        }
+    }
+
+    /// Whether the node has been stopped in order to start again.
+    pub fn wants_restart(&self) -> bool {
+        self.wants_restart.load(Ordering::SeqCst)
+    }
+
+    fn carry_out(&self, order: &[u8]) -> anyhow::Result<Value> {
+        let order = serde_json::from_slice(order).context("the node's release does not know this order")?;
+        match order {
+            Order::Report => return Ok(to_value(self.mailbox.ask(Input::Report)?)?),
+            Order::SendFederation => return Ok(text_of(&self.mailbox.ask(Input::Home)?.charter).into()),
+            Order::TakeUpFederation(text) => {
+                self.mailbox.post(Input::Charter(Box::new(FederationFile::parse_signed(&text)?.charter)));
+            }
+            Order::Restart { run } => self.restart(run)?,
+        }
+        Ok(Value::Null)
+    }
+
+    fn restart(&self, run: u32) -> anyhow::Result<()> {
+        if self.mailbox.ask(Input::Report)?.run != run {
+            return Ok(());
+        }
+        let mut check = process::installed_program();
+        let check = check.args(["node", "--check", "--config"]).arg(&self.config).output();
+        let check = check.context("cannot run the installed program")?;
+        let cause = String::from_utf8_lossy(&check.stderr);
+        ensure!(check.status.success(), "the installed program would not start: {}", cause.trim());
+        if !self.wants_restart.swap(true, Ordering::SeqCst) {
+            tracing::info!("restarting at the operator's order");
+            self.mailbox.post(Input::Stop);
+        }
+        Ok(())
+    }
+}
+
+fn text_of(charter: &Charter) -> String {
+    FederationFile { charter: charter.clone(), token: None }.to_toml()
+}
