@@ -85,14 +85,14 @@ async fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live()
     soon(large.group().add(&[bob.user()], Role::Viewer).unwrap()).await.unwrap();
 
     // At this pace the download takes over a minute on any machine.
-    link.set_delay_ms(100);
+    link.set_bytes_per_ms(655);
     let download = bob.group(large.group().id()).open_board().unwrap();
     eventually(|| link.received() > SIZE / 50);
     set(&alices, "hers", "1");
     soon(bobs.saved(set(&bobs, "his", "1"))).await.unwrap();
     eventually(|| contents(&bobs).len() == 2);
     assert!(link.received() < SIZE, "the small board waited for the large one");
-    link.set_delay_ms(0);
+    link.set_bytes_per_ms(0);
     soon(download.sync()).await.unwrap();
     assert!(contents(&download) == contents(&large));
     assert!(link.received() < SIZE / 10 * 11, "the download started again");

@@ -218,6 +218,53 @@ mod tests {
         largest
     }
 
+    /// What arrives in the last 5 s of 10, on a path without a limit whose delay rises after its first parts.
+    /// A slotted path takes all that waits, holds it for the delay, and then takes the next, as some radios do.
+    fn bytes_after_a_rise(rise: Duration, early_parts: usize, is_slotted: bool) -> u64 {
+        let (mut window, mut on_the_way) = (Window::starting_at(ONE_FLIGHT_BYTES), VecDeque::<Took>::new());
+        let (mut count, mut slot, mut halfway) = (0, Time(0), 0);
+        for now in (1..=100_000).map(|step| Time(step * 100)) {
+            while let Some(mut took) = on_the_way.pop_front_if(|took| took.at < now) {
+                while let Some(next) = on_the_way.pop_front_if(|next| next.at == took.at) {
+                    took.bytes += next.bytes;
+                }
+                window.handle_took(took, now);
+            }
+            if window.room_at(window.part_bytes()).is_some_and(|at| at <= now) {
+                let (bytes, delay) = (window.part_bytes(), if count < early_parts { Duration::ZERO } else { rise });
+                if slot < now {
+                    slot = if is_slotted { now.max(slot + delay) } else { now };
+                }
+                on_the_way.push_back(Took { bytes: bytes as u32, at: slot + delay });
+                window.note_sent(bytes, now);
+                count += 1;
+            }
+            halfway = if now.0 <= 5_000_000 { window.taken } else { halfway };
+        }
+        window.taken - halfway
+    }
+
+    fn assert_no_crawl(is_slotted: bool) {
+        for rise in [20, 60, 90, 99, 100, 101, 110, 150, 250].map(Duration::from_millis) {
+            for early_parts in [1, 2, 5, 11] {
+                let bytes = bytes_after_a_rise(rise, early_parts, is_slotted);
+                assert!(bytes > 2 << 20, "it crawls: {bytes} bytes in 5 s at {rise:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_path_whose_delay_has_risen_is_not_taken_for_a_narrow_one() {
+        assert_no_crawl(false);
+    }
+
+    /// See `journal/bugs/slotted-path-passes-for-narrow.md`.
+    #[test]
+    #[should_panic(expected = "it crawls")]
+    fn a_path_with_long_slots_is_not_taken_for_a_narrow_one() {
+        assert_no_crawl(true);
+    }
+
     #[test]
     fn a_window_of_one_part_grows_again_on_a_far_link() {
         let (mut window, round_trip) = (Window::starting_at(LEAST_PART_BYTES), Time(350_000));

@@ -1,4 +1,4 @@
-//! A device's link, on which a test can count, delay, hold or cut what comes from the relay.
+//! A device's link, on which a test can count, delay, narrow, hold or cut what comes from the relay.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -17,6 +17,8 @@ pub struct Downlink {
     cut_at: Option<usize>,
     /// After each read of up to 64 KiB, so whatever arrives meanwhile is late.
     delay_ms: Arc<AtomicU64>,
+    /// No limit if zero.
+    bytes_per_ms: Arc<AtomicU64>,
     /// Nothing passes while a test holds it.
     pub valve: Arc<Mutex<()>>,
     received: Arc<AtomicUsize>,
@@ -29,6 +31,10 @@ impl Downlink {
 
     pub fn set_delay_ms(&self, delay_ms: u64) {
         self.delay_ms.store(delay_ms, Ordering::Relaxed);
+    }
+
+    pub fn set_bytes_per_ms(&self, bytes_per_ms: u64) {
+        self.bytes_per_ms.store(bytes_per_ms, Ordering::Relaxed);
     }
 
     pub fn received(&self) -> usize {
@@ -59,7 +65,8 @@ impl Downlink {
         let mut buffer = vec![0; 1 << 16];
         while let Ok(length @ 1..) = from_relay.read(&mut buffer).await {
             drop(self.valve.lock().await);
-            if let delay_ms @ 1.. = self.delay_ms.load(Ordering::Relaxed) {
+            let on_the_line_ms = (length as u64).checked_div(self.bytes_per_ms.load(Ordering::Relaxed));
+            if let delay_ms @ 1.. = self.delay_ms.load(Ordering::Relaxed) + on_the_line_ms.unwrap_or(0) {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             let before = self.received.fetch_add(length, Ordering::Relaxed);
