@@ -6,6 +6,6 @@ The guarantees listed this under what cannot hold, since nothing tells one perso
 
 **Cause.** A grant has only a user and an expiry. An app that ships one token for all its users is meant to work, so no fixed number would be right for every token.
 
-**What a fix needs.** A grant would carry a number of users or of bytes, and relays would count by token. That is a new feature, so it was not built. A maker that signs a token for each user is not affected.
+**Fix.** A grant can carry [a number of new users a month](../limits-on-tokens.md), and each node counts by token.
 
-**Test.** `a_token_that_names_no_user_admits_only_so_many` is expected to fail. It shows 200 users with one token.
+**Test.** `a_token_that_names_no_user_admits_only_so_many`, in the simulator.

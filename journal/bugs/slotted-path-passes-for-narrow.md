@@ -8,7 +8,7 @@ A model of the path, written first, showed that a plain rise of 20 to 250 ms nev
 **Cause.** The test's link read all that waited, slept for 100 ms, and read again. If one part is read alone, the next waits a whole slot behind it. The model of that gives 15.3 KB a second at 101 ms, as seen, and 10 KB at 100 ms.
 Two parts then arrive exactly as on a line of 10 KB a second. Only a third in flight could tell the two apart, and on a real line of 64 kbit/s that keeps typing waiting for 375 ms. The real test mostly passed because parts usually share a write.
 
-**What was done.** The test wanted a line of 655 KB a second, and now has one. Its assertions are unchanged. The window is unchanged too, and `a_path_with_long_slots_is_not_taken_for_a_narrow_one` is expected to fail.
+**What was done.** The test wanted a line of 655 KB a second, and now has one, as does its twin for attachments. Their assertions are unchanged. The window is unchanged too, and `a_path_with_long_slots_is_not_taken_for_a_narrow_one` is expected to fail.
 Slots of 60 ms do no harm in the model.
 
 **Not built.** Parts that arrive late but together could count as a sign of room. A lost segment on a narrow line gives the same sign, and a window that is down to two parts never sees it.

@@ -1,6 +1,6 @@
-# The federation's keys have three weak points (partly open)
+# The federation's keys have three weak points
 
-**Found by** a model, when [changes to the federation](../federation-changes.md) were designed. Two cannot be mended, and are now in the guarantees' "What cannot hold". The third needs a feature.
+**Found by** a model, when [changes to the federation](../federation-changes.md) were designed. Two cannot be mended, and are now in the guarantees' "What cannot hold". The third is fixed.
 
 ## One lying operator can fork the chain of amendments
 
@@ -19,8 +19,6 @@ Two pairs of honest operators each endorse another proposal, and the liar endors
 
 That device knows nothing that the thief does not. An expiry date on the file would only narrow the window, and would lock out every app that is not updated. Keys that erase their past by themselves are the same as destroying retired keys, which the manual asks for.
 
-## The key that signs tokens cannot be changed (open)
+## The key that signs tokens could not be changed
 
-It needs a new kind of amendment and a command, which is a feature. A stolen one admits users to the relays, and to no group. `the_key_that_signs_tokens_can_be_changed` is marked as expected to fail.
-
-Editing the key in every operator's file is no way round. It is part of the hash that amendments follow, so devices with the old file would refuse the next one. The smallest feature would be a setting of each node, since only gateways check tokens.
+A stolen one admitted users to the relays for good, though to no group. Three operators can now [replace it](../limits-on-tokens.md).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessellate_wire::identity::AdmissionToken;
+use tessellate_wire::admission::AdmissionToken;
 use tessellate_wire::{Charter, Features, Federation, RelayId, Release};
 
 use crate::membership::Settings;

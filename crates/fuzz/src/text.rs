@@ -6,10 +6,10 @@ use rand::SeedableRng;
 use tessellate_device::membership::{LinkCode, RecoveryKey};
 use tessellate_group::{InviteLink, Role};
 use tessellate_trust::{FederationFile, parse_token, token_text};
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::{Federation, GroupId, RelayId, Rng, SecretKey, Shard, Signature};
 
@@ -38,6 +38,7 @@ pub fn charter() -> &'static Charter {
             generation: 0,
             features: Default::default(),
             admission_key: key(9).public(),
+            token_keys: None,
             relays,
         };
         let mut charter = Charter {
@@ -86,5 +87,5 @@ pub fn parse_pasted(bytes: &[u8]) -> bool {
 }
 
 fn token() -> AdmissionToken {
-    AdmissionToken::issue(&key(9), Grant { user: None, expires_unix_s: Some(1) })
+    AdmissionToken::issue(&key(9), Grant { expires_unix_s: Some(1), ..Grant::default() })
 }

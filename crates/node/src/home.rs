@@ -41,7 +41,8 @@ impl Home {
         let (given_path, learned_path) = (dir.join(&config.federation), dir.join(files::LEARNED_FEDERATION));
         let mut charter = FederationFile::load_signed(&given_path)?.charter;
         // The first maps may still be corrected by assembling the federation again.
-        let first = Edition { generation: 0, map_versions: [1; _], features: charter.federation.features };
+        let first =
+            Edition { map_versions: [1; _], features: charter.federation.features, ..Edition::default() };
         let mut is_stored =
             !charter.federation.edition().has_news_for(&first) && charter.activations.is_empty();
         if learned_path.exists() {

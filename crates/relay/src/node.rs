@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::intake::Intake;
 use crate::job::Outcome;
+use crate::owner::charge_token;
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
@@ -220,7 +221,13 @@ impl<S: Store> Node<S> {
 
     pub fn handle_job_done(&mut self, done: JobDone) {
         match done.0 {
-            Outcome::Admit(verdict) => self.gateway.handle_verdict(&mut self.owner.shared.cx, verdict),
+            Outcome::Admit(mut verdict) => {
+                let shared = &mut self.owner.shared;
+                verdict.identity = verdict.identity.and_then(|admitted| {
+                    charge_token(shared, &admitted.token, admitted.user).map(|()| admitted)
+                });
+                self.gateway.handle_verdict(&mut shared.cx, verdict)
+            }
             Outcome::Lookup(found) => self.owner.handle_found(found),
             Outcome::Epoch(done) => self.owner.run_epochs(|epochs, host| epochs.handle_job_done(host, *done)),
         }
@@ -258,6 +265,7 @@ impl<S: Store> Node<S> {
         (cx.charter, cx.known_keys) = (charter, Default::default());
         self.gateway.uplinks.handle_new_maps(cx, &earlier);
         self.gateway.restart_unlinked(cx);
+        self.gateway.dismiss_unadmitted(cx);
         self.gateway.share_charter_with_all(cx);
         self.owner.handle_federation_changed();
     }

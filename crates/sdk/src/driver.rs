@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tessellate_device::{ConnectionId, Output, StoreError, membership};
-use tessellate_wire::identity::AdmissionToken;
+use tessellate_wire::admission::AdmissionToken;
 use tessellate_wire::{Time, UserId};
 use tokio::time::Sleep;
 

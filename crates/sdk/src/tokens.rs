@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tessellate_trust::parse_token;
 use tessellate_wire::UserId;
-use tessellate_wire::identity::AdmissionToken;
+use tessellate_wire::admission::AdmissionToken;
 
 type Answer = BoxFuture<'static, Result<String, String>>;
 

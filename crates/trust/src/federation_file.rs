@@ -4,9 +4,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::activation::EndorsedActivation;
+use tessellate_wire::admission::{AdmissionToken, EndorsedTokenKeys};
 use tessellate_wire::charter::{CharterError, Endorsed};
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::identity::AdmissionToken;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{Charter, Features, Federation, Malformed, PublicKey, RelayId, Signature};
@@ -58,6 +58,7 @@ impl FederationFile {
             relays: relays.collect(),
             amendments,
             activations,
+            token_keys: federation.token_keys,
         };
         toml::to_string(&layout).expect("the layout is plain data")
     }
@@ -66,7 +67,7 @@ impl FederationFile {
         text: &str,
         check: impl FnOnce(&Charter) -> Result<(), CharterError>,
     ) -> Result<FederationFile, FileError> {
-        let Layout { admission_key, token, features, relays, amendments, activations, .. } =
+        let Layout { admission_key, token, features, relays, amendments, activations, token_keys, .. } =
             toml_file::parse_versioned(text, VERSION)?;
         let token = token.map(|token| {
             parse_token(token.get_ref()).map_err(|error| FileError::at(text, token.span().start, error.0))
@@ -81,7 +82,8 @@ impl FederationFile {
             let Seat { name, keys, map_version, nodes, tenures, .. } = seat.into_inner();
             Operator { name, keys, map_version, nodes, tenures }
         });
-        let federation = Federation { generation: amendments.len() as u32, admission_key, relays, features };
+        let federation =
+            Federation { generation: amendments.len() as u32, admission_key, token_keys, relays, features };
         let charter = Charter { federation, map_signatures, amendments, activations };
         charter.check_shape().and_then(|()| check(&charter)).map_err(|error| match &error {
             CharterError::Seat { seat, .. } => FileError::at(text, starts[seat.index()], error),
@@ -113,6 +115,7 @@ struct Layout {
     amendments: Vec<Endorsed>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     activations: Vec<EndorsedActivation>,
+    token_keys: Option<EndorsedTokenKeys>,
 }
 
 #[derive(Serialize, Deserialize)]

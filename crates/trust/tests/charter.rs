@@ -4,6 +4,7 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 use tessellate_trust::FederationFile;
 use tessellate_trust::tls::{self, Identity, Pinned};
 use tessellate_wire::activation::{Activation, EndorsedActivation};
+use tessellate_wire::admission::{EndorsedTokenKeys, TokenKeys};
 use tessellate_wire::charter::{Amendment, CharterError, Endorsed};
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
@@ -39,6 +40,7 @@ fn founding() -> Charter {
             generation: 0,
             features: Default::default(),
             admission_key: key(99).public(),
+            token_keys: None,
             relays,
         },
         amendments: Vec::new(),
@@ -201,13 +203,59 @@ fn the_two_sides_of_a_fork_refuse_each_others_keys() {
     }
 }
 
-/// No kind of amendment names that key yet. Once one does, the later charter should carry it.
+/// As someone might offer it, whether or not the endorsements hold.
+fn with_token_keys(charter: &Charter, at_ms: u64, keys: &[u8], endorsers: &[(usize, u8)]) -> Charter {
+    let list = TokenKeys {
+        follows: charter.federation.keys_hash(),
+        generation: charter.federation.generation,
+        proposed_unix_ms: at_ms,
+        keys: keys.iter().map(|seed| key(*seed).public()).collect(),
+    };
+    let endorsements =
+        endorsers.iter().map(|(seat, signer)| (RelayId::ALL[*seat], key(*signer).sign(&list))).collect();
+    let mut changed = charter.clone();
+    changed.federation.token_keys = Some(EndorsedTokenKeys { list, endorsements });
+    changed
+}
+
 #[test]
-#[should_panic(expected = "the stolen key stays")]
-fn the_key_that_signs_tokens_can_be_changed() {
-    let mut later = founding();
-    later.federation.admission_key = key(98).public();
-    assert_eq!(founding().merge(&later), Ok(Some(later.clone())), "the stolen key stays");
+fn the_key_that_signs_tokens_can_be_changed_by_three_operators() {
+    let first = founding();
+    let later = with_token_keys(&first, 1, &[98], &ALL_FIVE[..3]);
+    assert_eq!(first.merge(&later), Ok(Some(later.clone())));
+    assert_eq!(later.federation.admission_keys(), [key(98).public()]);
+    assert_eq!(later.federation.keys_hash(), first.federation.keys_hash());
+    assert!(later.federation.edition().is_ahead_of(&first.federation.edition()));
+    assert_eq!(later.merge(&first), Ok(None));
+    let file = FederationFile { charter: later, token: None };
+    assert_eq!(FederationFile::parse_signed(&file.to_toml()).unwrap(), file);
+
+    let by_two = with_token_keys(&first, 1, &[98], &[(0, 0), (1, 1), (1, 1), (2, 99)]);
+    assert_eq!(first.merge(&by_two), Err(CharterError::TooFewEndorsements(2)));
+    for keys in [&[][..], &[90, 91, 92, 93, 94]] {
+        assert_eq!(
+            first.merge(&with_token_keys(&first, 1, keys, &ALL_FIVE)),
+            Err(CharterError::TokenKeyCount)
+        );
+    }
+}
+
+#[test]
+fn the_latest_token_keys_of_the_latest_generation_win_in_any_order() {
+    let first = founding();
+    let [early, late] =
+        [(1, 97), (u64::MAX, 98)].map(|(at, key)| with_token_keys(&first, at, &[key], &ALL_FIVE));
+    assert_eq!([early.merge(&late), late.merge(&early)], [Ok(Some(late.clone())), Ok(None)]);
+    let rotated = amended(&first, 4, 20, &ALL_FIVE[..3]);
+    assert_eq!(rotated.merge(&late).unwrap().unwrap().federation.token_keys, late.federation.token_keys);
+    let overruled = with_token_keys(&rotated, 2, &[96], &ALL_FIVE[..3]);
+    assert_eq!([late.merge(&overruled), overruled.merge(&late)], [Ok(Some(overruled.clone())), Ok(None)]);
+
+    let mut posing = first.clone();
+    posing.federation.generation = 9;
+    let mut posing = with_token_keys(&posing, 3, &[95], &ALL_FIVE);
+    posing.federation.generation = 0;
+    assert_eq!(overruled.merge(&posing), Err(CharterError::History));
 }
 
 /// The endorsers are pairs of seat and key.

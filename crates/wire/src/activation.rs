@@ -35,18 +35,13 @@ impl EndorsedActivation {
 }
 
 impl Charter {
-    /// The activation may be from any generation so far, since whoever carries it may have missed later keys.
+    /// The activation may be from any generation so far.
     pub fn activate(&mut self, endorsed: &EndorsedActivation) -> Result<(), CharterError> {
         let Activation { follows, features } = endorsed.activation;
         if self.federation.features.contains(features) {
             return Ok(());
         }
-        let (mut then, mut later) = (self.federation.clone(), self.amendments.iter().rev());
-        while then.keys_hash() != follows {
-            let seat = later.next().ok_or(CharterError::Unrelated)?.amendment.seat;
-            then.relays[seat.index()].keys.pop();
-        }
-        let endorsers = endorsed.endorsers(&then).len();
+        let endorsers = endorsed.endorsers(&self.federation_at(follows)?).len();
         if endorsers < RELAYS {
             return Err(CharterError::NotUnanimous(endorsers));
         }

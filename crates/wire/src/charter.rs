@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::activation::EndorsedActivation;
+use crate::admission::{MAX_TOKEN_KEYS, TokenKeysRank};
 use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
 use crate::tenure::Tenure;
@@ -35,6 +36,8 @@ pub struct Edition {
     pub map_versions: [u64; RELAYS],
     #[serde(default)]
     pub features: Features,
+    #[serde(default)]
+    pub token_keys: Option<TokenKeysRank>,
 }
 
 /// What an operator signs about its nodes.
@@ -85,6 +88,8 @@ pub enum CharterError {
     TooFewEndorsements(usize),
     #[error("features are turned on by all {RELAYS} operators, and {0} have validly endorsed these")]
     NotUnanimous(usize),
+    #[error("1 to {MAX_TOKEN_KEYS} keys may sign tokens")]
+    TokenKeyCount,
 }
 
 impl Charter {
@@ -160,7 +165,19 @@ impl Charter {
         }
         merged.check_shape()?;
         other.activations.iter().try_for_each(|endorsed| merged.activate(endorsed))?;
+        other.federation.token_keys.iter().try_for_each(|endorsed| merged.change_token_keys(endorsed))?;
         Ok((merged != *self).then_some(merged))
+    }
+
+    /// With the keys of an earlier generation, since whoever carries what those signed may have missed later ones.
+    pub(crate) fn federation_at(&self, keys_hash: Hash) -> Result<Federation, CharterError> {
+        let (mut then, mut later) = (self.federation.clone(), self.amendments.iter().rev());
+        while then.keys_hash() != keys_hash {
+            let seat = later.next().ok_or(CharterError::Unrelated)?.amendment.seat;
+            then.relays[seat.index()].keys.pop();
+            then.generation -= 1;
+        }
+        Ok(then)
     }
 
     /// Gives the seat its new key. The charter is whole again once that key has signed the seat's map.
@@ -187,7 +204,10 @@ impl Edition {
     pub fn has_news_for(&self, other: &Edition) -> bool {
         let has_newer_map =
             self.map_versions.iter().zip(other.map_versions).any(|(mine, theirs)| *mine > theirs);
-        self.generation > other.generation || has_newer_map || !other.features.contains(self.features)
+        self.generation > other.generation
+            || has_newer_map
+            || self.token_keys > other.token_keys
+            || !other.features.contains(self.features)
     }
 
     /// Whether the holder of `other` certainly lacks something. A new operator's maps are numbered afresh.
@@ -229,6 +249,7 @@ impl Federation {
             generation: self.generation,
             map_versions: self.relays.each_ref().map(|operator| operator.map_version),
             features: self.features,
+            token_keys: self.token_keys_rank(),
         }
     }
 

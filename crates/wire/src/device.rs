@@ -8,10 +8,11 @@ use bytes::Bytes;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::admission::AdmissionToken;
 use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::fenced::Fenced;
-use crate::identity::{AdmissionToken, Credential};
+use crate::identity::Credential;
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::EndorsedTokenKeys;
 use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
 use crate::tenure::Tenure;
@@ -13,8 +14,9 @@ use crate::{Features, NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Si
 pub struct Federation {
     /// Rises whenever a seat's key changes.
     pub generation: u32,
-    /// The app maker's key, which signs admission tokens.
+    /// The app maker's first key. It names the federation, and signs tokens until there are `token_keys`.
     pub admission_key: PublicKey,
+    pub token_keys: Option<EndorsedTokenKeys>,
     pub relays: [Operator; RELAYS],
     /// Those that it began with, or has [turned on](crate::activation) since. Every node has them.
     pub features: Features,

@@ -1,9 +1,9 @@
-//! Who a device is, and whether the service admits it.
+//! Who a device is.
 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_CREDENTIAL_LINKS;
-use crate::{DeviceId, PublicKey, RelayId, SecretKey, Signable, Signature, UserId};
+use crate::{DeviceId, RelayId, SecretKey, Signable, Signature, UserId};
 
 /// Ties a device to a user. The user's key certifies the first link, and each link's key the next.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,34 +140,4 @@ pub struct SessionProof {
 
 impl Signable for SessionProof {
     const PURPOSE: &'static str = "tessellate session";
-}
-
-/// The app maker's permission to use the relays.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AdmissionToken {
-    pub grant: Grant,
-    pub signature: Signature,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    /// `None` admits whoever holds the token.
-    pub user: Option<UserId>,
-    pub expires_unix_s: Option<u64>,
-}
-
-impl Signable for Grant {
-    const PURPOSE: &'static str = "tessellate admission";
-}
-
-impl AdmissionToken {
-    pub fn issue(maker: &SecretKey, grant: Grant) -> AdmissionToken {
-        AdmissionToken { signature: maker.sign(&grant), grant }
-    }
-
-    pub fn admits(&self, maker: &PublicKey, user: UserId, unix_s: u64) -> bool {
-        self.grant.user.is_none_or(|granted| granted == user)
-            && self.grant.expires_unix_s.is_none_or(|expiry| unix_s < expiry)
-            && maker.verifies(&self.grant, &self.signature)
-    }
 }

@@ -3,6 +3,7 @@
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
 pub mod activation;
+pub mod admission;
 mod blob_id;
 mod board_id;
 pub mod budget;

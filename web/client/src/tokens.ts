@@ -1,5 +1,5 @@
 // For an app's server: signs admission tokens. It needs only Web Crypto, and writes what `Grant` in
-// `crates/wire/src/identity.rs` encodes to.
+// `crates/wire/src/admission.rs` encodes to.
 
 import * as buffer from 'lib0/buffer';
 import * as encoding from 'lib0/encoding';

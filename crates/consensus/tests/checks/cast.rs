@@ -36,6 +36,7 @@ impl Cast {
             features: Default::default(),
             generation: 0,
             admission_key: key(9).public(),
+            token_keys: None,
             relays: relays.each_ref().map(operator),
         };
         let mut devices = [10, 11, 12, 13].map(key);

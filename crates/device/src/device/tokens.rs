@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessellate_wire::Time;
-use tessellate_wire::identity::AdmissionToken;
+use tessellate_wire::admission::AdmissionToken;
 
 use super::Device;
 use crate::agenda::{doubled, jittered};
@@ -25,6 +25,8 @@ pub(super) struct Renewal {
     not_before: Time,
     /// Answers since the device was last online with a good token.
     retries: u32,
+    /// Since the last answer.
+    was_refused: bool,
     /// Relays would only turn the device away, so it does not dial.
     pub awaits_first: bool,
 }
@@ -32,6 +34,7 @@ pub(super) struct Renewal {
 impl Renewal {
     /// A relay has turned the token down.
     pub fn handle_refusal(&mut self) {
+        self.was_refused = true;
         if !self.is_asking {
             self.ask_at = self.ask_at.min(Some(self.not_before));
         }
@@ -59,7 +62,10 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn offer_token(&mut self, offered: Option<AdmissionToken>) {
         let is_offline = self.connectivity() == Connectivity::Offline;
         let held = &self.core.context.config.token;
-        if offered.is_some() && offered != *held && self.expiry_of(&offered) >= self.expiry_of(held) {
+        // A device that is shut out cannot learn that other keys sign tokens now, so it cannot judge either token.
+        let is_shut_out = is_offline && self.renewal.was_refused;
+        let is_better = is_shut_out || self.expiry_of(&offered) >= self.expiry_of(held);
+        if offered.is_some() && offered != *held && is_better {
             self.core.context.config.token = offered;
             if is_offline {
                 self.reconnect_now();
@@ -83,8 +89,8 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// In Unix seconds. Zero for a token that never admits this user.
     fn expiry_of(&self, token: &Option<AdmissionToken>) -> u64 {
-        let valid =
-            token.as_ref().filter(|token| token.admits(&self.federation().admission_key, self.user(), 0));
+        let keys = self.federation().admission_keys();
+        let valid = token.as_ref().filter(|token| token.admitting_key(keys, self.user(), 0).is_some());
         valid.map_or(0, |token| token.grant.expires_unix_s.unwrap_or(u64::MAX))
     }
 }

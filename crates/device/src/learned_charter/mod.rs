@@ -36,8 +36,13 @@ pub(crate) fn store(rows: &mut Rows<impl Store>, charter: &Charter) {
 
 fn from_earlier<O>(earlier: Earlier<O>, operator: impl Fn(O) -> Operator) -> Charter {
     let (generation, admission_key, relays, map_signatures, amendments) = earlier;
-    let federation =
-        Federation { generation, admission_key, relays: relays.map(operator), features: Features::NONE };
+    let federation = Federation {
+        generation,
+        admission_key,
+        token_keys: None,
+        relays: relays.map(operator),
+        features: Features::NONE,
+    };
     Charter { federation, map_signatures, amendments, activations: Vec::new() }
 }
 

@@ -9,10 +9,10 @@ use std::sync::Mutex;
 use anyhow::{Context, ensure};
 use tessellate_relay::Limits;
 use tessellate_trust::FederationFile;
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::{RELAYS, SHARDS};
 use tessellate_wire::{Charter, Federation, Hash, SecretKey};
 
@@ -80,7 +80,7 @@ impl Layout {
             std::fs::create_dir_all(dir.join(&config.disk.data))?;
             files::replace(&dir.join(files::FIRST_BOOT), b"")?;
         }
-        let token = AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None });
+        let token = AdmissionToken::issue(&maker, Grant::default());
         KeyFile::new(maker).save(&dir.join(MAKER_KEYS))?;
         // Written last, so that a folder with this file is complete.
         files::replace(&path, FederationFile { charter, token: Some(token) }.to_toml().as_bytes())?;
@@ -114,6 +114,7 @@ impl Layout {
                 generation: 0,
                 features: tessellate_wire::Features::of_federation(),
                 admission_key: maker.public(),
+                token_keys: None,
                 relays,
             },
             amendments: Vec::new(),

@@ -107,7 +107,11 @@ impl Gateway {
     pub fn handle_verdict(&mut self, cx: &mut Context, Verdict { session: id, identity }: Verdict) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let (device, user) = match identity {
-            Ok(identity) => identity,
+            Ok(admitted) if cx.federation.admission_keys().contains(&admitted.token_key) => {
+                session.token_key = Some(admitted.token_key);
+                (admitted.device, admitted.user)
+            }
+            Ok(_) => return self.dismiss(cx, id, Refusal::NotAdmitted),
             Err(refusal) => return self.dismiss(cx, id, refusal),
         };
         let ready = Stage::Ready { device, user };
@@ -233,7 +237,7 @@ impl Gateway {
                     hello,
                     relay: cx.id.relay,
                     challenge: *challenge,
-                    maker: cx.federation.admission_key,
+                    token_keys: cx.federation.admission_keys().to_vec(),
                     unix_s: cx.clock.unix_s,
                 };
                 cx.outputs.push_back(Output::Job(Job(Work::Admit(admission))));

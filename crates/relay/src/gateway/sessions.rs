@@ -16,7 +16,7 @@ use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
-use tessellate_wire::{DeviceId, NodeId, RelaySet, Release, Set, Time, Topic, UserId, encode};
+use tessellate_wire::{DeviceId, NodeId, PublicKey, RelaySet, Release, Set, Time, Topic, UserId, encode};
 
 use super::line::Line;
 use super::parts::{Parts, output};
@@ -73,6 +73,8 @@ pub struct Session {
     /// Of the newest federation that the device has.
     pub edition: Edition,
     pub release: Release,
+    /// The key whose token has admitted it.
+    pub token_key: Option<PublicKey>,
     pub restarts: u8,
     pub owners: SmallVec<[UsedOwner; 4]>,
     pub subscribed: Set<Topic>,

@@ -47,6 +47,7 @@ pub use serving::lookup::{Found, Lookup};
 use serving::witness::Unsigned;
 pub use shared::Shared;
 use space::allowances::Allowances;
+pub use space::allowances::charge_token;
 use space::cut_queue::CutQueue;
 use space::erasing::Erasing;
 use space::reserve::Reserve;

@@ -210,18 +210,3 @@ fn an_owner_sends_no_pages_to_a_gateway_whose_trunk_is_backed_up() {
     assert!(matches!(refusals(&rig, far, Operation::Fetch)[..], [Refusal::Later { .. }]));
     assert!(fetch(&mut rig, far, vec![]));
 }
-
-/// Every client of the rig shows the same token. A grant cannot limit its users yet. Once it can, this one should.
-#[test]
-#[should_panic(expected = "one token has admitted them all")]
-fn a_token_that_names_no_user_admits_only_so_many() {
-    let mut rig = rig([1; 5]);
-    let is_admitted = |user| {
-        let client = rig.connect(node(0, 0), user);
-        rig.run_ms(5);
-        let digest = rig.submit(client, inbox(user), 10, false);
-        rig.run_ms(200);
-        rig.saved(client, 2).contains(&digest)
-    };
-    assert!(!(1..=200).all(is_admitted), "one token has admitted them all");
-}

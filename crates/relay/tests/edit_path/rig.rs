@@ -8,11 +8,12 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use tessellate_relay::{Boot, JobDone, Limits, Node, NodeConfig, Output, Pool, SessionId};
 use tessellate_storage::{MemoryStore, Store, Ticket};
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::crypto::usage::signatures_of_this_thread;
 use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::identity::{AdmissionToken, Credential, Grant, SessionProof};
+use tessellate_wire::identity::{Credential, SessionProof};
 use tessellate_wire::log::Records;
 use tessellate_wire::parts::{Assembler, Took};
 use tessellate_wire::peer::Lane;
@@ -122,8 +123,13 @@ impl<S: Disk> Rig<S> {
                 })
                 .collect(),
         });
-        let federation =
-            Federation { generation: 0, features: Default::default(), admission_key: maker.public(), relays };
+        let federation = Federation {
+            generation: 0,
+            features: Default::default(),
+            admission_key: maker.public(),
+            token_keys: None,
+            relays,
+        };
         let charter = Arc::new(Charter {
             federation,
             map_signatures: [Signature([0; 64]); 5],
@@ -218,7 +224,7 @@ impl<S: Disk> Rig<S> {
             version,
             credential: Credential::issue(&user_key(user), DeviceId(key.public().0)),
             signature: key.sign(&SessionProof { relay: id.relay, challenge }),
-            token: Some(AdmissionToken::issue(&self.maker, Grant { user: None, expires_unix_s: None })),
+            token: Some(AdmissionToken::issue(&self.maker, Grant::default())),
             edition: self.charter.federation.edition(),
         };
         self.send_frame(client, &encode(&ToRelay::Hello(Box::new(hello))));

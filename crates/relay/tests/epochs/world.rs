@@ -93,6 +93,7 @@ impl World {
             generation: 0,
             features: Default::default(),
             admission_key: keys[0].public(),
+            token_keys: None,
             relays,
         });
         let clock = Clock { now: Time(0), unix_s: 1_800_000_000 };

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use tessellate_relay::Boot;
+use tessellate_wire::admission::{EndorsedTokenKeys, TokenKeys};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::ids::common_shards;
-use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, SecretKey};
+use tessellate_wire::{Federation, NodeId, PublicKey, RelayId, RelaySigner, SecretKey};
 
 use super::nodes::Machine;
 use super::{Place, World};
@@ -22,6 +23,23 @@ pub fn first_map(owners: usize, gateways: usize) -> Vec<NodeInfo> {
 }
 
 impl World {
+    /// Three operators endorse the list, and every node is told.
+    pub fn change_token_keys(&mut self, keys: Vec<PublicKey>) {
+        let federation = self.federation();
+        let proposed_unix_ms = federation.token_keys_rank().map_or(0, |(_, last)| last + 1);
+        let list = TokenKeys {
+            follows: federation.keys_hash(),
+            generation: federation.generation,
+            proposed_unix_ms,
+            keys,
+        };
+        let endorse = |relay: &RelayId| (*relay, self.signer(*relay).secret.sign(&list));
+        let endorsements = RelayId::ALL[..3].iter().map(endorse).collect();
+        let endorsed = EndorsedTokenKeys { list, endorsements };
+        Arc::make_mut(&mut self.charter).change_token_keys(&endorsed).expect("a majority has endorsed it");
+        self.nodes().into_iter().for_each(|node| self.tell_map(node));
+    }
+
     /// Signs a map in which these nodes share the relay's shards, in this order. The others become gateways,
     /// and a number that is new makes a new machine. No running node knows until [`World::tell_map`].
     pub fn move_shards(&mut self, relay: RelayId, owners: &[u16]) {

@@ -26,8 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use tessellate_relay::{Boot, Job, Limits};
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
-use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
@@ -176,8 +176,13 @@ impl World {
         });
         let map_signatures =
             RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
-        let federation =
-            Federation { generation: 0, features: Default::default(), admission_key: maker.public(), relays };
+        let federation = Federation {
+            generation: 0,
+            features: Default::default(),
+            admission_key: maker.public(),
+            token_keys: None,
+            relays,
+        };
         let charter =
             Arc::new(Charter { federation, map_signatures, amendments: Vec::new(), activations: Vec::new() });
         let federation = Arc::new(charter.federation.clone());
@@ -186,7 +191,7 @@ impl World {
         // Scripts count on a record for each edit. Seeds merge gestures, as users do.
         device_config.gesture_span = Duration::ZERO;
         device_config.charter = Some(charter.clone());
-        device_config.token = Some(AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None }));
+        device_config.token = Some(AdmissionToken::issue(&maker, Grant::default()));
         let mut world = World {
             machines: federation
                 .nodes()

@@ -3,9 +3,9 @@
 use tessellate_device::membership::{Change, Host, Role};
 use tessellate_group::EpochValue;
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
-use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::{GroupId, RelayId};
 
 use crate::invites::{accept, invite};
@@ -173,7 +173,7 @@ fn a_token_expires_by_the_agreed_date_at_a_relay_whose_clock_is_wrong() {
         world.jump_clock(relay(0), error_s, ms(0));
         world.run_for(seconds(5));
         for (expiry, is_admitted) in [(right + 3600, true), (right - 3600, false)] {
-            let grant = Grant { user: None, expires_unix_s: Some(expiry) };
+            let grant = Grant { expires_unix_s: Some(expiry), ..Grant::default() };
             world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
             world.prefer_relay(ann, relay(0));
             world.restart(ann);

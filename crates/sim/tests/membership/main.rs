@@ -37,5 +37,6 @@ mod skipped_keys;
 mod slow_voters;
 mod stale;
 mod support;
+mod tokens;
 mod trimming;
 mod ways_in;

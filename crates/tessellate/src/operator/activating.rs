@@ -7,7 +7,6 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_node::cluster::node_name;
 use tessellate_node::{NodeFile, Report, files};
-use tessellate_trust::toml_file;
 use tessellate_wire::activation::{Activation, EndorsedActivation};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::release::FEATURES;
@@ -53,13 +52,6 @@ pub fn propose(federation: &Federation, names: &[String]) -> anyhow::Result<()> 
 }
 
 impl Proposal {
-    /// `None` if the file proposes something else.
-    pub fn load(path: &Path) -> anyhow::Result<Option<Proposal>> {
-        let keys: toml::Table = toml_file::read(path, toml_file::parse)?;
-        let read = || toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION));
-        Ok(keys.contains_key("turn_on").then(read).transpose()?)
-    }
-
     pub fn endorse(mut self, seat: &Seat, evidence: &Evidence, path: &Path) -> anyhow::Result<()> {
         let (federation, own) = (&seat.file.charter.federation, seat.signer.relay);
         let EndorsedActivation { activation, endorsements } = &mut self.turn_on;

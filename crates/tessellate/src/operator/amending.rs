@@ -10,11 +10,11 @@ use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Charter, Federation, RelayId};
+use tessellate_wire::{Charter, Federation, PublicKey, RelayId};
 
-use super::activating;
 use super::description::{Description, VERSION};
 use super::seat::{Seat, SeatFiles, save_federation};
+use super::{activating, token_keys};
 use crate::output;
 
 #[derive(Subcommand)]
@@ -42,6 +42,15 @@ pub enum Command {
         federation: PathBuf,
         /// By default, all of this release's that are off
         features: Vec<String>,
+    },
+    /// Print a proposal that these keys sign tokens, and no others
+    ProposeTokenKeys {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+        /// The maker's public keys. Keep the present one among them while its tokens should work
+        #[arg(required = true)]
+        keys: Vec<PublicKey>,
     },
     /// Add your signature to a proposal
     Endorse {
@@ -77,6 +86,27 @@ struct Proposal {
     description: Description,
 }
 
+enum Proposed {
+    Features(activating::Proposal),
+    TokenKeys(token_keys::Proposal),
+    SeatKey,
+}
+
+impl Proposed {
+    fn load(path: &Path) -> anyhow::Result<Proposed> {
+        Ok(toml_file::read(path, |text| {
+            let sections: toml::Table = toml_file::parse(text)?;
+            if sections.contains_key("turn_on") {
+                toml_file::parse_versioned(text, VERSION).map(Proposed::Features)
+            } else if sections.contains_key("token_keys") {
+                toml_file::parse_versioned(text, VERSION).map(Proposed::TokenKeys)
+            } else {
+                Ok(Proposed::SeatKey)
+            }
+        })?)
+    }
+}
+
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
@@ -103,14 +133,19 @@ impl Command {
             Command::ProposeFeatures { federation, features } => {
                 activating::propose(&FederationFile::load_signed(&federation)?.charter.federation, &features)
             }
-            Command::Endorse { seat, evidence, proposal: path } => match activating::Proposal::load(&path)? {
-                Some(features) => features.endorse(&Seat::open(seat)?, &evidence, &path),
-                None => endorse(&Seat::open(seat)?, &path),
+            Command::ProposeTokenKeys { federation, keys } => {
+                token_keys::propose(&FederationFile::load_signed(&federation)?.charter.federation, keys)
+            }
+            Command::Endorse { seat, evidence, proposal: path } => match Proposed::load(&path)? {
+                Proposed::Features(features) => features.endorse(&Seat::open(seat)?, &evidence, &path),
+                Proposed::TokenKeys(keys) => keys.endorse(&Seat::open(seat)?, &path),
+                Proposed::SeatKey => endorse(&Seat::open(seat)?, &path),
             },
             Command::Amend { federation, proposal: path } => {
-                update(&federation, |charter| match activating::Proposal::load(&path)? {
-                    Some(features) => features.apply(charter),
-                    None => Proposal::load(&path, &charter.federation)?.apply(charter),
+                update(&federation, |charter| match Proposed::load(&path)? {
+                    Proposed::Features(features) => features.apply(charter),
+                    Proposed::TokenKeys(keys) => keys.apply(charter),
+                    Proposed::SeatKey => Proposal::load(&path, &charter.federation)?.apply(charter),
                 })
             }
             Command::Merge { federation, other } => {

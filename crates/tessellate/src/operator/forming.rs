@@ -10,8 +10,8 @@ use tessellate_node::NodeFile;
 use tessellate_node::config::Listen;
 use tessellate_node::files::{self, KeyFile};
 use tessellate_trust::{FederationFile, token_text};
+use tessellate_wire::admission::{AdmissionToken, Grant, Holder};
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{Charter, Federation, PublicKey, UserId};
 
@@ -81,6 +81,9 @@ pub enum Command {
         /// Admit only this user [default: whoever holds the token]
         #[arg(long)]
         user: Option<UserId>,
+        /// Have each node admit only so many new users a month by this token [default: any number]
+        #[arg(long, value_name = "COUNT", conflicts_with = "user", value_parser = clap::value_parser!(u32).range(1..))]
+        users_per_month: Option<u32>,
         /// [default: for ever]
         #[arg(long)]
         valid_days: Option<u32>,
@@ -117,13 +120,14 @@ impl Command {
                 show(&FederationFile::load_signed(&federation)?.charter.federation)?
             }
             Command::InitNode { seat, number, dir, first_boot } => init_node(seat, number, &dir, first_boot)?,
-            Command::Token { keys, user, valid_days, valid_for } => {
+            Command::Token { keys, user, users_per_month, valid_days, valid_for } => {
                 let now = SystemTime::UNIX_EPOCH.elapsed()?;
                 let lifetime = valid_days
                     .map(|days| Duration::from_hours(24) * days)
                     .or(valid_for.map(|seconds| Duration::from_secs(seconds.into())));
                 let expiry = lifetime.map(|lifetime| (now + lifetime).as_secs());
-                let grant = Grant { user, expires_unix_s: expiry };
+                let holder = user.map(Holder::User).or(users_per_month.map(Holder::UsersPerMonth));
+                let grant = Grant { holder: holder.unwrap_or_default(), expires_unix_s: expiry };
                 output::line(token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)))?;
             }
         }
@@ -162,6 +166,7 @@ fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Chart
             generation: 0,
             features: tessellate_wire::Features::of_federation(),
             admission_key,
+            token_keys: None,
             relays,
         },
         map_signatures: descriptions.map(|description| description.map_signature),
@@ -174,10 +179,10 @@ fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Chart
 
 fn show(federation: &Federation) -> anyhow::Result<()> {
     output::line(format!("fingerprint {}\ngeneration {}", federation.keys_hash(), federation.generation))?;
-    output::line(format!(
-        "admission key {}\nfeatures on: {}",
-        federation.admission_key, federation.features
-    ))?;
+    for key in federation.admission_keys() {
+        output::line(format!("admission key {key}"))?;
+    }
+    output::line(format!("features on: {}", federation.features))?;
     for operator in &federation.relays {
         output::line(format!(
             "{}  key {}  map version {}",

@@ -10,6 +10,7 @@ mod maps;
 mod rolling_restart;
 mod seat;
 mod status;
+mod token_keys;
 mod vouch;
 
 use std::path::PathBuf;

@@ -159,14 +159,14 @@ async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
     soon(uploaded).await.unwrap();
 
     // At this pace the download takes over a minute on any machine.
-    link.set_delay_ms(100);
+    link.set_bytes_per_ms(655);
     let edit_overtakes_download = async {
         while link.received() < SIZE / 50 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         bobs.saved(set(&bobs, "meanwhile", "1")).await.unwrap();
         assert!(link.received() < SIZE);
-        link.set_delay_ms(0);
+        link.set_bytes_per_ms(0);
     };
     let (content, ()) = soon(async { tokio::join!(bobs.attachment(blob), edit_overtakes_download) }).await;
     assert!(content.unwrap() == noise(SIZE));

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use serde_json::json;
 use tessellate_sdk::{GroupId, InviteLink, Role};
-use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::{Rng, SecretKey, crypto::Seed};
 
 use crate::harness::{Home, Relays, copy_folder, holds, operator};
@@ -113,7 +113,7 @@ fn a_device_talks_only_to_relays_that_hold_the_keys_in_its_file() {
 #[test]
 fn a_token_that_the_maker_did_not_sign_admits_nobody() {
     let relays = Relays::start();
-    let forged = AdmissionToken::issue(&Seed([1; 32]).into(), Grant { user: None, expires_unix_s: None });
+    let forged = AdmissionToken::issue(&Seed([1; 32]).into(), Grant::default());
     let arguments =
         ["init", "--federation", &relays.federation(), "--token", &tessellate_trust::token_text(&forged)];
     Home::empty(relays.path("mallory")).refused(&arguments, "admission token");

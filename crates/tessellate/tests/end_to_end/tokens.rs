@@ -68,3 +68,23 @@ async fn a_token_that_has_expired_for_the_relays_alone_is_replaced_when_they_ref
     soon(board.saved(set(&board, "two hours", "later"))).await.unwrap();
     assert!(server.dismissals.load(SeqCst) > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_device_that_knows_only_a_dropped_key_goes_on_with_a_token_of_the_new_one() {
+    let relays = Relays::start();
+    let (options, server) = options(&relays, &[3600]);
+    let [(_client, board)] = team([options]).await;
+    let run = |line: &str| operator(&relays.cluster.dir, line);
+    let key = run("keygen --add --keys maker.keys").expect(0);
+    let proposal = run(&format!("propose-token-keys --federation federation.toml {key}")).expect(0);
+    std::fs::write(relays.cluster.dir.join("proposal.toml"), proposal).unwrap();
+    let amend = || run("amend --federation federation.toml proposal.toml");
+    for name in &tessellate_node::cluster::REGIONS[..3] {
+        amend().expect_failure("needs 3");
+        run(&format!("endorse {} proposal.toml", crate::federation::seat(name))).expect(0);
+    }
+    amend().expect(0);
+    assert!(run("show --federation federation.toml").expect(0).contains(&format!("admission key {key}")));
+    eventually(|| server.dismissals.load(SeqCst) > 0 && server.calls.load(SeqCst) > 1);
+    soon(board.saved(set(&board, "with", "the new key"))).await.unwrap();
+}

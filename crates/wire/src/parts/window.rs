@@ -231,7 +231,8 @@ mod tests {
                 window.handle_took(took, now);
             }
             if window.room_at(window.part_bytes()).is_some_and(|at| at <= now) {
-                let (bytes, delay) = (window.part_bytes(), if count < early_parts { Duration::ZERO } else { rise });
+                let (bytes, delay) =
+                    (window.part_bytes(), if count < early_parts { Duration::ZERO } else { rise });
                 if slot < now {
                     slot = if is_slotted { now.max(slot + delay) } else { now };
                 }

@@ -6,8 +6,9 @@
 //! Another relay's gateway could name any user. So what comes through one has accounts of its own.
 
 use tessellate_storage::Store;
+use tessellate_wire::admission::{AdmissionToken, Holder};
 use tessellate_wire::budget::Budget;
-use tessellate_wire::{GroupId, Map, Refusal, RelayId, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Hash, Map, Refusal, RelayId, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
 use crate::epochs::Caller;
@@ -51,6 +52,8 @@ enum Account {
     KeysRecords,
     InvitationsTo(UserId),
     HandedInTo(GroupId),
+    /// Of a token with this limit, which stands in the user's place.
+    NewUsers(u32),
 }
 
 impl Allowances {
@@ -150,6 +153,25 @@ pub fn charge_group(shared: &mut Shared<impl Store>, caller: Caller) -> Result<(
     Ok(())
 }
 
+/// A user counts once, so those whom a token has admitted at this node stay admitted when it runs out.
+pub fn charge_token(
+    shared: &mut Shared<impl Store>,
+    token: &AdmissionToken,
+    user: UserId,
+) -> Result<(), Refusal> {
+    let Holder::UsersPerMonth(limit) = token.grant.holder else { return Ok(()) };
+    let payer = Payer { user: UserId(Hash::of("tessellate token", token).0), through: None };
+    let (account, counted) = (Account::NewUsers(limit), payer.key(&[b"a", &user.0[..]].concat()));
+    if Table::Allowances.get::<()>(&shared.store, &counted).is_none() {
+        if is_spent(shared, payer, account) {
+            return Err(refusal(shared, "the users that one token may admit in a month"));
+        }
+        spend(shared, payer, account, 1);
+        Table::Allowances.put(&mut shared.store, &counted, &());
+    }
+    Ok(())
+}
+
 /// Only the sender is ever refused, so one user cannot close another's inbox.
 fn charge_invitations(
     shared: &mut Shared<impl Store>,
@@ -205,6 +227,7 @@ fn limit(shared: &Shared<impl Store>, account: Account) -> u64 {
         Account::Groups => limits.user_groups_per_month,
         Account::KeysRecords => KEYS_RECORDS_PER_MONTH,
         Account::HandedInTo(_) => HANDED_IN_BYTES_PER_MONTH,
+        Account::NewUsers(limit) => limit.into(),
         Account::InvitationsTo(_) => limits.invitations_per_month,
     };
     limit.max(1)
@@ -240,6 +263,7 @@ impl Account {
         match self {
             Account::Bytes => user.key(b"b"),
             Account::Groups => user.key(b"g"),
+            Account::NewUsers(_) => user.key(b"u"),
             // Stores may have a plain count under `k`.
             Account::KeysRecords => user.key(b"r"),
             Account::HandedInTo(group) => user.key(&[b"h", &group.0[..]].concat()),

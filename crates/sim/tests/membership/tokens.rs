@@ -1,0 +1,52 @@
+//! Tokens with a limit of users, and changes of the keys that sign tokens.
+
+use std::time::Duration;
+
+use tessellate_device::membership::Host;
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::SecretKey;
+use tessellate_wire::admission::{AdmissionToken, Grant, Holder};
+use tessellate_wire::crypto::Seed;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn is_served(world: &mut World, device: Dev) -> bool {
+    world.run_for(5 * SECOND);
+    // A device that is refused goes on greeting relays, and names each until its answer comes.
+    !world.run_within(SECOND, |world| {
+        world.act(device, |core| core.with_membership(|_, host| host.relay())).is_none()
+    })
+}
+
+fn is_admitted(world: &mut World, device: Dev) -> bool {
+    world.restart(device);
+    is_served(world, device)
+}
+
+#[test]
+fn a_token_that_names_no_user_admits_only_so_many() {
+    let mut world = World::new(1);
+    let users: [Dev; 4] = world.add_users();
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    let grant = Grant { holder: Holder::UsersPerMonth(2), expires_unix_s: None };
+    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
+    for (seat, user) in (0..3).flat_map(|seat| [(seat, users[0]), (seat, users[1])]) {
+        world.prefer_relay(user, relay(seat));
+        assert!(is_admitted(&mut world, user));
+    }
+    (0..3).for_each(|seat| world.restart(relay(seat)));
+    assert_eq!(users.map(|user| is_admitted(&mut world, user)), [true, true, false, false]);
+}
+
+#[test]
+fn a_key_that_is_dropped_ends_its_sessions_and_one_that_is_kept_does_not() {
+    let mut world = World::new(1);
+    let [early, late] = world.add_users();
+    let next: SecretKey = Seed([8; 32]).into();
+    world.change_token_keys(vec![world.maker.public(), next.public()]);
+    world.device_config.token = Some(AdmissionToken::issue(&next, Grant::default()));
+    assert!(is_admitted(&mut world, late) && is_served(&mut world, early));
+    world.change_token_keys(vec![next.public()]);
+    assert!(is_served(&mut world, late) && !is_served(&mut world, early));
+    assert!(is_admitted(&mut world, early));
+}

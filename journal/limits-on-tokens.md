@@ -1,0 +1,28 @@
+# Changing the token key, and limiting a token
+
+## Problem
+
+A stolen token key admitted users for good, and so did a leaked token that named no user. Both were known issues with tests that were expected to fail. The options below were reasoned through, and only the chosen ones were built.
+
+## The key
+
+| Option | Why not |
+|---|---|
+| Edit the key in every file. | It is in the hash that amendments follow, so devices with the old file would refuse the next one. |
+| A setting of each node | It is the least code, and 200 files to edit at the peak's size, with a thief admitted wherever one is missed. |
+| The old key signs its successor. | The thief can do that too. |
+| A link in the chain of amendments | A generation restarts work on votes, which tokens have nothing to do with. Two proposals at once could also fork the chain. |
+| **A list that three operators endorse, of which the latest wins** | Chosen. Only that one list is kept, and it spreads as maps do. |
+
+Lists are ordered by the generation of their endorsers, and then by the proposal's date. With a count, two proposals made side by side would tie, and editions could not tell them apart. Endorsers refuse a date over a day ahead.
+A list from an earlier generation is still taken, or a node that learnt of a rotation first would never agree with the others. So three retired keys can name a token key until today's keys have endorsed a list, which then outranks all of theirs.
+
+**The trap** was on the device. It took an offered token only if that was better than its own, judged by the key that it knew. A device that is shut out is sent no charter, so it would have thrown away every token of the new key. It now takes what the app offers once it is refused and offline.
+
+## The limit
+
+A budget of bytes for each token would bound the damage more exactly. But owners charge bytes and only gateways see tokens, so every submission would have to name its token, and a thief would spend the budget of all honest users.
+A count of new users needs one row at the gateway for each, and leaves those who were counted alone. It reuses the monthly allowances, which refill. Nodes count separately, as for every quota, so a thief gets the limit at each node.
+An honest user can be refused at a node that it has never used while a thief keeps the allowance empty. The maker then issues another token.
+
+`Holder` encodes its first two cases as the `Option` that it replaces did, so stored tokens and servers that sign them need no change.
