@@ -32,3 +32,53 @@ tests:
           - exp_labels: { instance: slow, severity: warning }
             exp_annotations:
               summary: Some boards are not getting snapshots, so they take ever more disk and ever longer to open.
+  # Node "worn" has each of these troubles, and node "calm" none.
+  - interval: 1m
+    input_series:
+      - { series: 'tessellate_fsync_seconds_bucket{instance="worn",le="0.1"}', values: 0+0x40 }
+      - { series: 'tessellate_fsync_seconds_bucket{instance="calm",le="0.1"}', values: 0+60x40 }
+      - { series: 'tessellate_fsync_seconds_bucket{instance="worn",le="1"}', values: 0+60x40 }
+      - { series: 'tessellate_fsync_seconds_bucket{instance="calm",le="1"}', values: 0+60x40 }
+      - { series: 'tessellate_fsync_seconds_bucket{instance="worn",le="+Inf"}', values: 0+60x40 }
+      - { series: 'tessellate_fsync_seconds_bucket{instance="calm",le="+Inf"}', values: 0+60x40 }
+      - { series: 'tessellate_sync_wait_seconds{instance="worn"}', values: 0+60x40 }
+      - { series: 'tessellate_sync_wait_seconds{instance="calm"}', values: 0+0x40 }
+      - { series: 'tessellate_disk_headroom_bytes{instance="worn"}', values: 900-1x40 }
+      - { series: 'tessellate_disk_headroom_bytes{instance="calm"}', values: 900+0x40 }
+      - { series: 'tessellate_disk_size_bytes{instance="worn"}', values: 1000+0x40 }
+      - { series: 'tessellate_disk_size_bytes{instance="calm"}', values: 1000+0x40 }
+      - { series: 'tessellate_certificate_expiry_timestamp_seconds{instance="worn"}', values: 86400+0x40 }
+      - { series: 'tessellate_certificate_expiry_timestamp_seconds{instance="calm"}', values: 5000000+0x40 }
+      - { series: 'tessellate_refusals_by_reason_total{instance="worn",reason="too_fast"}', values: 0+6000x40 }
+      - { series: 'tessellate_refusals_by_reason_total{instance="calm",reason="user_blocked"}', values: 0+6000x40 }
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: TessellateDiskIsSlow
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: warning }
+            exp_annotations:
+              summary: One write in ten waits over 100 ms for the disk.
+      - eval_time: 35m
+        alertname: TessellateDiskIsStuck
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: page }
+            exp_annotations:
+              summary: The disk has not finished a sync for ten seconds.
+      - eval_time: 35m
+        alertname: TessellateDiskFillsUp
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: warning }
+            exp_annotations:
+              summary: The disk has under a tenth left, or will be full within a day. Add a node or more space.
+      - eval_time: 35m
+        alertname: TessellateCertificateExpires
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: warning }
+            exp_annotations:
+              summary: The browsers' certificate expires within a week. Renew it.
+      - eval_time: 35m
+        alertname: TessellateManyRefusals
+        exp_alerts:
+          - exp_labels: { instance: worn, severity: warning, reason: too_fast }
+            exp_annotations:
+              summary: The node keeps refusing with too_fast. Look at operator top.

@@ -84,3 +84,36 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The link to {{ $labels.peer }} carries less than the load.
+
+      - alert: TessellateDiskIsSlow
+        expr: histogram_quantile(0.9, rate(tessellate_fsync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: One write in ten waits over 100 ms for the disk.
+
+      - alert: TessellateDiskIsStuck
+        expr: tessellate_sync_wait_seconds > 10
+        labels: { severity: page }
+        annotations:
+          summary: The disk has not finished a sync for ten seconds.
+
+      - alert: TessellateDiskFillsUp
+        expr: tessellate_disk_headroom_bytes < 0.1 * tessellate_disk_size_bytes or predict_linear(tessellate_disk_headroom_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk has under a tenth left, or will be full within a day. Add a node or more space.
+
+      - alert: TessellateCertificateExpires
+        expr: tessellate_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The browsers' certificate expires within a week. Renew it.
+
+      - alert: TessellateManyRefusals
+        expr: rate(tessellate_refusals_by_reason_total{reason!~"user_blocked|draining"}[5m]) > 10
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The node keeps refusing with {{ $labels.reason }}. Look at operator top.

@@ -25,7 +25,7 @@ use crate::report::Effort;
 use crate::share::ShareGauge;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
 use crate::trunk::{Arrival, Trunks};
-use crate::watcher::{CLOCK_AHEAD_S, UNFLUSHED_BYTES};
+use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files};
 
 /// Every other token is a session's number.
@@ -262,6 +262,8 @@ impl Driver {
             Input::Charter(charter) => self.learn(now, &charter),
             Input::Report(reply) => drop(reply.send(self.report(now))),
             Input::Home(reply) => drop(reply.send(self.parts.home.clone())),
+            Input::Heaviest(reply) => drop(reply.send(self.core.heaviest())),
+            Input::BlockedUsers(users) => self.core.set_blocked_users(users),
             Input::Answer(call, answer) => self.parts.trunks.answer_call(call, answer),
             Input::Stop => {
                 let is_repeated = self.leaving.is_some_and(|leaving| leaving.exit == Exit::Stop);
@@ -343,6 +345,9 @@ impl Driver {
             lacks_majority: lacks_majority(home, &core),
             stored_bytes: self.core.store_mut().table_bytes(),
             disk_free_bytes: self.space.free_bytes,
+            disk_headroom_bytes: self.space.headroom_bytes,
+            disk_total_bytes: self.space.total_bytes,
+            certificate_expires_unix_s: *CERTIFICATE_EXPIRY.lock().expect("nothing panics under this lock"),
             is_disk_nearly_full: self.space.is_nearly_full,
             turns: self.turns,
             busy: self.busy,

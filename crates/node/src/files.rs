@@ -16,6 +16,8 @@ pub const NODE_CONFIG: &str = "node.toml";
 pub const OPERATOR_KEYS: &str = "operator.keys";
 /// Beside `node.toml`: the newest federation that the node has heard of.
 pub const LEARNED_FEDERATION: &str = "federation.learned.toml";
+/// Beside `node.toml`: the users that the operator has blocked.
+pub const BLOCKLIST: &str = "blocklist.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";

@@ -4,6 +4,7 @@
 //! report through a mailbox: handshakes, a busy node's sockets, the core's jobs, the disk, and watched files.
 
 mod admin;
+mod blocklist;
 mod boot;
 pub mod cluster;
 pub mod config;
@@ -24,6 +25,7 @@ mod timers;
 pub mod trunk;
 mod watcher;
 
+pub use blocklist::Blocklist;
 pub use config::NodeFile;
 pub use home::Home;
 pub use orders::OrderRefused;

@@ -1,14 +1,15 @@
 //! How other threads reach the main one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use bytes::Bytes;
 use mio::{Registry, Token, Waker};
-use tessellate_relay::JobDone;
+use tessellate_relay::{Heaviest, JobDone};
 use tessellate_storage::Ticket;
-use tessellate_wire::Charter;
+use tessellate_wire::{Charter, UserId};
 use tokio::sync::oneshot;
 
 use crate::devices::Accepted;
@@ -27,6 +28,8 @@ pub enum Input {
     Charter(Box<Charter>),
     Report(oneshot::Sender<Report>),
     Home(oneshot::Sender<Home>),
+    Heaviest(oneshot::Sender<Heaviest>),
+    BlockedUsers(BTreeSet<UserId>),
     /// To an order of the operator's.
     Answer(CallId, Bytes),
     Stop,
@@ -35,6 +38,9 @@ pub enum Input {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct DiskSpace {
     pub free_bytes: u64,
+    /// What can still be used before the reserve is reached.
+    pub headroom_bytes: u64,
+    pub total_bytes: u64,
     pub is_nearly_full: bool,
 }
 

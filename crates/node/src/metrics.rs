@@ -44,6 +44,8 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("retained_bytes", "What trims have dropped and is still kept, outside quotas.", core.retained_bytes),
         ("stored_bytes", "Size of the store's table.", report.stored_bytes),
         ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
+        ("disk_headroom_bytes", "Space left before the node refuses records.", report.disk_headroom_bytes),
+        ("disk_size_bytes", "Size of the data disk.", report.disk_total_bytes),
         ("records_taken_total", "Records taken from devices.", core.records_taken),
         (
             "records_repeated_total",
@@ -57,6 +59,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("deliveries_total", "Live records handed to devices.", core.deliveries),
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),
+        ("blocked_users", "Users that the operator has shut out.", core.blocked_users as u64),
         (
             "unknown_messages_total",
             "Messages of a later release, skipped or handed back.",
@@ -71,11 +74,25 @@ fn describe_node(page: &mut Page, report: &Report) {
     ];
     let times = [
         ("uptime_seconds", "Time since the node started.", report.uptime),
+        ("sync_wait_seconds", "How long a write has now been waiting for the disk.", core.sync_wait),
         ("busy_seconds_total", "Time that the main thread spent working.", report.busy),
     ];
     states.into_iter().for_each(|(name, help, value)| page.single(name, help, value.into()));
     counts.into_iter().for_each(|(name, help, value)| page.single(name, help, value as f64));
     times.into_iter().for_each(|(name, help, value)| page.single(name, help, value.as_secs_f64()));
+    page.family(
+        "refusals_by_reason_total",
+        "Requests and connections refused. A reason appears with its first refusal.",
+        core.refusals_by_reason
+            .iter()
+            .map(|(reason, count)| (format!("{{reason=\"{reason}\"}}"), *count as f64)),
+    );
+    page.family(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate expires that browsers are served.",
+        report.certificate_expires_unix_s.map(|expiry| (String::new(), expiry as f64)),
+    );
+    page.histogram("fsync_seconds", "Time from a write until the disk had synced it.", &core.time_to_sync);
     page.histogram(
         "save_seconds",
         "Time until two relays had signed for a device's records.",

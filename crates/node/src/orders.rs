@@ -9,10 +9,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
+use tessellate_relay::Heaviest;
 use tessellate_trust::FederationFile;
-use tessellate_wire::Charter;
 use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::{Charter, Hash};
 
+use crate::blocklist::{Blocklist, Keeper};
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::{CallId, Caller};
 use crate::{Report, process};
@@ -25,6 +27,9 @@ enum Order {
     SendFederation,
     TakeUpFederation(String),
     Restart { run: u32 },
+    SendHeaviest,
+    SendBlocklist { unless_digest: Hash },
+    MergeBlocklist(Blocklist),
 }
 
 impl Caller {
@@ -47,6 +52,20 @@ impl Caller {
         self.give(node, &Order::Restart { run })
     }
 
+    pub fn heaviest(&self, node: &NodeInfo) -> anyhow::Result<Heaviest> {
+        self.give(node, &Order::SendHeaviest)
+    }
+
+    /// `None` if the node's is the same as `known`.
+    pub fn fetch_blocklist(&self, node: &NodeInfo, known: &Blocklist) -> anyhow::Result<Option<Blocklist>> {
+        self.give(node, &Order::SendBlocklist { unless_digest: known.digest() })
+    }
+
+    /// Returns once the node has merged it with its own, stored that and acted on it.
+    pub fn offer_blocklist(&self, node: &NodeInfo, list: &Blocklist) -> anyhow::Result<()> {
+        self.give(node, &Order::MergeBlocklist(list.clone()))
+    }
+
     fn give<T: DeserializeOwned>(&self, node: &NodeInfo, order: &Order) -> anyhow::Result<T> {
         let answer = self.call(node, serde_json::to_vec(order)?.into())?;
         Ok(serde_json::from_slice::<Result<T, String>>(&answer)?.map_err(OrderRefused)?)
@@ -62,12 +81,18 @@ pub struct OrderRefused(String);
 pub struct Orders {
     config: PathBuf,
     mailbox: Mailbox,
+    blocklist: Arc<Keeper>,
     wants_restart: AtomicBool,
 }
 
 impl Orders {
-    pub fn new(config: &Path, mailbox: Mailbox) -> Arc<Orders> {
-        Arc::new(Orders { config: config.to_owned(), mailbox, wants_restart: AtomicBool::new(false) })
+    pub fn new(config: &Path, mailbox: Mailbox, blocklist: Arc<Keeper>) -> Arc<Orders> {
+        Arc::new(Orders {
+            config: config.to_owned(),
+            mailbox,
+            blocklist,
+            wants_restart: AtomicBool::new(false),
+        })
     }
 
     /// An order may wait for the disk, so it gets a thread. Its answer comes through the mailbox.
@@ -97,6 +122,13 @@ impl Orders {
                 self.mailbox.post(Input::Charter(Box::new(FederationFile::parse_signed(&text)?.charter)));
             }
             Order::Restart { run } => self.restart(run)?,
+            Order::SendHeaviest => return Ok(to_value(self.mailbox.ask(Input::Heaviest)?)?),
+            Order::SendBlocklist { unless_digest } => {
+                return Ok(to_value(
+                    Some(self.blocklist.list()).filter(|list| list.digest() != unless_digest),
+                )?);
+            }
+            Order::MergeBlocklist(list) => self.blocklist.merge(&list)?,
         }
         Ok(Value::Null)
     }

@@ -15,6 +15,7 @@ use tessellate_relay::epochs::holds_shards;
 use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
 
+use crate::blocklist::{Blocklist, Keeper};
 use crate::config::LogFormat;
 use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
@@ -43,6 +44,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let poll = Poll::new()?;
     let (mailbox, inputs) = Mailbox::new(poll.registry(), MAILBOX)?;
     let watcher = Watcher::new(&home)?;
+    let blocklist = Keeper::open(&home.dir, mailbox.clone())?;
 
     let (sync_delay_ms, synced) = (watcher.sync_delay_ms(), mailbox.clone());
     let (store, boot) = boot::open_store(&home, move |sync| match sync {
@@ -58,6 +60,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
     let vouched = home.take_vouched_shards()?;
     if home.info.is_none() && vouched.is_none() && !holds_shards(&store) {
+        blocklist.hand_over(&home);
         tracing::info!(name, "stopped, since the operator's map has dropped this node");
         return files::remove(&pid_file);
     }
@@ -67,7 +70,8 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
-    let orders = Orders::new(config, mailbox.clone());
+    let orders = Orders::new(config, mailbox.clone(), blocklist.clone());
+    blocklist.clone().keep_comparing()?;
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;
     // The store's lock is held, so no other process is this node.
@@ -82,13 +86,17 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     if (exit == Exit::StartOver || orders.wants_restart()) && !stop_signals.end_process_from_now_on() {
         return Err(if orders.wants_restart() { restart() } else { start_over() });
     }
+    if let Ok(dropped @ Home { info: None, .. }) = Home::open(config) {
+        blocklist.hand_over(&dropped);
+    }
     tracing::info!(name, "stopped");
     files::remove(&pid_file)
 }
 
 /// Fails if a node would refuse these files. It changes nothing, so the node may be running.
 pub fn check(config: &Path) -> anyhow::Result<()> {
-    Watcher::new(&Home::open(config)?).map(drop)
+    let home = Home::open(config)?;
+    Watcher::new(&home).and(Blocklist::load(&home.dir)).map(drop)
 }
 
 /// A signal that comes after the driver's last turn would otherwise be lost when the node starts over.

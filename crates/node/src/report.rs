@@ -39,7 +39,14 @@ pub struct Report {
     pub lacks_majority: bool,
     pub stored_bytes: u64,
     pub disk_free_bytes: u64,
+    /// What can still be used before the node refuses records.
+    #[serde(default)]
+    pub disk_headroom_bytes: u64,
+    #[serde(default)]
+    pub disk_total_bytes: u64,
     pub is_disk_nearly_full: bool,
+    /// Of the one that browsers are served.
+    pub certificate_expires_unix_s: Option<i64>,
     pub turns: u64,
     /// Time that the main thread spent working. Near `uptime`, the node is saturated.
     pub busy: Duration,

@@ -2,8 +2,8 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use rustls::ServerConfig;
@@ -26,6 +26,9 @@ pub static CLOCK_AHEAD_S: AtomicI64 = AtomicI64::new(0);
 
 /// What the store has taken, and will write a second time when it flushes. That space is as good as used.
 pub static UNFLUSHED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Of the certificate that browsers are being served, in seconds since 1970.
+pub static CERTIFICATE_EXPIRY: Mutex<Option<i64>> = Mutex::new(None);
 
 pub struct Watcher {
     federation: Watched,
@@ -136,7 +139,10 @@ impl Watcher {
         let unflushed = UNFLUSHED_BYTES.load(Ordering::Relaxed);
         let is_nearly_full =
             self.is_told_full || is_below_reserve(free_bytes, unflushed, self.reserve_bytes, was_full);
-        Some(DiskSpace { free_bytes, is_nearly_full })
+        let headroom_bytes =
+            free_bytes.saturating_sub(unflushed).saturating_sub(self.reserve_bytes) >> 20 << 20;
+        let total_bytes = stats.f_blocks.saturating_mul(stats.f_frsize);
+        Some(DiskSpace { free_bytes, headroom_bytes, total_bytes, is_nearly_full })
     }
 }
 
@@ -160,14 +166,18 @@ impl Watched {
 
 fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig>> {
     let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
-    let certificates = certificates.with_context(|| format!("cannot read {}", chain.display()))?;
+    let certificates: Vec<CertificateDer> =
+        certificates.with_context(|| format!("cannot read {}", chain.display()))?;
     let secret =
         PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {}", key.display()))?;
+    let leaf = certificates.first().and_then(|leaf| x509_parser::parse_x509_certificate(leaf).ok());
+    let expiry = leaf.map(|(_, leaf)| leaf.validity().not_after.timestamp());
     let config = ServerConfig::builder_with_provider(tessellate_trust::tls::provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()
         .with_single_cert(certificates, secret)
         .with_context(|| format!("{} and {} are not a usable pair", chain.display(), key.display()))?;
+    *CERTIFICATE_EXPIRY.lock().expect("nothing panics under this lock") = expiry;
     Ok(Arc::new(config))
 }
 

@@ -12,9 +12,12 @@ use tessellate_wire::crypto::KnownKeys;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, Features, Federation, NodeId, RelaySigner, Release, Rng, Shard, Time};
+use tessellate_wire::{
+    Clock, Features, Federation, GroupId, NodeId, RelaySigner, Release, Rng, Shard, Time, UserId,
+};
 
 use crate::calendar::Calendar;
+use crate::heavy_hitters::HeavyHitters;
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
 use crate::traffic::Meter;
@@ -52,6 +55,8 @@ pub struct Context {
     pub counters: Status,
     pub to_devices: Meter<ToDevice>,
     pub to_nodes: Meter<PeerMessage>,
+    pub heavy_users: HeavyHitters<UserId>,
+    pub heavy_groups: HeavyHitters<GroupId>,
     pub frames: BTreeMap<(NodeId, Lane), Vec<u8>>,
     /// Those that leave in this turn, and wait for no beat.
     pub hurried: BTreeSet<(NodeId, Lane)>,

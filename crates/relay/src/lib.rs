@@ -11,6 +11,7 @@ mod config;
 mod context;
 pub mod epochs;
 mod gateway;
+mod heavy_hitters;
 mod histogram;
 mod intake;
 mod job;
@@ -25,6 +26,7 @@ mod timers;
 mod traffic;
 
 pub use config::{Boot, Limits, NodeConfig};
+pub use heavy_hitters::Heaviest;
 pub use histogram::Histogram;
 pub use job::{Job, JobDone, Pool};
 pub use node::{Node, Output, SessionId};

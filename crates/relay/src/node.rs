@@ -1,6 +1,6 @@
 //! One process of a relay: a gateway for devices and the owner of some shards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, Features, NodeId, Rng, Time, codec};
+use tessellate_wire::{Clock, Features, NodeId, Rng, Time, UserId, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
@@ -23,7 +23,7 @@ use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
 use crate::timers::{STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
-use crate::{Job, JobDone, NodeConfig, Status};
+use crate::{Heaviest, Job, JobDone, NodeConfig, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
 const LOCAL_AT_ONCE: usize = 128;
@@ -88,6 +88,8 @@ impl<S: Store> Node<S> {
             counters: Status::default(),
             to_devices: Default::default(),
             to_nodes: Default::default(),
+            heavy_users: Default::default(),
+            heavy_groups: Default::default(),
             frames: BTreeMap::new(),
             hurried: Default::default(),
         };
@@ -384,6 +386,17 @@ impl<S: Store> Node<S> {
             to_nodes,
             ..self.owner.status()
         }
+    }
+
+    pub fn heaviest(&mut self) -> Heaviest {
+        let cx = &mut self.owner.shared.cx;
+        self.gateway.count_traffic(cx);
+        Heaviest { users: cx.heavy_users.heaviest(), groups: cx.heavy_groups.heaviest() }
+    }
+
+    /// Ends these users' sessions, and admits no new ones. The driver keeps the list across restarts.
+    pub fn set_blocked_users(&mut self, users: BTreeSet<UserId>) {
+        self.gateway.set_blocked_users(&mut self.owner.shared.cx, users);
     }
 
     pub fn store_mut(&mut self) -> &mut S {

@@ -1,9 +1,11 @@
 //! What an operator can see of a node.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::{NodeId, Release};
+use tessellate_wire::{NodeId, Refusal, Release};
 
 use crate::{Flows, Histogram};
 
@@ -41,6 +43,8 @@ pub struct Status {
     pub deliveries: u64,
     pub backfill_bytes: u64,
     pub refusals: u64,
+    pub refusals_by_reason: BTreeMap<Cow<'static, str>, u64>,
+    pub blocked_users: usize,
     /// Of a later release, and skipped or handed back.
     #[serde(default)]
     pub unknown_messages: u64,
@@ -52,6 +56,10 @@ pub struct Status {
     /// From first holding an intent until an epoch decided it.
     #[serde(default)]
     pub time_to_commit: Histogram,
+    /// From handing a write to the store until the disk had synced it. One write at a time is timed.
+    pub time_to_sync: Histogram,
+    /// How long that write has been waiting, which shows a disk that never answers.
+    pub sync_wait: Duration,
     /// Boards whose writers have been asked for a snapshot more than once.
     #[serde(default)]
     pub snapshots_overdue: usize,
@@ -61,6 +69,13 @@ pub struct Status {
     #[serde(default)]
     pub to_nodes: Flows,
     pub peers: Vec<PeerStatus>,
+}
+
+impl Status {
+    pub(crate) fn count_refusal(&mut self, refusal: &Refusal) {
+        self.refusals += 1;
+        *self.refusals_by_reason.entry(Cow::Borrowed(refusal.into())).or_default() += 1;
+    }
 }
 
 #[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]

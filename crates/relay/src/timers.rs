@@ -46,3 +46,5 @@ pub const LONGEST_LAG: Duration = Duration::from_secs(4);
 pub const READING_LASTS: Duration = Duration::from_secs(3);
 /// A device's bytes or a group's records are this far ahead of their rate: they are refused.
 pub const RATE_BURST: Duration = Duration::from_secs(2);
+/// The traffic of users and groups is counted afresh, and that of the period before is forgotten.
+pub const TRAFFIC_PERIOD: Duration = Duration::from_secs(600);

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Features;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     #[error("the relay speaks protocol version {supported}; upgrade the older side")]
     Version { supported: u16 },
@@ -37,6 +38,8 @@ pub enum Refusal {
     Unsupported,
     #[error("a newer release of this app is needed{}; its work is kept until it is upgraded", with(*lacking))]
     Outdated { lacking: Features },
+    #[error("this relay's operator has blocked the user")]
+    UserBlocked,
     /// New variants go above it.
     #[serde(other)]
     #[error("the relay gave a reason that this release does not know")]

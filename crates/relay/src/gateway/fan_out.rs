@@ -121,6 +121,8 @@ impl Gateway {
         let tolerated = if self.has_long_backlogs { HARMLESS_BYTES } else { LIVE_BACKLOG_BYTES };
         // Two owners may stand in for one that is down, and only one of them know of a removal.
         let audience = self.audiences.get(&topic).map_or(&[][..], |audience| audience);
+        cx.heavy_groups
+            .count_topic(&topic, audience.len().saturating_sub(author.is_some().into()) * message.len());
         audience.iter().take(SESSIONS_AHEAD).for_each(|(id, _)| self.sessions.prefetch(*id));
         for (nth, &(id, _)) in audience.iter().enumerate().filter(|(_, (_, seated_by))| *seated_by == owner) {
             audience.get(nth + SESSIONS_AHEAD).inspect(|(id, _)| self.sessions.prefetch(*id));

@@ -18,7 +18,9 @@ mod slab;
 mod standbys;
 mod timers;
 mod uplinks;
+mod users;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
@@ -36,7 +38,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, codec};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec};
 use uplinks::Uplinks;
 
 use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
@@ -59,6 +61,7 @@ pub struct Gateway {
     /// The sessions that get each topic's live records, each with the owner that let it.
     audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 2]>, MapHasher>,
     sessions_of: Map<DeviceId, usize>,
+    blocked_users: BTreeSet<UserId>,
     outlook: Outlook,
     pub standbys: Standbys,
     lobby: Lobby,
@@ -89,6 +92,7 @@ impl Gateway {
     }
 
     pub fn handle_frame(&mut self, cx: &mut Context, id: SessionId, frame: &[u8]) {
+        self.sessions.get_mut(id).into_iter().for_each(|session| session.uncounted_bytes += frame.len());
         let mut unread = frame;
         while !unread.is_empty() {
             let handled = codec::decode_first(unread).map_err(|error| Refusal::Malformed(error.0)).and_then(
@@ -107,6 +111,9 @@ impl Gateway {
     pub fn handle_verdict(&mut self, cx: &mut Context, Verdict { session: id, identity }: Verdict) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let (device, user) = match identity {
+            Ok(admitted) if self.blocked_users.contains(&admitted.user) => {
+                return self.dismiss(cx, id, Refusal::UserBlocked);
+            }
             Ok(admitted) if cx.federation.admission_keys().contains(&admitted.token_key) => {
                 session.token_key = Some(admitted.token_key);
                 (admitted.device, admitted.user)
@@ -139,7 +146,8 @@ impl Gateway {
     pub fn handle_closed(&mut self, cx: &mut Context, id: SessionId) {
         self.standbys.remove(id);
         self.leave_owners(cx, id);
-        let Some(session) = self.sessions.remove(cx, id) else { return };
+        let Some(mut session) = self.sessions.remove(cx, id) else { return };
+        session.count_traffic(cx);
         self.unfinished_bytes -= session.parts.map_or(0, |parts| parts.assembler.bytes());
         if let Stage::Ready { device, .. } = session.stage
             && let Some(count) = self.sessions_of.remove(&device).filter(|count| *count > 1)
@@ -196,6 +204,7 @@ impl Gateway {
         });
         silent.into_iter().for_each(|id| self.close(cx, id));
         self.sessions.forget_idle_parts(now);
+        self.count_traffic(cx);
     }
 
     pub fn share_charter_with_all(&mut self, cx: &mut Context) {
@@ -307,7 +316,7 @@ impl Gateway {
     }
 
     fn dismiss(&mut self, cx: &mut Context, id: SessionId, refusal: Refusal) {
-        cx.counters.refusals += 1;
+        cx.counters.count_refusal(&refusal);
         self.sessions.send(cx, id, &ToDevice::Goodbye(refusal));
         self.close(cx, id);
     }

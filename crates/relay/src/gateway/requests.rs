@@ -50,6 +50,7 @@ impl Gateway {
     ) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let topic = request.topic();
+        cx.heavy_groups.count_topic(&topic, bytes);
         if let Request::Submit { resend, .. } = &request
             && session.blocked.holds_back(&topic, *resend)
         {
@@ -61,7 +62,7 @@ impl Gateway {
             {
                 return self.dismiss(cx, id, refusal);
             }
-            cx.counters.refusals += 1;
+            cx.counters.count_refusal(&refusal);
             return self.answer(
                 cx,
                 id,

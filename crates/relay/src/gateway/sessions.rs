@@ -55,6 +55,8 @@ pub struct Session {
     /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
     lately_read: usize,
     halved_at: Time,
+    /// Read or written, and not yet counted for the user.
+    pub uncounted_bytes: usize,
     /// Shared with every other session that gets them.
     queue: SmallVec<[Bytes; 4]>,
     /// In place of `queue`, once that has grown long.
@@ -121,6 +123,7 @@ impl Session {
 
     pub fn note_written(&mut self, now: Time, bytes: usize) {
         self.unwritten = self.unwritten.saturating_sub(bytes);
+        self.uncounted_bytes += bytes;
         self.lately_read = self.lately_read(now) + bytes;
         if now - self.halved_at >= READING_MEMORY {
             self.halved_at = now;
@@ -199,6 +202,10 @@ impl Sessions {
 
     pub fn iter(&self) -> impl Iterator<Item = (SessionId, &Session)> {
         self.open.iter()
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.open.values_mut()
     }
 
     /// The commonest first. Devices may name any release, so the list is cut short.

@@ -1,11 +1,13 @@
 //! Messages that vouch for the disk, held until the disk has caught up.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tessellate_storage::Ticket;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Time};
 
+use crate::Histogram;
 use crate::beats::Haste;
 use crate::timers::SLOW_SYNC;
 
@@ -20,6 +22,7 @@ pub struct WhenSynced {
     synced: Ticket,
     /// A commit that is not synced yet, and when it was made.
     timed: Option<(Ticket, Time)>,
+    pub time_to_sync: Histogram,
 }
 
 impl WhenSynced {
@@ -47,13 +50,19 @@ impl WhenSynced {
         self.committed.extend(self.uncommitted.drain(..).map(|held| (ticket, held)));
     }
 
-    pub fn handle_synced(&mut self, ticket: Ticket) {
+    pub fn handle_synced(&mut self, ticket: Ticket, now: Time) {
         self.synced = self.synced.max(ticket);
-        self.timed.take_if(|(timed, _)| *timed <= ticket);
+        if let Some((_, at)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
+            self.time_to_sync.record(now - at);
+        }
+    }
+
+    pub fn wait(&self, now: Time) -> Duration {
+        self.timed.map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
     pub fn is_slow(&self, now: Time) -> bool {
-        self.timed.is_some_and(|(_, at)| at + SLOW_SYNC <= now)
+        self.wait(now) >= SLOW_SYNC
     }
 
     pub fn poll(&mut self) -> Option<Held> {

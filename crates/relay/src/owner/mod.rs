@@ -289,7 +289,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket) {
-        self.shared.when_synced.handle_synced(ticket);
+        self.shared.when_synced.handle_synced(ticket, self.shared.cx.now());
         self.release_synced();
     }
 
@@ -471,6 +471,8 @@ impl<S: Store> Owner<S> {
             cached_topics: self.shared.topics.len(),
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),
+            time_to_sync: self.shared.when_synced.time_to_sync.clone(),
+            sync_wait: self.shared.when_synced.wait(self.shared.cx.now()),
             epochs_dropped: self.shared.epochs.epochs_dropped(),
             retained_bytes: self.shared.erasures.bytes,
             topics_to_repair: self.pulls.total_backlog(),

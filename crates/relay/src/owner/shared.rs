@@ -91,7 +91,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn refuse(&mut self, session: u64, topic: Topic, operation: Operation, refusal: Refusal) {
-        self.cx.counters.refusals += 1;
+        self.cx.counters.count_refusal(&refusal);
         self.audiences.links.reply(session, Pace::Now, &ToDevice::Refused { topic, operation, refusal });
     }
 }

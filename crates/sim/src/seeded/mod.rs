@@ -1,5 +1,6 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
 
+mod blocking;
 mod boards;
 mod erasing;
 mod faults;
@@ -84,6 +85,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     world.check_trunk_bytes();
     let upload = narrowing.check(&plan, work.founder, work.groups[0], &mut world);
     upgrading.into_iter().for_each(|upgrading| upgrading.end(&mut world, work.founder, work.groups[0]));
+    blocking::check(seed, &plan, work.founder, work.groups[0], &mut world);
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips(), upload }
 }
 

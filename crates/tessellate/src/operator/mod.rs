@@ -11,6 +11,7 @@ mod rolling_restart;
 mod seat;
 mod status;
 mod token_keys;
+mod users;
 mod vouch;
 
 use std::path::PathBuf;
@@ -45,6 +46,8 @@ pub enum Task {
     /// Restart your nodes in turn, each when that is safe. They take up their node.toml and the installed program
     RollingRestart(rolling_restart::Arguments),
     #[command(flatten)]
+    Users(users::Command),
+    #[command(flatten)]
     Maps(maps::Command),
     #[command(flatten)]
     Amending(amending::Command),
@@ -62,6 +65,7 @@ impl Command {
             Command::Operator(Task::Status(arguments)) => arguments.run(),
             Command::Operator(Task::RollingRestart(arguments)) => arguments.run(),
             Command::Operator(Task::Vouch(arguments)) => arguments.run(),
+            Command::Operator(Task::Users(command)) => command.run(),
             Command::Operator(Task::Maps(command)) => command.run(),
             Command::Operator(Task::Amending(command)) => command.run(),
         }

@@ -3,9 +3,12 @@
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use serde_json::{Value, json};
+use tessellate_wire::device::ToRelay;
+use tessellate_wire::{Refusal, encode};
 
-use crate::federation::seat;
-use crate::harness::{Outcome, PATIENCE, Relays, operator};
+use crate::federation::{free_address, seat, start_new_node};
+use crate::harness::{Outcome, PATIENCE, RawDevice, Relays, eventually, noise, operator, set, soon, team};
+use crate::operations::metric;
 
 /// Runs a command as the first relay's operator.
 fn order(relays: &Relays, line: &str) -> Outcome {
@@ -56,7 +59,7 @@ fn a_rolling_restart_starts_the_installed_program_only_when_that_is_safe() {
     std::fs::write(relays.node(0).config_path(), config).unwrap();
 
     relays.kill([2]);
-    crate::harness::eventually(|| relays.node(0).report().unwrap().unready_peers == ["frankfurt-0"]);
+    eventually(|| relays.node(0).report().unwrap().unready_peers == ["frankfurt-0"]);
     order(&relays, "rolling-restart --wait 1").expect_failure("waiting for frankfurt-0");
     assert_eq!(runs(&relays), before);
 
@@ -66,4 +69,70 @@ fn a_rolling_restart_starts_the_installed_program_only_when_that_is_safe() {
     assert!(std::fs::read_to_string(relays.log(0)).unwrap().contains("the next release"));
     assert_eq!(relays.node(0).report().unwrap().boot, "current");
     assert_eq!(alice.board(&group), json!({ "a": "1" }));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn top_lists_the_heaviest_user_and_group_first() {
+    let relays = Relays::start_with(2, |_| {});
+    let [(light, light_board)] = team([relays.options(0)]).await;
+    let [(heavy, heavy_board)] = team([relays.options(0)]).await;
+    set(&light_board, "a", "1");
+    set(&heavy_board, "a", &hex::encode(noise(300_000)));
+    for board in [&light_board, &heavy_board] {
+        soon(board.sync()).await.unwrap();
+    }
+    // A device may have left the relay that it prefers.
+    let top = |by: &str| {
+        let line = format!("top --config node.toml --by {by} --json");
+        Vec::from_iter((0..5).map(|relay| operator(&relays.node(2 * relay).dir, &line).expect(0)))
+    };
+    let groups = [&light_board, &heavy_board].map(|board| board.id().group.to_string());
+    for (by, [light, heavy]) in
+        [("user", [light.user(), heavy.user()].map(|user| user.to_string())), ("group", groups)]
+    {
+        let lists = top(by);
+        let rows = || lists.iter().flat_map(|list| column(list, "id").into_iter().zip(column(list, "bytes")));
+        let bytes = |of: &str| {
+            rows().filter(|(id, _)| id == of).map(|(_, bytes)| bytes.as_u64().unwrap()).sum::<u64>()
+        };
+        assert!((1..300_000).contains(&bytes(&light)) && bytes(&heavy) >= 300_000, "{lists:?}");
+        assert!(lists.iter().all(|list| column(list, "bytes").iter().rev().is_sorted_by_key(Value::as_u64)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_ends_sessions_and_outlasts_restarts_and_reaches_a_node_that_was_down() {
+    let mut relays = Relays::start_with(2, |_| {});
+    let blocked =
+        |relays: &Relays, node| relays.node(node).report().ok().map(|report| report.core.blocked_users);
+    let user = RawDevice::connect(&relays).await.hello.credential.user;
+    let device = RawDevice::admitted(&relays).await;
+    assert_eq!(order(&relays, &format!("block --user {user}")).expect(0), "blocked at 2 of 2 nodes");
+    assert_eq!(device.refusal_of(encode(&ToRelay::Ping)).await, Some(Refusal::UserBlocked));
+
+    relays.kill([0, 1]);
+    relays.restart([0]);
+    relays.wait_until_ready();
+    let device = RawDevice::connect(&relays).await;
+    let greeting = device.greeting();
+    assert_eq!(device.refusal_of(greeting).await, Some(Refusal::UserBlocked));
+    assert_eq!(metric(&relays, 0, "refusals_by_reason_total{reason=\"user_blocked\"}"), Some(1.0));
+
+    assert_eq!(order(&relays, &format!("unblock --user {user}")).expect(0), "unblocked at 1 of 2 nodes");
+    relays.restart([1]);
+    eventually(|| blocked(&relays, 1) == Some(0));
+    assert_eq!(order(&relays, "blocked").expect(0), "");
+    relays.wait_until_repaired();
+    RawDevice::admitted(&relays).await;
+}
+
+#[test]
+fn a_block_passes_to_the_node_that_replaces_a_relays_only_one() {
+    let mut relays = Relays::start();
+    let user = relays.user("alice").user;
+    order(&relays, &format!("block --user {user}")).expect(0);
+    order(&relays, &format!("replace-node --unchecked --number 0 --node {}", free_address())).expect(0);
+    start_new_node(&mut relays, &seat("washington"), 1, "washington-1");
+    assert_eq!(relays.exit_code(0), Some(0));
+    assert_eq!(order(&relays, "blocked").expect(0), user);
 }

@@ -116,7 +116,7 @@ fn readiness_and_metrics_follow_the_node() {
 }
 
 #[test]
-fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_names() {
+fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_or_the_dashboard_names() {
     let relays = Relays::start_with(1, |node| {
         node.listen.metrics = Some(SocketAddr::new([127, 0, 0, 2].into(), node.listen.admin.port()));
     });
@@ -126,7 +126,7 @@ fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_names() {
     alice.ok(&["group", "rotate", &group]);
     let scrape = |node: usize, path| get(relays.node(node).config.listen.metrics.unwrap(), path);
     assert!(scrape(0, "/status").starts_with("HTTP/1.0 404"));
-    for histogram in ["save", "commit"] {
+    for histogram in ["save", "commit", "fsync"] {
         let count = |node| {
             let name = format!("tessellate_{histogram}_seconds_bucket{{le=\"30\"}} ");
             scrape(node, "/metrics").lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok())
@@ -134,10 +134,36 @@ fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_names() {
         eventually(|| (0..5).any(|node| count(node) > Some(0)));
     }
     let (metrics, alerts) = (scrape(0, "/metrics"), include_str!("../../../../deploy/alerts.yml"));
-    let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    let dashboard: Value = serde_json::from_str(include_str!("../../../../deploy/dashboard.json")).unwrap();
+    let texts = format!("{alerts} {dashboard} {}", include_str!("../../../../docs/operations.md"));
+    let words = texts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
     for name in words.filter(|word| word.starts_with("tessellate_")) {
         assert!(metrics.contains(&format!(" {} ", name.trim_end_matches("_bucket"))), "{name}");
     }
+}
+
+pub fn metric(relays: &Relays, node: usize, name: &str) -> Option<f64> {
+    let page = get(relays.node(node).config.listen.admin, "/metrics");
+    page.lines().find_map(|line| line.strip_prefix(&format!("tessellate_{name} "))?.parse().ok())
+}
+
+#[test]
+fn a_slow_disk_and_its_headroom_show_in_the_metrics() {
+    let relays = Relays::start();
+    let value = |name: &str| metric(&relays, 0, name).unwrap();
+    assert!(0.0 < value("disk_headroom_bytes") && value("disk_headroom_bytes") < value("disk_size_bytes"));
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    std::fs::write(relays.node(0).dir.join("faults.toml"), "sync_delay_ms = 800").unwrap();
+    eventually(|| {
+        alice.set(&group, "a", "1");
+        value("fsync_seconds_count") > value("fsync_seconds_bucket{le=\"0.5\"}")
+    });
+    std::fs::write(relays.node(0).dir.join("faults.toml"), "sync_delay_ms = 3600000").unwrap();
+    eventually(|| {
+        alice.set(&group, "a", "2");
+        value("sync_wait_seconds") > 2.0
+    });
 }
 
 #[test]
@@ -235,6 +261,11 @@ fn browsers_get_a_renewed_certificate_without_a_restart() {
     relays.kill([0]);
     relays.restart([0]);
     eventually(|| is_served(&first));
+    let expiry = rcgen::CertificateParams::default().not_after.unix_timestamp() as f64;
+    assert_eq!(
+        [0, 1].map(|node| metric(&relays, node, "certificate_expiry_timestamp_seconds")),
+        [Some(expiry), None]
+    );
 
     std::fs::write(&chain, "cut short").unwrap();
     eventually(|| std::fs::read_to_string(relays.log(0)).unwrap().contains("keeping the old certificate"));

@@ -167,6 +167,7 @@ impl Backfill {
                 _ => read_page(store, &topic, &state.logs, &cursor, max_bytes),
             });
             shared.cx.counters.backfill_bytes += (page.bytes * callers.len()) as u64;
+            shared.cx.heavy_groups.count_topic(&topic, page.bytes * callers.len());
             let message = Bytes::from(encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }));
             (work, sent) = (work + page.bytes, message.len() * callers.len());
             let (links, sessions) =

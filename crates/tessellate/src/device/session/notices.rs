@@ -27,6 +27,7 @@ impl Notices {
                         | Refusal::Outdated { .. }
                         | Refusal::BadCredential
                         | Refusal::NotAdmitted
+                        | Refusal::UserBlocked
                 ) {
                     self.closed_doors.insert(node.relay);
                 }
