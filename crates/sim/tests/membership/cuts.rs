@@ -1,12 +1,15 @@
 //! Dropping spent intents.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Place, World, relay};
 use tessellate_wire::log::{Head, LogId, Records};
-use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
+use tessellate_wire::receipt::Taken;
 use tessellate_wire::record::{Cut, Record};
 use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::{GroupId, Hash, Topic, encode};
@@ -167,4 +170,54 @@ fn a_relay_signs_for_no_intent_that_it_has_skipped() {
     receipts.borrow_mut().retain(|stored| skipped.contains(&stored.root));
     assert!(!skipped.is_empty() && receipts.borrow().len() >= skipped.len());
     assert!(receipts.borrow().iter().all(|stored| !stored.except.is_empty()), "{receipts:?}");
+}
+
+/// The run begins under the cut, and ends at a record that the relay has pulled.
+#[test]
+fn nor_for_one_in_an_outline_that_reaches_past_the_cut() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.prefer_relay(ann, relay(0));
+    let group = world.group_of(ann, &[]);
+    world.run_for(seconds(5));
+    world.kill(relay(3));
+    let (topic, entries) = (Topic::Intents(group), Rc::new(RefCell::new(BTreeMap::new())));
+    let sent = entries.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
+            && batch.seal.as_ref().is_some_and(|seal| !seal.is_outline && seal.taken.relay == relay(0))
+        {
+            let intents = batch.entries.iter().filter(|entry| entry.topic == topic);
+            sent.borrow_mut().extend(intents.map(|entry| (entry.run.after.position, entry.clone())));
+        }
+        Fate::Deliver
+    });
+    (0..40).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    world.run_for(seconds(60));
+    world.settle();
+    let [origin, late] = [0, 3].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let entries: Vec<BatchEntry> = entries.take().into_values().collect();
+    let mut entry = entries[0].clone();
+    entry.run.records = entries.iter().flat_map(|entry| entry.run.records.iter()).collect();
+    let logs = world.store(late).logs(&topic);
+    assert!(logs.iter().any(|span| span.log == entry.run.log && span.base.position > 10));
+
+    let digests = Record::digests(entry.run.records.iter().map(|record| (&topic, record)));
+    let root = Tree::new(digests.clone()).root();
+    let taken = world.signer(relay(0)).sign(Taken { root, except: Vec::new() });
+    let batch = Batch { entries: vec![entry], taken, hurried: Default::default(), is_outline: false };
+    let left_out = Rc::new(RefCell::new(None));
+    let seen = left_out.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Receipt(receipt)) = &packet.message
+            && receipt.statement.root == root
+        {
+            seen.replace(Some(receipt.statement.except.clone()));
+        }
+        Fate::Deliver
+    });
+    let message = Message::Peer(PeerMessage::Batch(batch.into_outline(&digests).into()));
+    world.inject(Packet { from: origin.into(), to: late.into(), message });
+    world.run_until("it has answered", |_| left_out.borrow().is_some());
+    assert!(left_out.take().unwrap().contains(&0), "it signs for an intent that it never stored");
 }

@@ -48,13 +48,15 @@ impl<S: Store> Owner<S> {
             return Absorbed::Held;
         }
         self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
-        let absorbed = self.absorb_from(*topic, run.log.relay, run, digests);
-        // A snapshot holds what is trimmed from a board. Nothing holds intents that were skipped at a cut.
+        self.absorb_from(*topic, run.log.relay, run, digests)
+    }
+
+    /// A run is found by the hash at its end, which also matches if the log here begins inside it. A snapshot holds
+    /// what is trimmed from a board. Nothing holds intents that were skipped at a cut.
+    pub(super) fn begins_under_cut(&mut self, topic: &Topic, run: &Run) -> bool {
         let is_cut =
             |span: &LogSpan| span.log.is_family_of(run.log) && span.base.position > run.after.position;
-        let may_be_skipped =
-            matches!(topic, Topic::Intents(_)) && self.shared.topic(topic).logs.iter().any(is_cut);
-        if may_be_skipped && absorbed == Absorbed::Held { Absorbed::Unverifiable } else { absorbed }
+        matches!(topic, Topic::Intents(_)) && self.shared.topic(topic).logs.iter().any(is_cut)
     }
 
     /// For a run that one relay vouches for in another's log. It adds nothing here: only a pull may do that.

@@ -160,10 +160,10 @@ impl<S: Store> Owner<S> {
                 }
             };
             match absorbed {
-                Absorbed::Held => place.is_held = true,
+                Absorbed::Held if !self.begins_under_cut(topic, run) => place.is_held = true,
                 Absorbed::Gap if is_origins => return Some(Need::Position(run.log, run.after.position)),
                 Absorbed::Gap => return Some(Need::Position(run.log, place.end.position)),
-                Absorbed::Unverifiable => {
+                Absorbed::Held | Absorbed::Unverifiable => {
                     copy.leave_out(place);
                     return None;
                 }
