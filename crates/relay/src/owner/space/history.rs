@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_group::{Access, Roster};
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, Heads, Records, head_of, records_under};
+use tessellate_wire::log::{Head, Heads, LogId, Records, head_of, records_under};
 use tessellate_wire::record::Header;
 use tessellate_wire::retired::{Retired, is_mark};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Map, Set, Topic, UserId};
@@ -111,13 +111,28 @@ impl<S: Store> Shared<S> {
     /// The same for whoever has joined in this epoch.
     pub(in crate::owner) fn trimmed_since(&mut self, joined: u64, board: BoardId) -> Heads {
         let logs = self.topic(&Topic::Board(board)).logs.clone();
+        let reach = self.reach_in_stories(joined, board, &logs);
         let history = self.history(board);
         let start = |span: &LogSpan| {
             let hidden = history.curtains_since(joined).map(|curtain| head_of(&curtain.covers, span.log));
+            let hidden = hidden.filter(|head| reach.get(&span.log).is_none_or(|end| head.position <= *end));
             let hidden = hidden.map(|head| if head.position < span.head.position { head } else { span.head });
             hidden.chain([span.base]).max_by_key(|head| head.position).unwrap_or(Head::START)
         };
         logs.iter().map(|span| (span.log, start(span))).filter(|(_, head)| head.position > 0).collect()
+    }
+
+    /// How far into each of a liar's stories the snapshots lead that such a member is offered. No more of it can be
+    /// hidden, since a reader skips nothing on its relay's word.
+    fn reach_in_stories(&mut self, joined: u64, board: BoardId, logs: &[LogSpan]) -> Map<LogId, u64> {
+        let topic = Topic::Board(board);
+        if !self.topic(&topic).has_branches() || self.history(board).curtains_since(joined).next().is_none() {
+            return Map::default();
+        }
+        let snapshots = self.snapshots_of(board);
+        let mut offered = self.on_offer(&topic, &snapshots);
+        offered.retain(|one| !self.is_hidden_since(joined, board, one.notice.blob));
+        Stories { store: &self.store, topic, logs }.reach_of(&offered)
     }
 
     pub(super) fn lacks_hidden_records(&mut self, board: BoardId) -> bool {
@@ -141,9 +156,13 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_hidden(&mut self, device: DeviceId, board: BoardId, blob: BlobId) -> bool {
-        let history = self.history(board);
-        let Some(joined) = history.joined.get(&device).copied() else { return false };
-        let is_named = history.curtains_of(device).any(|curtain| curtain.blobs.contains(&blob));
+        let Some(joined) = self.history(board).joined.get(&device).copied() else { return false };
+        self.is_hidden_since(joined, board, blob)
+    }
+
+    fn is_hidden_since(&mut self, joined: u64, board: BoardId, blob: BlobId) -> bool {
+        let is_named =
+            self.history(board).curtains_since(joined).any(|curtain| curtain.blobs.contains(&blob));
         is_named || self.dropped_in(board, blob).is_some_and(|epoch| epoch < joined)
     }
 

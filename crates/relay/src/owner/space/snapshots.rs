@@ -28,6 +28,10 @@ impl<S: Store> Shared<S> {
         }
         let Topic::Board(board) = topic else { return Records::default() };
         let snapshots = self.snapshots_of(*board);
+        self.on_offer(topic, &snapshots).into_iter().flat_map(|snapshot| &snapshot.records).collect()
+    }
+
+    pub(super) fn on_offer<'a>(&self, topic: &Topic, snapshots: &'a Snapshots) -> Vec<&'a Snapshot> {
         let mut offered: Vec<&Snapshot> = snapshots.standing().collect();
         // The newest may follow another story. Readers of this node's then start from the one that it trimmed by.
         if offered.len() < snapshots.0.len()
@@ -40,7 +44,7 @@ impl<S: Store> Shared<S> {
                 snapshot.is_confirmed && snapshots.is_replaced(snapshot) && logs.iter().any(is_base)
             }));
         }
-        offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
+        offered
     }
 
     /// For a peer that has yet to pull retained records, also the snapshots from which those read on.

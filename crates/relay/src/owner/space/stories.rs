@@ -1,9 +1,9 @@
 //! Finding what a snapshot covers of a liar's stories, which its author may have known by other names than this node.
 
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::Topic;
 use tessellate_wire::log::{Head, Heads, LogId, head_of, records_under};
 use tessellate_wire::retired::is_mark;
+use tessellate_wire::{Map, Topic};
 
 use super::snapshot_list::Snapshot;
 use crate::owner::topics::passes_through;
@@ -32,6 +32,19 @@ impl<S: Store> Stories<'_, S> {
             })
         };
         self.logs.iter().filter_map(|span| Some((span.log, end_in(span)?))).collect()
+    }
+
+    /// The furthest that any of these snapshots leads in each log that has several stories.
+    pub fn reach_of(&self, snapshots: &[&Snapshot]) -> Map<LogId, u64> {
+        let covered: Vec<Heads> = snapshots.iter().map(|one| self.covered_by(one)).collect();
+        let reach = |span: &LogSpan| {
+            // A log that was retired before it forked is in no notice.
+            let named =
+                snapshots.iter().map(|one| one.head_of(span.log)).filter(|end| self.passes(span, *end));
+            let ends = covered.iter().map(|heads| head_of(heads, span.log)).chain(named);
+            (span.log, ends.map(|end| end.position).max().unwrap_or(0))
+        };
+        self.logs.iter().filter(|span| self.is_forked(span.log)).map(reach).collect()
     }
 
     /// Whether a reader of `new`, which covers `reach` here, has no need of `old`.

@@ -5,10 +5,12 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::log::{Head, LogId, Run};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, GroupId, Topic};
 
 use super::{add_attachment, change_user, pass_hours, remove_attachment, snapshot, world};
+use crate::stories::tell_stories;
 use crate::{add_member, await_key, message_to, meter, move_to, relay_of, team};
 
 /// How many edits or chunks its relay hands a device that asks for all of a topic, as changed code might.
@@ -172,4 +174,49 @@ fn a_newcomer_reads_such_a_board_at_each_honest_relay_and_none_of_its_past() {
         }
         world.settle();
     }
+}
+
+fn assert_newcomers_sync_at_each_honest_relay(world: &mut World, admin: Dev, group: GroupId) {
+    let guests = [0, 1, 2, 3].map(|seat| add_member(world, admin, group, seat, Role::Viewer));
+    for (seat, guest) in guests.into_iter().enumerate() {
+        crate::pin(world, guest, relay(seat));
+        world.open(guest, group);
+        let is_synced = |world: &mut World| world.device(guest).board_status(group.first_board()).is_synced;
+        assert!(world.run_within(ms(10_000), is_synced), "no sync at relay {seat}");
+        assert_eq!(world.board(guest, group), world.board(admin, group));
+    }
+}
+
+/// Both stories pass through the first snapshot's head. The second snapshot, which alone is offered, knows only one.
+#[test]
+fn a_newcomer_reads_a_story_that_parts_between_two_snapshots() {
+    let mut world = world(1, |_| {});
+    let ([ann, _], group) = team(&mut world);
+    for letter in ["a", "b"] {
+        tell_stories(&mut world, group, &[(0, 1, letter)]);
+        world.run_for(Duration::from_secs(30));
+        snapshot(&mut world, ann, group);
+        pass_hours(&mut world, 3);
+    }
+    let (log, records) = (LogId { relay: relay(4), run: 1 }, [b"a", b"x"].into_iter().collect());
+    crate::liars::tell(&mut world, relay(1), group, Run { log, after: Head::START, records });
+    world.run_for(Duration::from_secs(30));
+    assert_newcomers_sync_at_each_honest_relay(&mut world, ann, group);
+}
+
+#[test]
+fn a_newcomer_reads_a_story_that_was_trimmed_before_the_newest_snapshot_took_another() {
+    let mut world = world(1, |_| {});
+    let ([ann, _], group) = team(&mut world);
+    tell_stories(&mut world, group, &[0, 1, 2, 3].map(|peer| (peer, 1, "a")));
+    snapshot(&mut world, ann, group);
+    crate::claims::keep_records_at(&mut world, &[3]);
+    tell_stories(&mut world, group, &[(0, 1, "b"), (1, 1, "b"), (2, 1, "b"), (3, 1, "xy")]);
+    world.run_for(ms(1_000));
+    world.isolate(relay(3));
+    world.stop_tampering();
+    snapshot(&mut world, ann, group);
+    world.heal();
+    world.run_for(Duration::from_secs(60));
+    assert_newcomers_sync_at_each_honest_relay(&mut world, ann, group);
 }
