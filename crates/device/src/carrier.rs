@@ -4,12 +4,11 @@
 //! An answer is not late while the link is visibly working on it, or on what is ahead of it.
 
 use std::cell::Cell;
-use std::ops::Range;
 
 use bytes::Bytes;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
-use tessellate_wire::{Malformed, Time, Topic, codec, encode};
+use tessellate_wire::{Malformed, Shards, Time, Topic, codec, encode};
 
 use crate::link::Link;
 use crate::timers::{
@@ -60,7 +59,7 @@ impl Carrier {
     }
 
     /// Nothing that has yet to leave for these shards is sent.
-    pub fn restart(&mut self, shards: &Range<u16>) {
+    pub fn restart(&mut self, shards: &Shards) {
         self.sender.withdraw(|of| of.is_some_and(|topic| shards.contains(&topic.shard().0)));
     }
 

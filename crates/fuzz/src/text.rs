@@ -32,7 +32,7 @@ pub fn charter() -> &'static Charter {
             keys: vec![key(seat.into()).public()],
             map_version: 0,
             tenures: Vec::new(),
-            nodes: vec![node(0), node(1)],
+            nodes: vec![node(0), node(1)].into(),
         });
         let federation = Federation {
             generation: 0,

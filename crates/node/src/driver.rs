@@ -1,7 +1,6 @@
 //! The main thread: takes the core's turns and carries out what it asks.
 
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
@@ -11,9 +10,8 @@ use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::ids::common_shards;
 use tessellate_wire::release::Scope;
-use tessellate_wire::{Charter, Clock, Features, NodeId, Release, Time};
+use tessellate_wire::{Charter, Clock, Features, NodeId, Release, Shards, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
@@ -76,7 +74,7 @@ struct Leaving {
 }
 
 impl Driver {
-    pub fn new(parts: Parts, store: DiskStore, boot: Boot, vouched: Option<Range<u16>>) -> Driver {
+    pub fn new(parts: Parts, store: DiskStore, boot: Boot, vouched: Option<Shards>) -> Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             release: Release::own(),
@@ -93,7 +91,8 @@ impl Driver {
             tracing::warn!(?shards, "taking the operator's word that this disk has the relay's last votes");
             core.vouch(&shards);
         }
-        if let shards @ [_, ..] = &core.kept_shards()[..] {
+        let shards = core.kept_shards();
+        if !shards.is_empty() {
             tracing::info!(
                 ?shards,
                 "keeping these until their new owner has them; start it if it is not running"
@@ -369,15 +368,17 @@ fn lacks_majority(home: &Home, status: &Status) -> bool {
     let voters = status.peers.iter().filter(|peer| peer.is_up && peer.can_vote);
     let shares: Vec<_> = voters.filter_map(|peer| home.charter.federation.node(peer.node)).collect();
     home.shards()
+        .iter()
         .any(|shard| 1 + shares.iter().filter(|node| node.shards.contains(&shard)).count() < MAJORITY)
 }
 
 fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
     let own = home.shards();
-    let co_owners =
-        home.charter.federation.nodes().filter(move |(id, node)| {
-            id.relay != home.id.relay && !common_shards(&own, &node.shards).is_empty()
-        });
+    let co_owners = home
+        .charter
+        .federation
+        .nodes()
+        .filter(move |(id, node)| id.relay != home.id.relay && own.overlaps(&node.shards));
     co_owners.map(|(id, _)| id).filter(|id| {
         !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_level)
     })

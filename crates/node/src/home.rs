@@ -1,6 +1,5 @@
 //! A node's folder: its configuration, its keys and the federation as it last knew it.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Edition;
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Charter, NodeId, RelaySigner, Release};
+use tessellate_wire::{Charter, NodeId, RelaySigner, Release, Shards};
 
 use crate::NodeFile;
 use crate::cluster::node_name;
@@ -71,8 +70,8 @@ impl Home {
         Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_stored })
     }
 
-    pub fn shards(&self) -> Range<u16> {
-        self.info.as_ref().map_or(0..0, |info| info.shards.clone())
+    pub fn shards(&self) -> Shards {
+        self.info.as_ref().map(|info| info.shards.clone()).unwrap_or_default()
     }
 
     pub fn name(&self) -> String {
@@ -123,7 +122,7 @@ impl Home {
     }
 
     /// The shards that the operator has vouched for since the last start. They count for one start only.
-    pub fn take_vouched_shards(&self) -> anyhow::Result<Option<Range<u16>>> {
+    pub fn take_vouched_shards(&self) -> anyhow::Result<Option<Shards>> {
         let path = self.dir.join(&self.config.disk.data).join(files::VOUCHED);
         let shards = path.exists().then(|| toml_file::read(&path, toml_file::parse)).transpose()?;
         let mark = self.dir.join(files::VOUCH_UNUSED);

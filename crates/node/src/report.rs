@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::ops::{AddAssign, Range};
+use std::ops::AddAssign;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_relay::Status;
 use tessellate_wire::charter::Edition;
-use tessellate_wire::{NodeId, Release};
+use tessellate_wire::{NodeId, Release, Shards};
 
 use crate::timers::ADMIN_TIMEOUT;
 
@@ -25,7 +25,7 @@ pub struct Report {
     pub run: u32,
     /// `None` for one from before protocol 6.
     pub release: Option<Release>,
-    pub shards: Range<u16>,
+    pub shards: Shards,
     pub edition: Edition,
     /// What the node could prove about its disk when it started: first, current, unproven or lost.
     pub boot: String,

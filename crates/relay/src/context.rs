@@ -1,7 +1,6 @@
 //! What the gateway and the owner share: who this node is, the time, and the way out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{
-    Clock, Features, Federation, GroupId, NodeId, RelaySigner, Release, Rng, Shard, Time, UserId,
+    Clock, Features, Federation, GroupId, NodeId, RelaySigner, Release, Rng, Shard, Shards, Time, UserId,
 };
 
 use crate::calendar::Calendar;
@@ -34,7 +33,7 @@ pub struct Context {
     /// The charter's, on its own for sharing with jobs.
     pub federation: Arc<Federation>,
     /// The federation's for this node, less any that a peer has shown to have moved.
-    pub shards: Range<u16>,
+    pub shards: Shards,
     pub signer: RelaySigner,
     /// Of the federation as it is now.
     pub known_keys: KnownKeys,

@@ -1,7 +1,6 @@
 //! One process of a relay: a gateway for devices and the owner of some shards.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
-use tessellate_wire::{Clock, Features, NodeId, Rng, Time, UserId, codec};
+use tessellate_wire::{Clock, Features, NodeId, Rng, Shards, Time, UserId, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::calendar::Calendar;
@@ -71,7 +70,7 @@ impl<S: Store> Node<S> {
             release: config.release,
             asked_of_devices: config.asked_of_devices,
             charter: config.charter,
-            shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
+            shards: federation.shards_of(config.id),
             federation,
             signer: config.signer,
             known_keys: Default::default(),
@@ -278,12 +277,12 @@ impl<S: Store> Node<S> {
     }
 
     /// Shards that this node has given up, and keeps until their new owners have their records and votes.
-    pub fn kept_shards(&self) -> Vec<Range<u16>> {
+    pub fn kept_shards(&self) -> Shards {
         self.owner.kept_shards()
     }
 
     /// Takes the operator's word that this disk has the relay's last votes for these shards.
-    pub fn vouch(&mut self, shards: &Range<u16>) {
+    pub fn vouch(&mut self, shards: &Shards) {
         self.owner.vouch(shards);
     }
 

@@ -1,14 +1,13 @@
 //! Which of the other relays' nodes share shards with this one, and whether they answer.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessellate_wire::ids::{MAJORITY, RELAYS, common_shards};
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong};
-use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Time};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Shards, Time};
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, QUEUE_STANDS,
@@ -30,7 +29,7 @@ pub struct Peers {
 
 #[derive(Debug, Clone, Default)]
 pub struct Peer {
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// Pings come back, so the link works in both directions.
     pub is_up: bool,
     /// Of a keeper: it offers votes, and so was the shards' last owner.
@@ -96,10 +95,10 @@ impl Peer {
 impl Peers {
     /// Keeps what is known of peers that remain.
     pub fn update(&mut self, federation: &Federation, id: NodeId) {
-        let own = federation.node(id).map_or(0..0, |node| node.shards.clone());
+        let own = federation.shards_of(id);
         let sharing =
             federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
-                let shards = common_shards(&own, &node.shards);
+                let shards = &own & &node.shards;
                 let known = self.peers.get(&other).cloned().unwrap_or_default();
                 (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
             });
@@ -254,11 +253,10 @@ impl Peers {
     }
 
     /// The relays whose owners of these shards have all been heard lately.
-    pub fn heard_relays(&self, shards: &Range<u16>, now: Time) -> RelaySet {
+    pub fn heard_relays(&self, shards: &Shards, now: Time) -> RelaySet {
         let is_heard = |relay: &RelayId| {
-            let owners = self.iter().filter(|(node, peer)| {
-                node.relay == *relay && !common_shards(shards, &peer.shards).is_empty()
-            });
+            let owners =
+                self.iter().filter(|(node, peer)| node.relay == *relay && peer.shards.overlaps(shards));
             owners.map(|(_, peer)| peer.heard_at).min().flatten().is_some_and(|at| now - at <= SILENCE)
         };
         RelayId::ALL.into_iter().filter(is_heard).collect()

@@ -2,10 +2,9 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::{NodeId, Refusal, Release};
+use tessellate_wire::{NodeId, Refusal, Release, Shards};
 
 use crate::{Flows, Histogram};
 
@@ -21,7 +20,8 @@ pub struct Status {
     pub is_level: bool,
     /// Given up, and kept until their new owners have them.
     #[serde(default)]
-    pub kept_shards: Vec<Range<u16>>,
+    #[serde(with = "tessellate_wire::shards::as_ranges")]
+    pub kept_shards: Shards,
     pub sessions: usize,
     /// How many sessions are of each of the commonest releases.
     pub device_releases: Vec<(Release, usize)>,

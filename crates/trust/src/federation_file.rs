@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::activation::EndorsedActivation;
 use tessellate_wire::admission::{AdmissionToken, EndorsedTokenKeys};
 use tessellate_wire::charter::{CharterError, Endorsed};
-use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::nodes::Nodes;
 use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{Charter, Features, Federation, Malformed, PublicKey, RelayId, Signature};
 use toml::Spanned;
@@ -125,7 +126,7 @@ struct Seat {
     keys: Vec<PublicKey>,
     map_version: u64,
     map_signature: Signature,
-    nodes: Vec<NodeInfo>,
+    nodes: Nodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     tenures: Vec<Tenure>,
 }

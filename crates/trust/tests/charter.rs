@@ -9,7 +9,7 @@ use tessellate_wire::charter::{Amendment, CharterError, Endorsed};
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{Charter, Features, Federation, RelayId, SecretKey};
+use tessellate_wire::{Charter, Features, Federation, RelayId, SecretKey, Shards};
 
 fn key(number: u8) -> SecretKey {
     Seed([number; 32]).into()
@@ -23,7 +23,7 @@ fn founding() -> Charter {
             device_address: None,
             browser_url: None,
             trunk_address,
-            shards: 0..SHARDS,
+            shards: Shards::all(),
             gained_at: 0,
         };
         Operator {
@@ -31,7 +31,7 @@ fn founding() -> Charter {
             keys: vec![key(seat as u8).public()],
             map_version: 1,
             tenures: Vec::new(),
-            nodes: vec![node],
+            nodes: vec![node].into(),
         }
     });
     Charter {
@@ -119,14 +119,19 @@ fn a_map_says_since_when_each_shard_has_been_with_its_last_two_owners() {
     let mut charter = founding();
     let first = charter.federation.relays[0].nodes[0].clone();
     for border in [1000, 500, 2000] {
-        let shards = [0..border, border..SHARDS];
+        let shards = [0..border, border..SHARDS].map(Shards::from);
         let nodes = (0..).zip(shards).map(|(number, shards)| NodeInfo { number, shards, ..first.clone() });
         charter.federation.relays[0].set_next_map(nodes.collect());
     }
-    let tenures = charter.federation.relays[0].tenures_of(&(0..SHARDS)).into_iter();
+    let mut tenures = charter.federation.relays[0].tenures_of(&Shards::all());
+    tenures.sort_by_key(|tenure| tenure.shards.first());
     assert_eq!(
-        tenures.map(|tenure| (tenure.shards, tenure.since, tenure.former_since)).collect::<Vec<_>>(),
+        tenures
+            .into_iter()
+            .map(|tenure| (tenure.shards, tenure.since, tenure.former_since))
+            .collect::<Vec<_>>(),
         [(0..500, 0, 0), (500..1000, 4, 3), (1000..2000, 4, 2), (2000..SHARDS, 2, 0)]
+            .map(|(shards, since, former)| (shards.into(), since, former))
     );
 
     charter.sign_map(RelayId::ALL[0], &key(0));

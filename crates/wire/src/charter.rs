@@ -293,8 +293,7 @@ impl Operator {
     }
 
     fn check_shards(&self) -> Result<(), String> {
-        let mut ranges: Vec<_> =
-            self.nodes.iter().map(|node| &node.shards).filter(|r| !r.is_empty()).collect();
+        let mut ranges: Vec<_> = self.nodes.iter().flat_map(|node| node.shards.ranges()).collect();
         ranges.sort_by_key(|range| range.start);
         let mut next = 0;
         for range in ranges {
@@ -305,11 +304,7 @@ impl Operator {
             }
             next = range.end;
         }
-        match next {
-            SHARDS => Ok(()),
-            ..SHARDS => Err(format!("shard {next} has no owner")),
-            _ => Err(format!("there are only {SHARDS} shards")),
-        }
+        (next == SHARDS).then_some(()).ok_or_else(|| format!("shard {next} has no owner"))
     }
 }
 

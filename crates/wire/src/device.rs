@@ -2,8 +2,6 @@
 //!
 //! A connection is ordered and reliable. Each WebSocket message is a frame of these.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -24,7 +22,7 @@ use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::{BoardName, Short};
 use crate::time::Dated;
 use crate::{
-    BlobId, BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard,
+    BlobId, BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Shards,
     Signature, StreamId, Topic, UserId, framed, framing,
 };
 
@@ -36,7 +34,7 @@ pub enum ToRelay {
     /// Answered by [`ToDevice::Pong`].
     Ping,
     /// Answers [`ToDevice::Restart`].
-    Restarted(Range<u16>),
+    Restarted(Shards),
     Request(Request),
     /// Opens the session of a device that had one, or used a board, a moment ago. It goes ahead of a crowd.
     Hurry,
@@ -246,7 +244,7 @@ pub enum ToDevice {
     Reachable(RelaySet),
     /// The session's subscriptions and unanswered requests in these shards are void, as after a reconnection.
     /// The relay ignores requests for them until [`ToRelay::Restarted`].
-    Restart(Range<u16>),
+    Restart(Shards),
     /// Live records follow from exactly `heads`. Records before `trimmed` are only in the `snapshots`,
     /// which are the signed notices of every confirmed snapshot that no other one includes.
     Heads {

@@ -1,14 +1,13 @@
 //! The five operators, their keys and their nodes.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 use crate::admission::EndorsedTokenKeys;
 use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
+use crate::nodes::Nodes;
 use crate::tenure::Tenure;
-use crate::{Features, NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Signature};
+use crate::{Features, NodeId, PublicKey, RelayId, SecretKey, Shard, Shards, Signable, Signature};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Federation {
@@ -29,8 +28,8 @@ pub struct Operator {
     pub keys: Vec<PublicKey>,
     /// Rises whenever the operator changes `nodes`.
     pub map_version: u64,
-    /// Their shard ranges cover every shard once.
-    pub nodes: Vec<NodeInfo>,
+    /// Each shard belongs to one of them.
+    pub nodes: Nodes,
     /// Read them with [`Operator::tenures_of`], since a first map and those of earlier releases list none.
     pub tenures: Vec<Tenure>,
 }
@@ -46,7 +45,7 @@ pub struct NodeInfo {
     /// `host:port` of the QUIC listener for other nodes.
     pub trunk_address: String,
     /// Empty for a node that is only a gateway.
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// The map version in which the node last gained shards.
     pub gained_at: u64,
 }
@@ -64,7 +63,12 @@ impl Federation {
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
-        self.operator(id.relay).nodes.iter().find(|node| node.number == id.number)
+        self.operator(id.relay).nodes.numbered(id.number)
+    }
+
+    /// None for a node that is in no map.
+    pub fn shards_of(&self, id: NodeId) -> Shards {
+        self.node(id).map(|node| node.shards.clone()).unwrap_or_default()
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
@@ -74,8 +78,7 @@ impl Federation {
     }
 
     pub fn owner(&self, relay: RelayId, shard: Shard) -> NodeId {
-        let owner = self.operator(relay).nodes.iter().find(|node| node.shards.contains(&shard.0));
-        NodeId { relay, number: owner.expect("a federation's maps cover every shard").number }
+        NodeId { relay, number: self.operator(relay).nodes.owner(shard) }
     }
 
     /// Whether an operator signs with this key now.
@@ -84,15 +87,9 @@ impl Federation {
     }
 
     /// The shards of the `index`th of `count` equal owners.
-    pub fn even_shards(index: usize, count: usize) -> Range<u16> {
+    pub fn even_shards(index: usize, count: usize) -> Shards {
         let bound = |index: usize| (usize::from(SHARDS) * index / count) as u16;
-        bound(index)..bound(index + 1)
-    }
-}
-
-impl NodeInfo {
-    pub fn owns_all(&self, shards: &Range<u16>) -> bool {
-        self.shards.start <= shards.start && shards.end <= self.shards.end
+        (bound(index)..bound(index + 1)).into()
     }
 }
 

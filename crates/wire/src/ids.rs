@@ -1,7 +1,5 @@
 //! Names of things.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{PublicKey, byte_string};
@@ -133,21 +131,4 @@ impl Shard {
     pub fn first_key(self) -> Vec<u8> {
         (self.0 << 4).to_be_bytes().to_vec()
     }
-}
-
-/// The shards that are in both ranges.
-pub fn common_shards(a: &Range<u16>, b: &Range<u16>) -> Range<u16> {
-    a.start.max(b.start)..a.end.min(b.end)
-}
-
-/// The longest ranges of shards that pass the test.
-pub fn runs(is_in: impl Fn(u16) -> bool) -> Vec<Range<u16>> {
-    let mut runs: Vec<Range<u16>> = Vec::new();
-    for shard in (0..SHARDS).filter(|shard| is_in(*shard)) {
-        match runs.last_mut() {
-            Some(run) if run.end == shard => run.end += 1,
-            _ => runs.push(shard..shard + 1),
-        }
-    }
-    runs
 }

@@ -1,6 +1,5 @@
 //! Messages between nodes.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +17,9 @@ use crate::receipt::{Receipt, Taken, Witness};
 use crate::record::Endorsement;
 use crate::repair::RepairMessage;
 use crate::time::Dated;
-use crate::{BoardId, DeviceId, GroupId, Hash, RelaySet, RelaySigned, Release, Topic, UserId, framed};
+use crate::{
+    BoardId, DeviceId, GroupId, Hash, RelaySet, RelaySigned, Release, Shards, Topic, UserId, framed,
+};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +41,7 @@ pub enum PeerMessage {
     Ping {
         sent_us: u64,
         /// The sender's shards, and the version of its operator's map that gives it them.
-        shards: Range<u16>,
+        shards: Shards,
         map_version: u64,
         batches: BatchNews,
     },
@@ -121,12 +122,11 @@ framed!(PeerMessage);
 /// Shards that a node keeps for their new owner.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bequest {
-    /// From the first of them to the last.
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// Of the operator's map that names that owner.
     pub map_version: u64,
     /// Those for which the keeper has all that the relay had voted before they moved, with the life of its last vote.
-    pub votes: Vec<(Range<u16>, Incarnation)>,
+    pub votes: Vec<(Shards, Incarnation)>,
 }
 
 /// Between the owner of a group and the owner of a user's directory, within one relay.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::{Heads, Records, Run};
 use crate::peer::RemovalMark;
-use crate::{GroupId, Topic};
+use crate::{GroupId, Shards, Topic};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
@@ -26,7 +26,7 @@ pub enum RepairMessage {
     /// "What do you know of these shards, beyond their records, epochs and votes?"
     AskNotes {
         id: u64,
-        shards: Range<u16>,
+        shards: Shards,
         from: NotePlace,
     },
     /// Each is encoded by itself, and the relay gives them their meaning.
@@ -65,7 +65,7 @@ impl NotePlace {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskChanges {
     pub id: u64,
-    pub shards: Range<u16>,
+    pub shards: Shards,
     pub since: Option<Mark>,
     /// The asker has stored everything before this, so the feed may forget it.
     pub stored: Option<Mark>,

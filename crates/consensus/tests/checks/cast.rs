@@ -30,7 +30,7 @@ impl Cast {
             keys: vec![signer.secret.public()],
             map_version: 0,
             tenures: Vec::new(),
-            nodes: Vec::new(),
+            nodes: Default::default(),
         };
         let federation = Federation {
             features: Default::default(),

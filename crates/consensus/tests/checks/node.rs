@@ -119,7 +119,7 @@ impl Node {
 
     fn reincarnate(&mut self, cast: &Cast, seat: usize) {
         self.attempts += 1;
-        self.ledger.reincarnate(&cast.relays[seat], 0, 0..4096, self.attempts);
+        self.ledger.reincarnate(&cast.relays[seat], 0, (0..4096).into(), self.attempts);
         self.merged = Some(0);
     }
 

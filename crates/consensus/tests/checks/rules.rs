@@ -156,7 +156,7 @@ fn an_incarnation_counts_only_for_its_shards_and_only_if_its_relay_signed_it() {
     let cast = Cast::new();
     let announce = |signer: &RelaySigner| {
         let mut ledger = Ledger::default();
-        ledger.reincarnate(signer, 1, 10..20, 0);
+        ledger.reincarnate(signer, 1, (10..20).into(), 0);
         ledger.own().unwrap().clone()
     };
     let mut ledger = Ledger::default();
@@ -166,7 +166,24 @@ fn an_incarnation_counts_only_for_its_shards_and_only_if_its_relay_signed_it() {
     let count = |shard| ledger.incarnations(RelayId::ALL[0], Shard(shard))[1].count;
     assert_eq!([9, 10, 19, 20].map(count), [0, 1, 1, 0]);
     let former_owner = NodeId { relay: RelayId::ALL[1], number: 0 };
-    assert!(ledger.is_replaced(former_owner, 0..11) && !ledger.is_replaced(former_owner, 0..10));
+    assert!(
+        ledger.is_replaced(former_owner, &(0..11).into())
+            && !ledger.is_replaced(former_owner, &(0..10).into())
+    );
+}
+
+#[test]
+fn a_ledger_stays_small_and_has_room_for_a_node_whose_shards_keep_changing() {
+    let cast = Cast::new();
+    let (mut own, mut ledger) = (Ledger::default(), Ledger::default());
+    for round in 0..40 {
+        let shards = (0..4096u16).step_by(2).filter(|shard| *shard != 2 * round).collect();
+        own.reincarnate(&cast.relays[1], 0, shards, 0);
+        assert!(ledger.record(&cast.federation, own.own().unwrap()));
+        assert!(tessellate_wire::encode(&ledger).len() < 80_000);
+    }
+    let count = |shard| ledger.incarnations(RelayId::ALL[0], Shard(shard))[1].count;
+    assert_eq!([0, 1, 78].map(count), [40, 0, 39]);
 }
 
 fn certificate(cast: &Cast, value: u8) -> Certificate {

@@ -1,19 +1,17 @@
 //! What arrives from relays, and which part of the device each message is for.
 
-use std::ops::Range;
-
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::identity::SessionProof;
-use tessellate_wire::ids::{MAJORITY, SHARDS};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::objection::Retained;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::shorthand::Short;
-use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
+use tessellate_wire::{Malformed, NodeId, Refusal, Shards, Topic};
 
 use super::Device;
 use crate::board::{Board, is_only_being_checked};
@@ -147,11 +145,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         context.carrier.begin_session(&context.link);
         self.shorthand = Default::default();
-        self.restart(&(0..SHARDS));
+        self.restart(&Shards::all());
     }
 
     /// Nothing that was asked about these shards will be answered.
-    fn restart(&mut self, shards: &Range<u16>) {
+    fn restart(&mut self, shards: &Shards) {
         let (context, is_void) = (&mut self.core.context, |topic: &Topic| shards.contains(&topic.shard().0));
         context.carrier.restart(shards);
         context.held.retain(|(_, request)| !is_void(&request.topic()));

@@ -4,11 +4,10 @@
 //! If that is lost, or the board has lost records, all that the writer holds of the group are in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Holds;
-use tessellate_wire::{BoardId, RelayId, Topic};
+use tessellate_wire::{BoardId, RelayId, Shards, Topic};
 
 use super::Device;
 use crate::blob::{self, Availability};
@@ -48,7 +47,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// The boards' next heads start them anew.
-    pub(super) fn restart_checks(&mut self, shards: &Range<u16>) {
+    pub(super) fn restart_checks(&mut self, shards: &Shards) {
         let stays = |topic: &Topic| !shards.contains(&topic.shard().0);
         self.checks.queued.retain(stays);
         self.checks.doubted.retain(stays);

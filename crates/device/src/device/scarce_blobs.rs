@@ -3,11 +3,9 @@
 //! Own edits may build on one. Relays copy its record and its blob apart, so witnesses of the board say nothing of
 //! the blob. Own edits therefore wait until two relays have shown that they hold it, or the device has uploaded it.
 
-use std::ops::Range;
-
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BoardId, Map, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{BoardId, Map, RelayId, RelaySet, Shards, Time, Topic};
 
 use super::Device;
 use crate::blob::{self, Availability};
@@ -31,7 +29,7 @@ struct Scarce {
 }
 
 impl ScarceBlobs {
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards) {
         let is_void = |topic: &Topic| shards.contains(&topic.shard().0);
         self.0.retain(|topic, _| !is_void(topic));
         let keys = context.rows.keys(&Table::Scarce.key());

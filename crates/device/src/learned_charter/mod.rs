@@ -1,8 +1,9 @@
 //! The newest charter that relays have shown this device, as it is stored.
 
 use tessellate_wire::charter::Endorsed;
-use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::nodes::Nodes;
 use tessellate_wire::{Charter, Features, Federation, PublicKey, Signature};
 
 use crate::Store;
@@ -13,7 +14,7 @@ const FORM: u8 = 3;
 const WITHOUT_FEATURES: u8 = 2;
 
 type Earlier<O> = (u32, PublicKey, [O; RELAYS], [Signature; RELAYS], Vec<Endorsed>);
-type WithoutTenures = (String, Vec<PublicKey>, u64, Vec<NodeInfo>);
+type WithoutTenures = (String, Vec<PublicKey>, u64, Nodes);
 
 pub(crate) fn load(rows: &Rows<impl Store>) -> Option<Charter> {
     let with_tenures = |(name, keys, map_version, nodes): WithoutTenures| Operator {

@@ -1,10 +1,8 @@
 //! What relays send that concerns the link itself, and connections that end.
 
-use std::ops::Range;
-
 use tessellate_wire::chooser::Condition;
 use tessellate_wire::device::{Pong, ToDevice, ToRelay};
-use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Time};
+use tessellate_wire::{Refusal, RelayId, RelaySet, Release, Rng, Shards, Time};
 
 use super::Link;
 use super::backoff::Backoff;
@@ -112,7 +110,7 @@ impl Link {
         }
     }
 
-    pub fn handle_restart(&mut self, shards: Range<u16>, now: Time) {
+    pub fn handle_restart(&mut self, shards: Shards, now: Time) {
         self.send_message(&ToRelay::Restarted(shards));
         self.session.iter_mut().for_each(|session| session.note_restart(now));
     }

@@ -1,13 +1,11 @@
 //! What the device passes on from its relay.
 
-use std::ops::Range;
-
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
 use tessellate_wire::record::Record;
-use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Topic};
+use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Shards, Topic};
 
 use super::group::Group;
 use super::{Event, Host, Membership, Shared, Status};
@@ -15,7 +13,7 @@ use crate::reading::holdings::Answer;
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
-    pub fn handle_connected(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+    pub fn handle_connected(&mut self, host: &mut impl Host, shards: &Shards) {
         let is_void = |topic: &Topic| shards.contains(&topic.shard().0);
         self.groups
             .touch_where(|group| is_void(&Topic::of_group(group.id())))

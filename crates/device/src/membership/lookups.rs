@@ -1,7 +1,6 @@
 //! Fetches users' directories, many at a time. An answer is all that a majority of relays sign for.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rand::RngExt;
@@ -11,7 +10,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::listing::{Breadth, Endorsement, Listed, Listing};
 use tessellate_wire::log::Records;
-use tessellate_wire::{GroupId, Hash, Map, RelayId, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Hash, Map, RelayId, Shards, Time, Topic, UserId};
 
 use super::Host;
 use super::retry::Retry;
@@ -121,7 +120,7 @@ impl Lookups {
     }
 
     /// What was signed before the break may be long out of date.
-    pub fn handle_connected(&mut self, host: &mut dyn Host, shards: &Range<u16>) {
+    pub fn handle_connected(&mut self, host: &mut dyn Host, shards: &Shards) {
         for (user, lookup) in
             self.in_flight.iter_mut().filter(|(user, _)| shards.contains(&Topic::Keys(**user).shard().0))
         {

@@ -4,14 +4,12 @@
 //! a device that has been away has the answer before the news of its loss, and calls no such edit refused. One that
 //! gets the news live refuses its edits at once, since apps must keep them, and takes that back on the answer.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::fenced::Fenced;
 use tessellate_wire::record::Kind;
 use tessellate_wire::tally::{Key, key_of};
-use tessellate_wire::{BoardId, Map, Set, StreamId, Time, Topic};
+use tessellate_wire::{BoardId, Map, Set, Shards, StreamId, Time, Topic};
 
 use super::timers::ASK_FENCED_AFTER;
 use super::{Cargo, Outbox, RefusedEdit};
@@ -71,7 +69,7 @@ impl Counted {
 
 impl Outbox {
     /// Must come first in a session.
-    pub fn ask_about_unsaved<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+    pub fn ask_about_unsaved<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards) {
         self.inquiries.retain(|board, _| !shards.contains(&board.shard().0));
         let boards =
             self.queues.keys().filter(|topic| matches!(topic, Topic::Board(_)) && !self.is_light(**topic));

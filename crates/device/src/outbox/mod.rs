@@ -20,7 +20,6 @@ mod timers;
 mod upload_window;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -33,7 +32,7 @@ use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::retired::{ENTRIES_PER_RECORD, Retired};
 use tessellate_wire::tally::{COUNTS_PER_RECORD, TALLY_STREAM, Tally};
-use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
+use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Hash, Map, Set, Shards, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
@@ -317,7 +316,7 @@ impl Outbox {
     }
 
     /// The relay knows nothing of what was sent before to these shards.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>, is_handover: bool) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards, is_handover: bool) {
         self.upload_window = UploadWindow::default();
         let hears_majority = context.link.reachable().len() >= MAJORITY;
         let groups = self.groups.iter_mut().filter(|(group, _)| shards.contains(&group.shard().0));

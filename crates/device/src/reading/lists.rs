@@ -4,7 +4,6 @@
 //! be lying. So an idle device costs the same however many boards there are.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -15,7 +14,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{MAX_BOARDS, MAX_NEWS_GROUPS};
 use tessellate_wire::news::{GroupNews, Known, News, NewsMark};
 use tessellate_wire::{
-    BoardId, BoardKey, GroupId, Map, Refusal, RelayId, RelaySet, RelaySigned, Time, Topic,
+    BoardId, BoardKey, GroupId, Map, Refusal, RelayId, RelaySet, RelaySigned, Shards, Time, Topic,
 };
 
 use super::exchange::Exchange;
@@ -137,7 +136,7 @@ impl Lists {
     }
 
     /// A new session owes no answer.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards) {
         let is_void = |group: &GroupId| shards.contains(&group.shard().0);
         self.unsent.retain(|(_, group), _| !is_void(group));
         self.questions.retain(|_, question| !question.groups.iter().all(|known| is_void(&known.group)));

@@ -5,13 +5,12 @@
 //! Records that are erased or withheld cannot be peeked at. The device then reads the board, unknown to the app.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Refusal, Set, Topic};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Map, Refusal, Set, Shards, Topic};
 
 use super::cursor::{Arrival, Cursor, Relation};
 use super::exchange::Exchange;
@@ -101,7 +100,7 @@ impl News {
     }
 
     /// A new session owes no page, and names every board's heads.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Range<u16>) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, shards: &Shards) {
         self.peeks.retain(|board, _| !shards.contains(&board.shard().0));
         self.running.retain(|board| self.peeks.contains_key(board));
         // Some may have been waiting for their turn.

@@ -1,9 +1,7 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
-use std::ops::Range;
-
 use tessellate_wire::device::{Interest, Opening, Request};
-use tessellate_wire::{BoardId, Map, Refusal, Topic};
+use tessellate_wire::{BoardId, Map, Refusal, Shards, Topic};
 
 use crate::Store;
 use crate::context::{Context, Core};
@@ -60,7 +58,7 @@ impl Subscriptions {
     pub fn restart<S: Store>(
         &mut self,
         context: &mut Context<S>,
-        shards: &Range<u16>,
+        shards: &Shards,
         is_handover: bool,
     ) -> Vec<Topic> {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();

@@ -14,7 +14,7 @@ use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::ids::{RELAYS, SHARDS};
-use tessellate_wire::{Charter, Federation, Hash, SecretKey};
+use tessellate_wire::{Charter, Federation, Hash, SecretKey, Shards};
 
 use super::{Cluster, MAKER_KEYS, node_name};
 use crate::NodeFile;
@@ -122,14 +122,14 @@ impl Layout {
         }
     }
 
-    fn shards(&self, seat: usize, index: usize, owners: usize) -> Range<u16> {
+    fn shards(&self, seat: usize, index: usize, owners: usize) -> Shards {
         let even = Federation::even_shards(index, owners);
         let sixths = if self.maps_differ { seat as i16 - 2 } else { 0 };
         let shift = sixths * (usize::from(SHARDS) / owners / 6) as i16;
         let shifted = |bound: u16| {
             if bound.is_multiple_of(SHARDS) { bound } else { bound.saturating_add_signed(shift) }
         };
-        shifted(even.start)..shifted(even.end)
+        even.ranges().iter().map(|even| shifted(even.start)..shifted(even.end)).collect()
     }
 
     fn key(&self, name: &str) -> SecretKey {
@@ -146,7 +146,7 @@ impl Place {
             device_address: Some(address.clone()),
             browser_url: self.browsers().map(|browsers| format!("ws://{}/", browsers.listen)),
             trunk_address: address,
-            shards: 0..0,
+            shards: Shards::default(),
             gained_at: 0,
         }
     }

@@ -4,19 +4,19 @@
 //! heir that has copied its keeper's votes stands where a rebooted node does: it answers other relays' recoveries,
 //! and votes once three have answered its own. So any number of relays may move a shard at once.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::epoch::{Announced, Incarnation};
-use tessellate_wire::ids::{common_shards, runs};
 use tessellate_wire::peer::Bequest;
-use tessellate_wire::{Federation, NodeId, RelayId};
+use tessellate_wire::{Federation, NodeId, RelayId, Shards};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Custody {
     kept: Vec<Kept>,
-    /// Owned shards that are intact besides [`super::memory::Memory`]'s one range, as when their keeper's votes are copied.
-    pub inherited: Vec<Range<u16>>,
+    /// Owned shards that are intact until the node turns out to have had another disk, as when their keeper's votes are copied.
+    #[serde(with = "tessellate_wire::shards::as_ranges")]
+    pub inherited: Shards,
     /// Owned shards that were intact until another node of this relay announced itself for them, as an heir does that
     /// has the map sooner. The two disks together still have every vote.
     pub contested: Vec<Contested>,
@@ -28,7 +28,7 @@ pub struct Custody {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Kept {
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// The version of the last map in which this node was known to own them.
     pub owned_in: u64,
     /// The life in which it last voted for them. `None` if the disk may lack some of the relay's votes.
@@ -37,7 +37,7 @@ pub struct Kept {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contested {
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// The other node's number.
     pub by: u16,
     /// This node's life until then.
@@ -50,16 +50,13 @@ impl Custody {
         self.kept.push(kept);
     }
 
-    pub fn let_go(&mut self, shards: &Range<u16>) {
-        let rest = |kept: &Kept| {
-            let parts = runs(|shard| kept.shards.contains(&shard) && !shards.contains(&shard));
-            parts.into_iter().map(|shards| Kept { shards, ..*kept }).collect::<Vec<_>>()
-        };
-        self.kept = self.kept.iter().flat_map(rest).collect();
+    pub fn let_go(&mut self, shards: &Shards) {
+        self.kept.iter_mut().for_each(|kept| kept.shards = &kept.shards - shards);
+        self.kept.retain(|kept| !kept.shards.is_empty());
     }
 
-    pub fn kept_shards(&self) -> Vec<Range<u16>> {
-        self.kept.iter().map(|kept| kept.shards.clone()).collect()
+    pub fn kept_shards(&self) -> Shards {
+        self.kept.iter().map(|kept| &kept.shards).collect()
     }
 
     pub fn keeps(&self, shard: u16) -> bool {
@@ -69,25 +66,28 @@ impl Custody {
     /// Where the kept votes that include this shard's end.
     pub fn kept_votes_end(&self, shard: u16) -> Option<u16> {
         let kept = self.kept.iter().find(|kept| kept.shards.contains(&shard))?;
-        kept.votes.map(|_| kept.shards.end)
+        kept.votes.and(kept.shards.range_from(shard)).map(|range| range.end)
     }
 
     /// What each heir is offered. It gets all at once, since it may need every part before it can release one.
     pub fn bequests(&self, federation: &Federation, relay: RelayId) -> Vec<(NodeId, Bequest)> {
         let operator = federation.operator(relay);
-        let bequests = operator.nodes.iter().filter_map(|heir| {
-            let parts = self.kept.iter().map(|kept| (kept, common_shards(&kept.shards, &heir.shards)));
-            let parts = parts.filter(|(_, shards)| !shards.is_empty());
-            let all = parts.clone().map(|(_, shards)| shards);
-            let shards = all.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
-            let votes = parts.flat_map(|(kept, shards)| {
-                // Otherwise a third node has owned them in between, and may have voted.
-                let direct = operator.tenures_of(&shards).into_iter();
-                let direct = direct.filter(|tenure| tenure.former_since <= kept.owned_in);
-                direct.filter_map(|tenure| Some((tenure.shards, kept.votes?)))
-            });
-            let bequest = Bequest { shards, map_version: operator.map_version, votes: votes.collect() };
-            Some((NodeId { relay, number: heir.number }, bequest))
+        let all_kept = self.kept_shards();
+        let heirs = operator.nodes.iter().filter(|heir| heir.shards.overlaps(&all_kept));
+        let bequests = heirs.map(|heir| {
+            let mut votes: BTreeMap<Incarnation, Vec<Shards>> = BTreeMap::new();
+            for kept in &self.kept {
+                for tenure in operator.tenures_of(&(&kept.shards & &heir.shards)) {
+                    // Otherwise a third node has owned them in between, and may have voted.
+                    if let Some(life) = kept.votes.filter(|_| tenure.former_since <= kept.owned_in) {
+                        votes.entry(life).or_default().push(tenure.shards);
+                    }
+                }
+            }
+            let votes = votes.iter().map(|(life, parts)| (Shards::from_iter(parts), *life)).collect();
+            let bequest =
+                Bequest { shards: &all_kept & &heir.shards, map_version: operator.map_version, votes };
+            (NodeId { relay, number: heir.number }, bequest)
         });
         bequests.collect()
     }
@@ -101,7 +101,7 @@ impl Custody {
     }
 
     pub fn note_whole(&mut self) {
-        self.inherited.clear();
+        self.inherited = Shards::default();
         self.contested.clear();
         self.attempts.clear();
     }
@@ -118,7 +118,7 @@ impl Custody {
     /// The node may have cast votes in this life that the disk lacks.
     pub fn note_forgotten(&mut self, life: Incarnation) {
         self.forgotten = self.forgotten.max(life);
-        self.inherited.clear();
+        self.inherited = Shards::default();
         self.contested.clear();
     }
 

@@ -1,15 +1,15 @@
 //! Copying a [keeper's](super::custody) promises and votes, a page of groups at a time.
 
 use std::collections::BTreeSet;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use tessellate_wire::epoch::{EpochPeerMessage, Findings, Incarnation, Subject};
 use tessellate_wire::peer::Bequest;
-use tessellate_wire::{Federation, GroupId, NodeId, Time};
+use tessellate_wire::{Federation, GroupId, NodeId, Shards, Time};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::Custody;
-use super::memory::{Memory, first_id, successor};
+use super::memory::{Memory, first_id, id_after};
 use super::timers::ASK_AGAIN_AFTER;
 use super::{Epochs, Host};
 
@@ -18,7 +18,7 @@ const WINDOW_GROUPS: usize = 256;
 
 /// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
 pub struct Inheriting {
-    shards: Range<u16>,
+    shards: Shards,
     votes: Incarnation,
     keeper: NodeId,
     /// `None` once every page has been copied.
@@ -42,7 +42,7 @@ impl Epochs {
     }
 
     /// The operator says that this disk has the relay's last votes for these shards.
-    pub fn vouch(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) {
         self.memory.vouch(host, shards);
     }
 
@@ -70,11 +70,11 @@ impl Epochs {
     }
 
     /// The shards that this start has brought to the disk, and that another node has owned.
-    pub fn arrived_shards(&self, federation: &Federation) -> Vec<Range<u16>> {
+    pub fn arrived_shards(&self, federation: &Federation) -> Shards {
         self.memory.arrived_shards(federation)
     }
 
-    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Range<u16>) {
+    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Shards) {
         self.memory.keep_leftovers(host, shards);
     }
 
@@ -101,8 +101,8 @@ impl Epochs {
 }
 
 impl Inheriting {
-    fn new(keeper: NodeId, shards: Range<u16>, votes: Incarnation) -> Inheriting {
-        let (from, differing, asked) = (Some(first_id(shards.start)), BTreeSet::new(), BTreeSet::new());
+    fn new(keeper: NodeId, shards: Shards, votes: Incarnation) -> Inheriting {
+        let (from, differing, asked) = (shards.first().map(first_id), BTreeSet::new(), BTreeSet::new());
         Inheriting { shards, votes, keeper, from, through: None, differing, asked, active_at: None }
     }
 
@@ -154,7 +154,7 @@ impl Inheriting {
             host.send(self.keeper, EpochPeerMessage::AskKept(Subject::Group(group)));
         }
         if let Some(through) = self.through.take_if(|_| self.asked.is_empty()) {
-            self.from = successor(through).filter(|next| self.shards.contains(&next.shard().0));
+            self.from = id_after(through, &self.shards);
             self.active_at = None;
             self.prompt(host);
         }

@@ -1,7 +1,6 @@
 //! How far this node can trust its own disk, and its answers to peers that cannot trust theirs.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
@@ -9,8 +8,8 @@ use tessellate_storage::Store;
 use tessellate_wire::epoch::{
     Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
 };
-use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards, runs};
-use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, encode};
+use tessellate_wire::ids::{MAJORITY, SHARDS};
+use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, Shards, encode};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept};
@@ -21,17 +20,19 @@ use crate::rows::{Table, parse};
 /// Of all the acceptor's rows.
 const FORMAT_VERSION: u16 = 1;
 const PAGE_GROUPS: usize = 2048;
+/// Read at once. Few, since those past the end of a range are read for nothing.
+const SCAN_GROUPS: usize = 128;
 const CUSTODY_ROW: &[u8] = b"custody";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Memory {
     relay: RelayId,
     ledger: Ledger,
-    owned: Range<u16>,
+    owned: Shards,
     /// Of the operator's map that `owned` is from.
     map_version: u64,
     /// The shards for which the disk shows no sign of loss. It may answer peers for them while it recovers.
-    intact: Range<u16>,
+    intact: Shards,
     /// While recovering: the lowest group id that the sweep has yet to cover.
     unswept: Option<GroupId>,
     /// The peers whose last answer was that they have lost their own memory.
@@ -66,7 +67,7 @@ impl Memory {
             (Boot::Current | Boot::Unproven, None) => Boot::Lost,
             _ => boot,
         };
-        let owned = owned_shards(host);
+        let owned = host.federation().shards_of(host.id());
         let relay = host.id().relay;
         let map_version = host.federation().operator(relay).map_version;
         let mut memory = stored.unwrap_or(Memory {
@@ -112,50 +113,47 @@ impl Memory {
     }
 
     pub fn is_intact(&self, group: GroupId) -> bool {
-        self.intact_end(group.shard().0).is_some()
+        [&self.intact, &self.custody.inherited].iter().any(|shards| shards.contains(&group.shard().0))
     }
 
-    pub fn arrived_shards(&self, federation: &Federation) -> Vec<Range<u16>> {
+    pub fn arrived_shards(&self, federation: &Federation) -> Shards {
         let mut moved = federation.operator(self.relay).tenures_of(&self.owned);
         moved.retain(|tenure| tenure.since > 0 && (self.has_gained || self.is_new));
-        runs(|shard| {
-            moved.iter().any(|tenure| tenure.shards.contains(&shard)) && self.intact_end(shard).is_none()
-        })
+        &Shards::from_iter(moved.iter().map(|tenure| &tenure.shards)) - &self.all_intact()
     }
 
     /// Whether a keeper's votes would add to what is intact here, and are not known to be out of date. Had this node
     /// voted since on another disk, three relays would have recorded that life, so it hears three first.
-    pub fn wants_inheritance(&self, shards: &Range<u16>, votes: Incarnation) -> bool {
-        self.heard.len() >= MAJORITY
-            && self.custody.may_inherit(votes)
-            && shards.clone().any(|shard| self.intact_end(shard).is_none())
+    pub fn wants_inheritance(&self, shards: &Shards, votes: Incarnation) -> bool {
+        self.heard.len() >= MAJORITY && self.custody.may_inherit(votes) && !self.all_intact().covers(shards)
     }
 
-    pub fn note_inherited(&mut self, host: &mut impl Host, shards: Range<u16>) {
+    pub fn note_inherited(&mut self, host: &mut impl Host, shards: Shards) {
         tracing::info!(?shards, "copied the votes of moved shards from their last owner");
-        self.custody.inherited.push(shards);
+        self.custody.inherited = &self.custody.inherited | &shards;
         self.save(host);
     }
 
-    pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+    pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Shards) {
         tracing::info!(?shards, "the new owner has the records and votes of these shards");
         self.custody.let_go(shards);
         self.save(host);
     }
 
     /// The operator says that this disk has the relay's last votes for these shards.
-    pub fn vouch(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) {
         if !self.is_whole() {
-            self.custody.inherited.push(common_shards(shards, &self.owned));
+            self.custody.inherited = &self.custody.inherited | &(shards & &self.owned);
         }
-        for shards in runs(|shard| shards.contains(&shard) && !self.owned.contains(&shard)) {
+        let shards = shards - &self.owned;
+        if !shards.is_empty() {
             self.custody.keep(Kept { shards, owned_in: self.map_version, votes: Some(self.life()) });
         }
         self.save(host);
     }
 
     /// The disk has records of these shards, and nothing is known of its votes for them.
-    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Range<u16>) {
+    pub fn keep_leftovers(&mut self, host: &mut impl Host, shards: Shards) {
         self.custody.keep(Kept { shards, owned_in: 0, votes: None });
         self.save(host);
     }
@@ -186,7 +184,7 @@ impl Memory {
     }
 
     pub fn note_swept(&mut self, host: &mut impl Host, through: GroupId) {
-        self.unswept = successor(through).filter(|next| self.owns(*next));
+        self.unswept = id_after(through, &self.owned);
         if self.is_whole() {
             self.intact = self.owned.clone();
             self.custody.note_whole();
@@ -209,7 +207,7 @@ impl Memory {
         self.absorb(host, std::slice::from_ref(announcement));
         let findings = match subject {
             Subject::Group(group) => self.find_group(host, group),
-            Subject::From(from) => self.find_page(host, from),
+            Subject::From(from) => self.find_page(host, from, &announcement.statement.shards),
         };
         let known = self.ledger.all().cloned().collect();
         let report = Report { nonce: announcement.statement.nonce, known, findings };
@@ -222,7 +220,7 @@ impl Memory {
         let Some(end_shard) = self.custody.kept_votes_end(group.shard().0) else { return };
         let findings = match subject {
             Subject::Group(_) => group_findings(host, group),
-            Subject::From(_) => page_findings(host, group, end_shard),
+            Subject::From(_) => page_findings(host, group, &Shards::all(), end_shard),
         };
         host.send_when_synced(
             heir,
@@ -246,7 +244,9 @@ impl Memory {
         !self.is_whole()
             && peer.relay != self.relay
             && self.ledger.is_recorded_in(report, &self.owned)
-            && !self.ledger.is_replaced(peer, ends[0].shard().0..ends[1].shard().0 + 1)
+            && !self
+                .ledger
+                .is_replaced(peer, &(&self.owned & &(ends[0].shard().0..ends[1].shard().0 + 1).into()))
     }
 
     pub fn absorb(&mut self, host: &mut impl Host, announcements: &[Announcement]) {
@@ -296,14 +296,12 @@ impl Memory {
     }
 
     fn disown_votes(&mut self) {
-        self.intact = 0..0;
+        self.intact = Shards::default();
         self.custody.note_forgotten(self.life());
     }
 
-    /// The end of an intact range that has this shard.
-    fn intact_end(&self, shard: u16) -> Option<u16> {
-        let mut intact = [&self.intact].into_iter().chain(&self.custody.inherited);
-        intact.find(|shards| shards.contains(&shard)).map(|shards| shards.end)
+    fn all_intact(&self) -> Shards {
+        &self.intact | &self.custody.inherited
     }
 
     fn find_group(&self, host: &mut impl Host, group: GroupId) -> Findings {
@@ -314,29 +312,27 @@ impl Memory {
         group_findings(host, group)
     }
 
-    fn find_page(&self, host: &mut impl Host, from: GroupId) -> Findings {
-        let end_shard = if let Some(end) = self.intact_end(from.shard().0) {
-            end
-        } else if self.owns(from) {
-            self.unswept.map_or(self.owned.end, |unswept| unswept.shard().0)
-        } else {
-            0
-        };
+    /// A page spans the gaps between the asker's shards, and ends before the first that this disk cannot answer for.
+    fn find_page(&self, host: &mut impl Host, from: GroupId, asked: &Shards) -> Findings {
+        let unswept = Shards::from(self.unswept.map_or(SHARDS, |unswept| unswept.shard().0)..SHARDS);
+        let known = &self.all_intact() | &(&self.owned - &unswept);
+        let asked = asked | &from.shard().into();
+        let end_shard = (&asked - &known).range_from(from.shard().0).map_or(SHARDS, |unknown| unknown.start);
         if end_shard <= from.shard().0 {
             return Findings::Nothing;
         }
-        page_findings(host, from, end_shard)
+        page_findings(host, from, &asked, end_shard)
     }
 
     /// Whether the node has gained shards.
     fn take_shard_map(&mut self, host: &mut impl Host) -> bool {
-        let owned = owned_shards(host);
-        let has_gained = !owned.is_empty() && (owned.start < self.owned.start || owned.end > self.owned.end);
+        let owned = host.federation().shards_of(host.id());
+        let has_gained = !self.owned.covers(&owned);
         if owned != self.owned {
             self.keep_all_but(&owned, host.federation());
         }
-        self.intact = common_shards(&self.intact, &owned);
-        self.custody.inherited.iter_mut().for_each(|shards| *shards = common_shards(shards, &owned));
+        self.intact = &self.intact & &owned;
+        self.custody.inherited = &self.custody.inherited & &owned;
         self.owned = owned;
         let federation = host.federation();
         // In maps that this node never saw, some of its shards may have been away and come back.
@@ -344,55 +340,48 @@ impl Memory {
         returned.retain(|tenure| tenure.since > self.map_version.saturating_add(1));
         returned.iter().for_each(|tenure| self.set_aside(&tenure.shards));
         self.map_version = federation.operator(self.relay).map_version;
-        let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
-        self.unswept = unswept.filter(|unswept| self.owns(*unswept));
+        self.unswept = self.unswept.and_then(|unswept| id_from(unswept, &self.owned));
         has_gained || !returned.is_empty()
     }
 
     /// The disk no longer counts as intact for these shards.
-    fn set_aside(&mut self, shards: &Range<u16>) {
-        self.custody.inherited = runs(|shard| !shards.contains(&shard) && self.intact_end(shard).is_some());
-        self.custody.contested.retain(|part| common_shards(&part.shards, shards).is_empty());
-        self.intact = 0..0;
+    fn set_aside(&mut self, shards: &Shards) {
+        self.custody.inherited = &self.all_intact() - shards;
+        self.custody.contested.retain(|part| !part.shards.overlaps(shards));
+        self.intact = Shards::default();
     }
 
-    fn keep_all_but(&mut self, owned: &Range<u16>, federation: &Federation) {
+    fn keep_all_but(&mut self, owned: &Shards, federation: &Federation) {
         self.custody.let_go(owned);
         let contested = std::mem::take(&mut self.custody.contested);
-        let votes_of = |shard| {
+        let intact = self.all_intact();
+        let mut given: BTreeMap<Option<Incarnation>, Vec<u16>> = BTreeMap::new();
+        for shard in (&self.owned - owned).iter() {
             let heir = federation.owner(self.relay, Shard(shard)).number;
             let by_heir = contested.iter().find(|part| part.by == heir && part.shards.contains(&shard));
-            self.intact_end(shard).map(|_| self.life()).or(by_heir.map(|part| part.life))
-        };
-        let given = self.owned.clone().filter(|shard| !owned.contains(shard));
-        let given: Vec<_> = given.map(|shard| (shard, votes_of(shard))).collect();
-        for run in given.chunk_by(|(a, a_votes), (b, b_votes)| a + 1 == *b && a_votes == b_votes) {
-            let (first, votes) = run[0];
-            self.custody.keep(Kept {
-                shards: first..first + run.len() as u16,
-                owned_in: self.map_version,
-                votes,
-            });
+            let votes = intact.contains(&shard).then(|| self.life()).or(by_heir.map(|part| part.life));
+            given.entry(votes).or_default().push(shard);
+        }
+        for (votes, shards) in given {
+            self.custody.keep(Kept { shards: Shards::from_iter(shards), owned_in: self.map_version, votes });
         }
     }
 
     /// Takes in a life of this relay that is not below this node's.
     fn yield_to(&mut self, own_number: u16, later: &Announced) {
         let (by, life) = (later.incarnation.node, self.life());
-        let is_apart = |part: &Contested| common_shards(&part.shards, &later.shards).is_empty();
-        self.custody.contested.retain(|part| part.by == by || is_apart(part));
-        let parts = runs(|shard| later.shards.contains(&shard) && self.intact_end(shard).is_some());
-        if parts.is_empty() {
+        self.custody.contested.retain(|part| part.by == by || !part.shards.overlaps(&later.shards));
+        let shards = &later.shards & &self.all_intact();
+        if shards.is_empty() {
             return;
         }
         if by == own_number {
             // So this disk is an old one.
             return self.disown_votes();
         }
-        self.custody.inherited =
-            runs(|shard| !later.shards.contains(&shard) && self.intact_end(shard).is_some());
-        self.intact = 0..0;
-        self.custody.contested.extend(parts.into_iter().map(|shards| Contested { shards, by, life }));
+        self.custody.inherited = &self.all_intact() - &shards;
+        self.intact = Shards::default();
+        self.custody.contested.push(Contested { shards, by, life });
     }
 
     fn reincarnate(&mut self, host: &mut impl Host) {
@@ -402,7 +391,7 @@ impl Memory {
         let nonce = rand::Rng::next_u64(host.rng());
         self.ledger.reincarnate(host.signer(), host.id().number, self.owned.clone(), nonce);
         self.ledger.own().into_iter().for_each(|own| self.custody.note_attempt(own.statement.clone()));
-        self.unswept = Some(first_id(self.owned.start));
+        self.unswept = self.owned.first().map(first_id);
         self.forgetful.clear();
     }
 
@@ -418,20 +407,25 @@ fn group_findings(host: &mut impl Host, group: GroupId) -> Findings {
     Findings::Group { group, state: row.acceptor.state().clone(), values }
 }
 
-fn page_findings(host: &mut impl Host, from: GroupId, end_shard: u16) -> Findings {
-    let rows = AcceptorRow::read_from(host.store(), from, PAGE_GROUPS);
-    let last = last_id(end_shard - 1);
-    let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
-    let rows = rows.iter().take_while(|(group, _)| *group <= through);
-    Findings::Page {
-        from,
-        through,
-        groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect(),
+/// Lists only the groups of `shards`.
+fn page_findings(host: &mut impl Host, from: GroupId, shards: &Shards, end_shard: u16) -> Findings {
+    let mut groups: Vec<(GroupId, u128)> = Vec::new();
+    let shards = shards & &(0..end_shard).into();
+    let mut next = id_from(from, &shards);
+    while let Some(first) = next.filter(|_| groups.len() < PAGE_GROUPS) {
+        let rows = AcceptorRow::read_from(host.store(), first, SCAN_GROUPS);
+        next = rows.get(SCAN_GROUPS - 1).and_then(|(last, _)| id_after(*last, &shards));
+        let wanted = rows.iter().filter(|(group, _)| shards.contains(&group.shard().0));
+        groups.extend(wanted.map(|(group, row)| (*group, row.acceptor.fingerprint())));
     }
+    groups.truncate(PAGE_GROUPS);
+    let through = groups.get(PAGE_GROUPS - 1).map_or(last_id(end_shard - 1), |(last, _)| *last);
+    Findings::Page { from, through, groups }
 }
 
-fn owned_shards(host: &impl Host) -> Range<u16> {
-    host.federation().node(host.id()).map_or(0..0, |node| node.shards.clone())
+/// The lowest id in these shards that is not below `id`.
+fn id_from(id: GroupId, shards: &Shards) -> Option<GroupId> {
+    shards.range_from(id.shard().0).map(|range| id.max(first_id(range.start)))
 }
 
 pub fn first_id(shard: u16) -> GroupId {
@@ -448,9 +442,10 @@ fn id_in(shard: u16, filler: u8) -> GroupId {
     GroupId(id)
 }
 
-pub fn successor(mut id: GroupId) -> Option<GroupId> {
+/// The lowest id in these shards that is above `id`.
+pub fn id_after(mut id: GroupId, shards: &Shards) -> Option<GroupId> {
     let carry = id.0.iter().rposition(|byte| *byte < u8::MAX)?;
     id.0[carry] += 1;
     id.0[carry + 1..].fill(0);
-    Some(id)
+    id_from(id, shards)
 }

@@ -1,11 +1,9 @@
 //! Ending what a session has at one owner, and nothing else of it.
 
-use std::ops::Range;
-
+use smallvec::SmallVec;
 use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::link::Up;
-use tessellate_wire::{NodeId, Shard, Topic};
+use tessellate_wire::{NodeId, Shards, Topic};
 
 use super::Gateway;
 use super::sessions::Session;
@@ -19,13 +17,21 @@ pub struct UsedOwner {
     pub node: NodeId,
     /// Part of the name that it knows the session by, so that answers from before a restart go nowhere.
     restarts: u8,
-    /// From the first that it was asked about to the last.
-    shards: Range<u16>,
+    /// Those that it was asked about, in order.
+    shards: SmallVec<[u16; 8]>,
 }
 
 impl UsedOwner {
     pub fn name_of(&self, id: SessionId) -> u64 {
         id.0 << RESTART_BITS | u64::from(self.restarts)
+    }
+
+    /// With the owner's shards in between, so that a user in thousands of groups is still sent only a few ranges.
+    fn shards_to_restart(&self, cx: &Context, others: &[UsedOwner]) -> Shards {
+        let span = self.shards.first().zip(self.shards.last()).map(|(first, last)| *first..last + 1);
+        let elsewhere: Shards = others.iter().flat_map(|other| other.shards.iter().copied()).collect();
+        let between = &(&Shards::from_iter(span) & &cx.federation.shards_of(self.node)) - &elsewhere;
+        &between | &self.shards.iter().copied().collect()
     }
 }
 
@@ -36,22 +42,23 @@ impl Session {
 
     /// Returns the session's name there.
     pub fn note_request(&mut self, id: SessionId, owner: NodeId, request: &Request) -> u64 {
-        let Shard(first) = request.topic().shard();
         let index = self.owners.iter().position(|used| used.node == owner).unwrap_or_else(|| {
-            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: first..first });
+            self.owners.push(UsedOwner { node: owner, restarts: self.restarts, shards: SmallVec::new() });
             self.owners.len() - 1
         });
         let used = &mut self.owners[index];
         let groups = if let Request::AskNews { groups, .. } = request { &groups[..] } else { &[] };
-        for shard in groups.iter().map(|known| known.group.shard().0).chain([first]) {
-            used.shards = used.shards.start.min(shard)..used.shards.end.max(shard + 1);
+        for shard in groups.iter().map(|known| known.group.shard()).chain([request.topic().shard()]) {
+            if let Err(place) = used.shards.binary_search(&shard.0) {
+                used.shards.insert(place, shard.0);
+            }
         }
         used.name_of(id)
     }
 }
 
 /// Whether the device will make the request again when it restarts these shards. One for many groups may name others.
-pub fn is_void(request: &Request, shards: &Range<u16>) -> bool {
+pub fn is_void(request: &Request, shards: &Shards) -> bool {
     shards.contains(&request.topic().shard().0) && !matches!(request, Request::AskNews { .. })
 }
 
@@ -70,17 +77,18 @@ impl Gateway {
                 && let Some(index) = session.owners.iter().position(is_lost)
             {
                 let used = session.owners.remove(index);
-                session.restarting.push(used.shards.clone());
+                let shards = used.shards_to_restart(cx, &session.owners);
+                session.restarting.push(shards.clone());
                 if !broken.contains(&used.node) {
                     self.uplinks.send(cx, used.node, Up::Closed { session: used.name_of(id) }, 0);
                 }
-                self.void(id, &used.shards);
-                self.sessions.send(cx, id, &ToDevice::Restart(used.shards));
+                self.void(id, &shards);
+                self.sessions.send(cx, id, &ToDevice::Restart(shards));
             }
         }
     }
 
-    pub(super) fn handle_restarted(&mut self, cx: &mut Context, id: SessionId, shards: &Range<u16>) {
+    pub(super) fn handle_restarted(&mut self, cx: &mut Context, id: SessionId, shards: &Shards) {
         if let Some(Session { restarting, .. }) = self.sessions.get_mut(id)
             && restarting.first() == Some(shards)
         {
@@ -100,10 +108,10 @@ impl Gateway {
         for used in std::mem::take(&mut session.owners) {
             self.uplinks.send(cx, used.node, Up::Closed { session: used.name_of(id) }, 0);
         }
-        self.void(id, &(0..SHARDS));
+        self.void(id, &Shards::all());
     }
 
-    fn void(&mut self, id: SessionId, shards: &Range<u16>) {
+    fn void(&mut self, id: SessionId, shards: &Shards) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let is_in = |topic: &Topic| shards.contains(&topic.shard().0);
         self.lobby.drop_requests(id, |request| is_void(request, shards));

@@ -5,7 +5,6 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -16,7 +15,9 @@ use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
-use tessellate_wire::{DeviceId, NodeId, PublicKey, RelaySet, Release, Set, Time, Topic, UserId, encode};
+use tessellate_wire::{
+    DeviceId, NodeId, PublicKey, RelaySet, Release, Set, Shards, Time, Topic, UserId, encode,
+};
 
 use super::line::Line;
 use super::parts::{Parts, output};
@@ -81,7 +82,7 @@ pub struct Session {
     pub owners: SmallVec<[UsedOwner; 4]>,
     pub subscribed: Set<Topic>,
     /// The shards of each restart that the device has yet to answer.
-    pub restarting: Vec<Range<u16>>,
+    pub restarting: Vec<Shards>,
     pub blocked: Blocked,
     pub requests: Budget,
     pub bytes: Budget,

@@ -5,43 +5,38 @@
 //! keeper once it can vote for every group and has all that on disk. The keeper then [erases](super::space::shedding)
 //! its copy.
 
-use std::ops::Range;
-
 use rand::seq::IteratorRandom;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::EpochPeerMessage;
-use tessellate_wire::ids::{common_shards, runs};
 use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
-use tessellate_wire::{NodeId, Shard};
+use tessellate_wire::{NodeId, Shard, Shards};
 
 use super::Owner;
 
 const TICKS_PER_CALL: u64 = 16;
 
 impl<S: Store> Owner<S> {
-    pub fn kept_shards(&self) -> Vec<Range<u16>> {
+    pub fn kept_shards(&self) -> Shards {
         self.shared.epochs.custody().kept_shards()
     }
 
     /// Takes the operator's word that this disk has the relay's last votes, but not for shards that it has erased.
-    pub fn vouch(&mut self, shards: &Range<u16>) {
-        for shards in runs(|shard| shards.contains(&shard) && !self.shedding.is_released(shard)) {
-            self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
-            self.follower.filling.note_filled(&mut self.shared.store, &shards);
-        }
+    pub fn vouch(&mut self, shards: &Shards) {
+        let shards = shards - &self.shedding.released;
+        self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
+        self.follower.filling.note_filled(&mut self.shared.store, &shards);
     }
 
     /// Earlier releases left behind the shards that a node gave up. Those are erased only after a handover too.
     pub(super) fn keep_leftovers(&mut self) {
-        let held = [self.kept_shards(), vec![self.shared.cx.shards.clone()]].concat();
-        let is_held = |shard| held.iter().any(|shards| shards.contains(&shard));
-        for shards in runs(|shard| !is_held(shard) && !self.shedding.is_released(shard)) {
+        let known = Shards::from_iter([&self.kept_shards(), &self.shared.cx.shards, &self.shedding.released]);
+        for shards in (&Shards::all() - &known).ranges() {
             let from = Shard(shards.start).first_key();
             let topic = self.shared.store.topics(&from, 1).pop().map(|topic| topic.shard());
             self.shared.with_epochs(|epochs, host| {
                 let group = epochs.groups(host, &from, 1).pop().map(|group| group.shard());
                 if topic.into_iter().chain(group).any(|shard| shards.contains(&shard.0)) {
-                    epochs.keep_leftovers(host, shards);
+                    epochs.keep_leftovers(host, shards.clone().into());
                 }
             });
         }
@@ -68,7 +63,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn handle_bequest(&mut self, keeper: NodeId, bequest: Bequest) {
         let cx = &mut self.shared.cx;
         if bequest.map_version != cx.federation.operator(cx.id.relay).map_version
-            || common_shards(&bequest.shards, &cx.shards) != bequest.shards
+            || !cx.shards.covers(&bequest.shards)
         {
             return;
         }

@@ -2,13 +2,10 @@
 //!
 //! Peers that have the map send it no more epochs, so it would go on serving devices that are removed.
 
-use std::ops::Range;
-
 use tessellate_storage::Store;
 use tessellate_wire::device::Operation;
-use tessellate_wire::ids::common_shards;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Charter, NodeId, Refusal, Topic};
+use tessellate_wire::{Charter, NodeId, Refusal, Shards, Topic};
 
 use super::shared::Shared;
 
@@ -19,16 +16,15 @@ impl<S: Store> Shared<S> {
         peers.into_iter().for_each(|(node, shards)| self.tell_if_moved(node, &shards));
     }
 
-    pub(super) fn tell_if_moved(&mut self, node: NodeId, shards: &Range<u16>) {
-        if !shards.is_empty() && !self.cx.federation.node(node).is_some_and(|node| node.owns_all(shards)) {
+    pub(super) fn tell_if_moved(&mut self, node: NodeId, shards: &Shards) {
+        if !self.cx.federation.shards_of(node).covers(shards) {
             self.cx.send(node, Lane::Control, &PeerMessage::Moved(Box::new((*self.cx.charter).clone())));
         }
     }
 
     pub(super) fn handle_moved(&mut self, charter: &Charter) {
         let Ok(Some(newer)) = self.cx.charter.merge(charter) else { return };
-        let left = newer.federation.node(self.cx.id).map_or(0..0, |node| node.shards.clone());
-        self.cx.shards = common_shards(&self.cx.shards, &left);
+        self.cx.shards = &self.cx.shards & &newer.federation.shards_of(self.cx.id);
         let lost: Vec<Topic> = self.audiences.topics().filter(|topic| !self.cx.owns(topic.shard())).collect();
         for topic in lost {
             for (caller, _) in self.audiences.listeners(&topic).to_vec() {

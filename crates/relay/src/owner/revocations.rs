@@ -31,7 +31,7 @@ impl<S: Store> Owner<S> {
             return Ok(());
         }
         let shard = group.shard().0;
-        let heard = peers.heard_relays(&(shard..shard + 1), now);
+        let heard = peers.heard_relays(&(shard..shard + 1).into(), now);
         if shared.with_epochs(|epochs, host| epochs.is_briefed_on(host, group, heard)) {
             return Ok(());
         }

@@ -219,7 +219,7 @@ fn a_gateway_uses_another_relay_while_its_own_owner_is_down() {
     let disk = rig.kill(node(0, 1));
     let save_after_restart = |rig: &mut Rig| {
         rig.run_ms(2000);
-        let shards = inbox(user).shard().0..inbox(user).shard().0 + 1;
+        let shards = tessellate_wire::Shards::from(inbox(user).shard());
         assert!(std::mem::take(&mut rig.clients[client].got).contains(&ToDevice::Restart(shards.clone())));
         rig.send_frame(client, &encode(&ToRelay::Restarted(shards)));
         let digest = rig.submit(client, inbox(user), 10, true);

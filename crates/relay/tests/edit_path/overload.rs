@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use tessellate_relay::{Boot, Output};
 use tessellate_wire::device::{ToDevice, ToRelay};
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{codec, encode};
+use tessellate_wire::{Shards, codec, encode};
 
 use crate::rig::{Rig, keys, node};
 use crate::{rig, watch};
@@ -134,7 +133,7 @@ fn a_flood_of_live_frames_makes_no_turn_long_and_does_not_starve_repair() {
     let mut rig = rig([1; 5]);
     let owner = rig.nodes.get_mut(&node(0, 0)).unwrap();
     let ping =
-        PeerMessage::Ping { sent_us: 7, shards: 0..SHARDS, map_version: 1, batches: Default::default() };
+        PeerMessage::Ping { sent_us: 7, shards: Shards::all(), map_version: 1, batches: Default::default() };
     (0..10_000).for_each(|_| owner.handle_peer_frame(node(1, 0), Lane::Live, &encode(&ping)));
     (0..1_000).for_each(|_| owner.handle_peer_frame(node(2, 0), Lane::Bulk, &encode(&ping)));
     let mut answers_in_a_turn = || {

@@ -7,14 +7,13 @@ use tessellate_group::{Identity, Mail, Revocation};
 use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output};
 use tessellate_storage::{DiskStore, Options};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::{AskChanges, Mark, RepairMessage};
 use tessellate_wire::{
-    Clock, DeviceId, Refusal, RelaySigner, StreamId, Topic, UserId, codec, decode, encode,
+    Clock, DeviceId, Refusal, RelaySigner, Shards, StreamId, Topic, UserId, codec, decode, encode,
 };
 
 use crate::rig;
@@ -66,7 +65,7 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     let mut owner = Node::new(config, store, Clock::default());
 
     let since = Some(Mark { boot: 0, sequence: 0, listing_from: Some(vec![1; 70_000]) });
-    let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: false };
+    let ask = AskChanges { id: 7, shards: Shards::all(), since, stored: None, up_to_now: false };
     owner.handle_peer_frame(
         node(1, 0),
         Lane::Control,
@@ -100,7 +99,7 @@ fn a_peer_that_was_long_away_hears_of_each_topic_once() {
     let topics: Vec<Topic> = (0..5_000).map(|_| Topic::Inbox(UserId(rig.rng.random()))).collect();
     let list = |rig: &mut Rig, since: Option<Mark>| {
         let asked_at = rig.now;
-        let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: true };
+        let ask = AskChanges { id: 7, shards: Shards::all(), since, stored: None, up_to_now: true };
         let owner = rig.nodes.get_mut(&id).unwrap();
         owner.handle_peer_frame(
             away,
@@ -113,7 +112,7 @@ fn a_peer_that_was_long_away_hears_of_each_topic_once() {
             owner.set_clock(Clock { now: rig.now, unix_s: 0 });
             let ping = PeerMessage::Ping {
                 sent_us: 0,
-                shards: 0..SHARDS,
+                shards: Shards::all(),
                 map_version: 1,
                 batches: Default::default(),
             };

@@ -106,9 +106,9 @@ fn a_vote_moves_with_its_shard() {
     let chosen = choose_unseen(&mut world);
     let (shard, heir) = (world.group.shard().0, NodeId { number: 1, ..node(2) });
     world.change_federation(|federation| {
-        let nodes = &mut federation.relays[2].nodes;
-        nodes.push(NodeInfo { number: 1, shards: shard..nodes[0].shards.end, ..nodes[0].clone() });
-        nodes[0].shards.end = shard;
+        let nodes = &mut *federation.relays[2].nodes;
+        nodes.push(NodeInfo { number: 1, shards: (shard..4096).into(), ..nodes[0].clone() });
+        nodes[0].shards = (0..shard).into();
     });
     world.start(heir, MemoryStore::default(), Boot::Lost);
     world.run_for(ms(3000));
@@ -132,16 +132,16 @@ fn lend_shards_and_take_them_back(is_down_meanwhile: bool) {
     let shards = world.federation.relays[2].nodes[0].shards.clone();
     let heir = NodeId { number: 1, ..node(2) };
     world.change_federation(|federation| {
-        let nodes = &mut federation.relays[2].nodes;
+        let nodes = &mut *federation.relays[2].nodes;
         nodes.push(NodeInfo { number: 1, ..nodes[0].clone() });
-        nodes[0].shards = 0..0;
+        nodes[0].shards = Default::default();
         federation.relays[2].map_version = 1;
     });
     world.start(heir, MemoryStore::default(), Boot::Lost);
     let chosen = choose_unseen(&mut world);
     world.change_federation(|federation| {
-        let nodes = &mut federation.relays[2].nodes;
-        (nodes[0].shards, nodes[1].shards) = (shards, 0..0);
+        let nodes = &mut *federation.relays[2].nodes;
+        (nodes[0].shards, nodes[1].shards) = (shards, Default::default());
         nodes[0].gained_at = 2;
         federation.relays[2].map_version = 2;
     });

@@ -86,7 +86,7 @@ impl World {
                 keys: vec![keys[seat].public()],
                 map_version: 0,
                 tenures: Vec::new(),
-                nodes: vec![info],
+                nodes: vec![info].into(),
             }
         });
         let federation = Arc::new(Federation {

@@ -179,8 +179,13 @@ impl Attacker {
         }
     }
 
+    pub fn shards(&mut self) -> tessellate_wire::Shards {
+        let (start, end) = (self.number() as u16, self.number() as u16);
+        vec![start..end, end / 4..end / 2].into()
+    }
+
     fn announcement(&mut self) -> Announcement {
-        let shards = self.number() as u16..self.number() as u16;
+        let shards = self.shards();
         let announced = Announced { incarnation: self.incarnation(), shards, nonce: self.number() };
         self.signed(announced)
     }

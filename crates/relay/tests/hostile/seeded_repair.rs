@@ -58,8 +58,7 @@ impl Attacker {
     }
 
     fn repair_message(&mut self) -> RepairMessage {
-        let (id, group, shards) =
-            (self.number(), self.arena.group, self.number() as u16..self.number() as u16);
+        let (id, group, shards) = (self.number(), self.arena.group, self.shards());
         let pledges = NotePlace::Pledges { numbers: self.number()..self.number(), row: self.number() as u16 };
         let places =
             [NotePlace::FIRST, pledges, NotePlace::Boards(self.body()), NotePlace::Rows(self.body())];

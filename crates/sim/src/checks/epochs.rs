@@ -1,7 +1,6 @@
 //! One sequence of epochs, and acceptors that keep their word.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,8 +9,8 @@ use tessellate_consensus::{Tally, is_valid_certificate};
 use tessellate_device::membership::Event;
 use tessellate_relay::Boot;
 use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
-use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
-use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, encode};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, Shards, encode};
 
 use crate::{Dev, Place};
 
@@ -31,9 +30,9 @@ pub struct Epochs {
 struct Acceptor {
     rows: Vec<Bytes>,
     /// The shards of its latest announcement.
-    announced: Option<Range<u16>>,
+    announced: Option<Shards>,
     /// Each announced incarnation that it has signed under, with its shards.
-    lives: Vec<(Incarnation, Range<u16>)>,
+    lives: Vec<(Incarnation, Shards)>,
     /// Set from a start on a doubtful disk until it signs under a newer one.
     owes_incarnation: bool,
     /// Its promises and votes in each group, within that incarnation.
@@ -83,7 +82,7 @@ impl Epochs {
         }
     }
 
-    pub fn see_announcement(&mut self, node: NodeId, shards: Range<u16>) {
+    pub fn see_announcement(&mut self, node: NodeId, shards: Shards) {
         self.acceptors.entry(node).or_default().announced = Some(shards);
     }
 
@@ -202,9 +201,9 @@ impl Acceptor {
     }
 
     fn begin_life(&mut self, node: NodeId, incarnation: Incarnation) {
-        let announced = self.announced.clone().unwrap_or(0..SHARDS);
-        let is_spent = |(earlier, shards): &(Incarnation, Range<u16>)| {
-            *earlier >= incarnation && !common_shards(shards, &announced).is_empty()
+        let announced = self.announced.clone().unwrap_or_else(Shards::all);
+        let is_spent = |(earlier, shards): &(Incarnation, Shards)| {
+            *earlier >= incarnation && shards.overlaps(&announced)
         };
         assert!(
             incarnation > Incarnation::default() && !self.lives.iter().any(is_spent),

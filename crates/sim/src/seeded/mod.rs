@@ -24,7 +24,7 @@ use tessellate_wire::Rng;
 use self::faults::Faults;
 use self::forgery::Forgery;
 use self::mischief::Mischief;
-pub use self::moving::run_moving_seed;
+pub use self::moving::{Moves, run_moving_seed};
 use self::narrowing::Narrowing;
 pub use self::narrowing::UploadCost;
 pub use self::narrowing::has_narrow_lines;

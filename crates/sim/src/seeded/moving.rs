@@ -11,8 +11,26 @@ use super::{Plan, STEPS, build_world, pick, some};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, Fate, Message, World, ms};
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Moves {
+    /// Each owner has one range of shards.
+    #[default]
+    Ranges,
+    /// Owners have several, and most keep some while they gain and lose others.
+    Scattered,
+}
+
+impl Moves {
+    fn layouts(self) -> &'static [&'static [u16]] {
+        match self {
+            Moves::Ranges => &[&[0], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]],
+            Moves::Scattered => &[&[0], &[0, 1, 0, 1], &[0, 1, 1, 0], &[0, 2, 1, 2], &[1, 0, 2, 0, 1, 2, 0]],
+        }
+    }
+}
+
 /// Plays the seed, and panics if a promise breaks. Returns the most relays that were moving shards at once.
-pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
+pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     use Fault::{Kill, KillMidStep, Partition, Pause, PowerOff, ShutDown, Weather};
     let rng = &mut Rng::seed_from_u64(!seed);
     let faults = some(rng, &[Kill, KillMidStep, ShutDown, PowerOff, Pause, Partition, Weather], 0.5);
@@ -21,7 +39,7 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
     let mut work = Work::begin(seed, &plan, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let (mut operators, wipe_at) =
-        (Operators { skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
+        (Operators { moves, skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
     if seed.is_multiple_of(3) {
         // Release 0.4 left trimmed boards without any.
         world.tamper(|packet| match packet.message {
@@ -55,6 +73,7 @@ pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
 struct Operators {
     /// When each node hears of the newest maps.
     tellings: Vec<(Time, NodeId)>,
+    moves: Moves,
     most_at_once: usize,
     /// Each move comes behind a map that no node sees.
     skips_maps: bool,
@@ -84,7 +103,7 @@ impl Operators {
             if self.skips_maps {
                 world.sign_idle_map(*relay);
             }
-            world.move_shards(*relay, pick(rng, &[&[0][..], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]]));
+            world.move_shards(*relay, pick(rng, self.moves.layouts()));
         }
         for node in stopped {
             world.tell_map(node);

@@ -1,22 +1,23 @@
 //! Operators' shard maps and keys, and changing one while everything runs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessellate_relay::Boot;
 use tessellate_wire::admission::{EndorsedTokenKeys, TokenKeys};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::ids::common_shards;
-use tessellate_wire::{Federation, NodeId, PublicKey, RelayId, RelaySigner, SecretKey};
+use tessellate_wire::nodes::Nodes;
+use tessellate_wire::{Federation, NodeId, PublicKey, RelayId, RelaySigner, SecretKey, Shards};
 
 use super::nodes::Machine;
 use super::{Place, World};
 
 /// The first `owners` nodes share the shards. If there are `gateways`, only they take devices.
-pub fn first_map(owners: usize, gateways: usize) -> Vec<NodeInfo> {
+pub fn first_map(owners: usize, gateways: usize) -> Nodes {
     let node = |index: usize| NodeInfo {
         device_address: (gateways == 0 || index >= owners).then(|| "simulated:1".into()),
-        shards: if index < owners { Federation::even_shards(index, owners) } else { 0..0 },
+        shards: if index < owners { Federation::even_shards(index, owners) } else { Shards::default() },
         ..gateway(index as u16)
     };
     (0..owners + gateways).map(node).collect()
@@ -40,25 +41,27 @@ impl World {
         self.nodes().into_iter().for_each(|node| self.tell_map(node));
     }
 
-    /// Signs a map in which these nodes share the relay's shards, in this order. The others become gateways,
-    /// and a number that is new makes a new machine. No running node knows until [`World::tell_map`].
+    /// Signs a map in which these nodes share the relay's shards, in this order. One may have several places.
+    /// The others become gateways, and a number that is new makes a new machine. No running node knows until
+    /// [`World::tell_map`].
     pub fn move_shards(&mut self, relay: RelayId, owners: &[u16]) {
         self.note(format_args!("FAULT the shards of {:?} move to {owners:?}", Place::from(relay)));
         let charter = Arc::make_mut(&mut self.charter);
         let operator = &mut charter.federation.relays[relay.index()];
-        let new: Vec<_> = owners
+        let new: BTreeSet<_> = owners
             .iter()
             .filter(|number| operator.nodes.iter().all(|node| node.number != **number))
             .collect();
-        let mut nodes = operator.nodes.clone();
+        let mut nodes = operator.nodes.to_vec();
         nodes.extend(new.iter().map(|number| gateway(**number)));
         for node in &mut nodes {
-            let place = owners.iter().position(|number| *number == node.number);
-            let shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
+            let places = (0..owners.len()).filter(|place| owners[*place] == node.number);
+            let parts: Vec<Shards> =
+                places.map(|place| Federation::even_shards(place, owners.len())).collect();
+            let shards = Shards::from_iter(&parts);
             let before = std::mem::replace(&mut node.shards, shards);
             if let Some(machine) = self.machines.get_mut(&NodeId { relay, number: node.number }) {
-                machine.unmoved =
-                    Some(common_shards(&machine.unmoved.take().unwrap_or(before), &node.shards));
+                machine.unmoved = Some(&machine.unmoved.take().unwrap_or(before) & &node.shards);
             }
         }
         operator.set_next_map(nodes);
@@ -74,7 +77,7 @@ impl World {
     pub fn sign_idle_map(&mut self, relay: RelayId) {
         let charter = Arc::make_mut(&mut self.charter);
         let operator = &mut charter.federation.relays[relay.index()];
-        operator.set_next_map(operator.nodes.clone());
+        operator.set_next_map(operator.nodes.to_vec());
         charter.sign_map(relay, &self.signers[relay.index()].secret);
     }
 
@@ -118,7 +121,7 @@ impl World {
         self.shut_down(node);
         if let Some(unmoved) = unmoved {
             let old = &mut self.machine(node).had_all_along;
-            *old = Some(common_shards(old.as_ref().unwrap_or(&unmoved), &unmoved));
+            *old = Some(old.as_ref().unwrap_or(&unmoved) & &unmoved);
         }
         if was_running {
             self.start(node);
@@ -146,7 +149,7 @@ fn gateway(number: u16) -> NodeInfo {
         device_address: Some("simulated:1".into()),
         browser_url: None,
         trunk_address: "simulated:2".into(),
-        shards: 0..0,
+        shards: Shards::default(),
         gained_at: 0,
     }
 }

@@ -1,13 +1,12 @@
 //! Drives the relay core as a node's process does.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::{SimDisk, SimStore, Store};
-use tessellate_wire::{Charter, NodeId, Rng, Time};
+use tessellate_wire::{Charter, NodeId, Rng, Shards, Time};
 
 use super::node_disk::WatchedStore;
 use super::processor::{INPUT_NS, Processor, signatures_ns};
@@ -23,9 +22,9 @@ pub struct Machine {
     /// What a start would be told, by the rules of the real driver.
     pub boot: Boot,
     /// The shards that it has had in every map from its last sync to the one that it has. `None` if those are the same.
-    pub had_all_along: Option<Range<u16>>,
+    pub had_all_along: Option<Shards>,
     /// The shards that every map has given it since the one that it has. `None` if there has been no other.
-    pub unmoved: Option<Range<u16>>,
+    pub unmoved: Option<Shards>,
     /// The disk's counter at the last sync that was reported.
     pub proven: u64,
     /// The maps that the node has been told of.

@@ -9,10 +9,9 @@ use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochPeerMessage;
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
-use tessellate_wire::{GroupId, Refusal, RelayId, Topic};
+use tessellate_wire::{GroupId, Refusal, RelayId, Shards, Topic};
 
 use crate::late_relays::{is_epoch_news_for, make_relay_4_say_it_is_busy};
 use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
@@ -256,7 +255,7 @@ fn assert_the_old_key_ends_soon_despite(interruption: &ToDevice, every_steps: u3
 #[test]
 fn a_liar_gains_no_time_by_restarting_the_session() {
     for every_steps in [9, 19, 30] {
-        assert_the_old_key_ends_soon_despite(&ToDevice::Restart(0..SHARDS), every_steps);
+        assert_the_old_key_ends_soon_despite(&ToDevice::Restart(Shards::all()), every_steps);
     }
 }
 

@@ -7,10 +7,9 @@ use std::time::Duration;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{NodeId, Topic};
+use tessellate_wire::{NodeId, Shards, Topic};
 
 use crate::{await_key, message_to, meter, pin, relay_of, request_from, team};
 
@@ -53,7 +52,7 @@ fn a_device_leaves_a_relay_that_only_ever_restarts_it() {
     let restart = Packet {
         from: node.into(),
         to: ann.into(),
-        message: Message::ToDevice(ToDevice::Restart(0..SHARDS)),
+        message: Message::ToDevice(ToDevice::Restart(Shards::all())),
     };
     for _ in 0..10 {
         if relay_of(&world, ann) == Some(relay(0)) {

@@ -6,8 +6,9 @@ use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_trust::toml_file;
 use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::nodes::Nodes;
 use tessellate_wire::tenure::Tenure;
-use tessellate_wire::{PublicKey, SecretKey, Signature};
+use tessellate_wire::{PublicKey, SecretKey, Shards, Signature};
 
 /// Of descriptions, proposals and ledgers.
 pub const VERSION: u32 = 1;
@@ -20,7 +21,7 @@ pub struct Description {
     pub key: PublicKey,
     map_version: u64,
     pub map_signature: Signature,
-    nodes: Vec<NodeInfo>,
+    nodes: Nodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     tenures: Vec<Tenure>,
 }
@@ -65,7 +66,7 @@ pub fn parse_node(text: &str) -> Result<NodeInfo, String> {
         device_address: Some(address.into()),
         browser_url: url.map(Into::into),
         trunk_address: address.into(),
-        shards: 0..0,
+        shards: Shards::default(),
         gained_at: 0,
     })
 }

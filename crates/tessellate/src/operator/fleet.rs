@@ -101,7 +101,7 @@ impl Fleet {
                     *charter = merged;
                 }
             }
-            if self.seat.operator().nodes == caller.nodes() {
+            if *self.seat.operator().nodes == caller.nodes() {
                 return reports;
             }
         }

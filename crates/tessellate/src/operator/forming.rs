@@ -102,8 +102,13 @@ impl Command {
                 for (index, node) in nodes.iter_mut().enumerate() {
                     (node.number, node.shards) = (index.try_into()?, Federation::even_shards(index, count));
                 }
-                let operator =
-                    Operator { name, keys: Vec::new(), map_version: 1, nodes, tenures: Vec::new() };
+                let operator = Operator {
+                    name,
+                    keys: Vec::new(),
+                    map_version: 1,
+                    nodes: nodes.into(),
+                    tenures: Vec::new(),
+                };
                 output::bytes(
                     toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?
                         .as_bytes(),
@@ -136,7 +141,7 @@ impl Command {
 }
 
 pub fn show_nodes(operator: &Operator) -> anyhow::Result<()> {
-    for NodeInfo { number, trunk_address, shards, .. } in &operator.nodes {
+    for NodeInfo { number, trunk_address, shards, .. } in operator.nodes.iter() {
         let duty = if shards.is_empty() { "gateway only".into() } else { format!("shards {shards:?}") };
         output::line(format!("  {}-{number}  {trunk_address}  {duty}", operator.name))?;
     }

@@ -10,10 +10,11 @@ use clap::Subcommand;
 use tessellate_node::cluster::node_name;
 use tessellate_node::{NodeFile, Report};
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Federation, NodeId};
+use tessellate_wire::{Federation, NodeId, Shards};
 
 use super::description::parse_node;
 use super::forming::show_nodes;
+use super::placement::{add, drain, give, rebalance, replace};
 use super::seat::{Seat, SeatFiles};
 use super::status::{obstacle_to_move, wait_until_safe};
 use crate::output;
@@ -23,7 +24,7 @@ const SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Add a node, which takes half the shards of your largest owner
+    /// Add a node, which takes an even share of the shards from your other owners
     AddNode {
         #[command(flatten)]
         change: Change,
@@ -36,7 +37,7 @@ pub enum Command {
         #[arg(long)]
         owner_only: bool,
     },
-    /// Give a node's shards to its neighbour and drop it from your map. It then stops by itself
+    /// Give a node's shards to your other owners and drop it from your map. It then stops by itself
     DrainNode {
         #[command(flatten)]
         change: Change,
@@ -52,6 +53,17 @@ pub enum Command {
         number: u16,
         #[arg(long, value_name = "HOST:PORT[,BROWSER_URL]", value_parser = parse_node)]
         node: NodeInfo,
+    },
+    /// Give some shards to one of your nodes, as when one is far busier than the rest
+    MoveShards {
+        #[command(flatten)]
+        change: Change,
+        /// Numbers or ranges, as in 17,900..955. A group's shard is the first three hex digits of its id
+        #[arg(long)]
+        shards: Shards,
+        /// The node's number
+        #[arg(long)]
+        to: u16,
     },
     /// Share the shards evenly among your owners
     Rebalance {
@@ -87,6 +99,7 @@ impl Command {
                 output::note("Start the new node next. The old one exits only once that has its shards.");
                 Ok(())
             }
+            Command::MoveShards { change, shards, to } => change.apply(|nodes, _| give(nodes, &shards, to)),
             Command::Rebalance { change } => change.apply(|nodes, _| {
                 rebalance(nodes);
                 Ok(())
@@ -103,11 +116,12 @@ impl Change {
     ) -> anyhow::Result<()> {
         let mut seat = Seat::open(self.seat)?;
         seat.ensure_current()?;
-        let mut nodes = seat.operator().nodes.clone();
+        let mut nodes = seat.operator().nodes.to_vec();
         edit(&mut nodes, seat.unused_number())?;
         ensure!(nodes.iter().any(|node| node.device_address.is_some()), "no node would be left for devices");
-        let keeps =
-            |old: &&NodeInfo| nodes.iter().any(|new| new.number == old.number && new.owns_all(&old.shards));
+        let keeps = |old: &&NodeInfo| {
+            nodes.iter().any(|new| new.number == old.number && new.shards.covers(&old.shards))
+        };
         let givers = seat.operator().nodes.iter().filter(|old| !old.shards.is_empty() && !keeps(old));
         for giver in givers.filter(|_| !self.unchecked) {
             let id = NodeId { relay: seat.signer.relay, number: giver.number };
@@ -140,64 +154,4 @@ fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) 
     wait_until_safe(fetch, obstacle_to_move, SETTLING)
         .map(drop)
         .with_context(|| format!("it is not safe to move {name}'s shards"))
-}
-
-fn add(
-    nodes: &mut Vec<NodeInfo>,
-    mut node: NodeInfo,
-    is_owner: bool,
-    is_gateway: bool,
-) -> anyhow::Result<()> {
-    if is_owner {
-        let largest =
-            nodes.iter_mut().rev().max_by_key(|node| node.shards.len()).context("there is no node")?;
-        ensure!(largest.shards.len() > 1, "every owner is down to one shard");
-        let middle = largest.shards.start.midpoint(largest.shards.end);
-        node.shards = middle..std::mem::replace(&mut largest.shards.end, middle);
-    }
-    insert(nodes, node, is_gateway)
-}
-
-fn drain(nodes: &mut Vec<NodeInfo>, number: u16) -> anyhow::Result<()> {
-    let gone = take(nodes, number)?.shards;
-    if gone.is_empty() {
-        return Ok(());
-    }
-    let owned = nodes.iter_mut().map(|node| &mut node.shards).filter(|shards| !(**shards).is_empty());
-    let neighbours = owned.filter(|shards| shards.end == gone.start || shards.start == gone.end);
-    let heir =
-        neighbours.min_by_key(|shards| shards.len()).context("this is your only owner; use replace-node")?;
-    *heir = heir.start.min(gone.start)..heir.end.max(gone.end);
-    Ok(())
-}
-
-fn replace(nodes: &mut Vec<NodeInfo>, old: u16, node: NodeInfo, is_running: bool) -> anyhow::Result<()> {
-    let old = take(nodes, old)?;
-    ensure!(
-        !is_running || old.shards.is_empty() || old.trunk_address != node.trunk_address,
-        "the old node runs until the new one has its shards, so the two need different addresses"
-    );
-    insert(nodes, NodeInfo { shards: old.shards, ..node }, old.device_address.is_some())
-}
-
-fn rebalance(nodes: &mut [NodeInfo]) {
-    let mut owners: Vec<_> = nodes.iter_mut().filter(|node| !node.shards.is_empty()).collect();
-    owners.sort_by_key(|node| node.shards.start);
-    let count = owners.len();
-    owners
-        .into_iter()
-        .enumerate()
-        .for_each(|(index, node)| node.shards = Federation::even_shards(index, count));
-}
-
-fn insert(nodes: &mut Vec<NodeInfo>, node: NodeInfo, is_gateway: bool) -> anyhow::Result<()> {
-    let is_taken = nodes.iter().any(|other| other.trunk_address == node.trunk_address);
-    ensure!(!is_taken, "you have a node at {} already", node.trunk_address);
-    nodes.push(if is_gateway { node } else { NodeInfo { device_address: None, browser_url: None, ..node } });
-    Ok(())
-}
-
-fn take(nodes: &mut Vec<NodeInfo>, number: u16) -> anyhow::Result<NodeInfo> {
-    let index = nodes.iter().position(|node| node.number == number);
-    Ok(nodes.remove(index.with_context(|| format!("you have no node {number}"))?))
 }

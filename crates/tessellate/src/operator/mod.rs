@@ -7,6 +7,7 @@ mod description;
 mod fleet;
 mod forming;
 mod maps;
+mod placement;
 mod rolling_restart;
 mod seat;
 mod status;

@@ -146,7 +146,7 @@ pub fn obstacle_to_move(report: &Report) -> Option<String> {
 }
 
 fn state(report: &Report) -> String {
-    match (&report.core.kept_shards[..], report.is_draining, report.core.can_vote) {
+    match (report.core.kept_shards.ranges(), report.is_draining, report.core.can_vote) {
         ([], true, _) => "stopping".into(),
         (_, false, false) => "cannot vote until three other relays have answered".into(),
         ([], false, true) if report.lacks_majority => {
@@ -154,7 +154,7 @@ fn state(report: &Report) -> String {
         }
         ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
         ([], false, true) => "ready".into(),
-        (kept, ..) => format!("keeping shards {kept:?} until their new owner has them"),
+        _ => format!("keeping shards [{}] until their new owner has them", report.core.kept_shards),
     }
 }
 

@@ -1,11 +1,10 @@
 //! `tessellate operator vouch`: the way back for shards whose votes too many relays have disowned.
 
-use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use tessellate_node::{NodeFile, files};
-use tessellate_wire::ids::SHARDS;
+use tessellate_wire::Shards;
 
 use crate::output;
 
@@ -15,12 +14,13 @@ pub struct Arguments {
     #[arg(long)]
     config: PathBuf,
     /// As `status` prints them. The disk must be the last that voted for them at your relay, and no restored copy
-    #[arg(long, value_name = "FROM..TO", value_parser = parse_shards)]
-    shards: Range<u16>,
+    #[arg(long, value_name = "FROM..TO,...")]
+    shards: Shards,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
+        ensure!(!self.shards.is_empty(), "that names no shard");
         let dir = files::folder_of(&self.config);
         let data = dir.join(NodeFile::load(&self.config)?.disk.data);
         ensure!(data.join("store").exists(), "{} has no store to vouch for", data.display());
@@ -32,11 +32,4 @@ impl Arguments {
         ))?;
         Ok(())
     }
-}
-
-fn parse_shards(text: &str) -> anyhow::Result<Range<u16>> {
-    let (from, to) = text.split_once("..").context("write it as in 0..2048")?;
-    let shards = from.parse()?..to.parse()?;
-    ensure!(!shards.is_empty() && shards.end <= SHARDS, "it must be a part of 0..{SHARDS}");
-    Ok(shards)
 }

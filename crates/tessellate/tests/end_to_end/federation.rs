@@ -170,10 +170,10 @@ async fn a_relay_grows_to_four_nodes_and_every_node_restarts_in_turn() {
     let mut relays = Relays::start_with(2, |_| {});
     let (editors, seat) = (Editors::start(&relays).await, seat("washington"));
     for number in [2, 3] {
-        let giver = usize::from(number) - 2;
-        status_once_safe(&relays, giver);
-        let line =
-            format!("add-node {seat} --node {} --ask nodes/washington-{giver}/node.toml", free_address());
+        let asks: String =
+            (0..number).map(|giver| format!(" --ask nodes/washington-{giver}/node.toml")).collect();
+        (0..2).for_each(|giver| _ = status_once_safe(&relays, giver));
+        let line = format!("add-node {seat} --node {}{asks}", free_address());
         operator(&relays.cluster.dir, &line).expect(0);
         let node = start_new_node(&mut relays, &seat, number, &format!("washington-{number}"));
         assert_eq!(status_once_safe(&relays, node)["boot"], "lost");

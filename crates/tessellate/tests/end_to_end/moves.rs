@@ -20,7 +20,7 @@ fn three_replaced_nodes_stay_until_their_heirs_have_their_shards() {
     let alice = relays.user("alice");
     let group = alice.group_with(&[]);
     replace_first_nodes(&relays);
-    relays.wait_until(|report| report.id.relay.index() > 2 || report.core.kept_shards.len() == 1);
+    relays.wait_until(|report| report.id.relay.index() > 2 || report.core.kept_shards.len() == 4096);
     operator(&relays.node(0).dir, "status --config node.toml --wait 0").expect_failure("keeping shards");
 
     for name in MOVERS {
@@ -181,7 +181,7 @@ fn a_drained_node_that_alone_has_the_map_passes_it_on() {
     let line = format!("drain-node {} --number 1 --ask nodes/washington-1/node.toml", seat("washington"));
     operator(&relays.cluster.dir, &line.replace("federation.toml", "own.toml")).expect(0);
     assert_eq!(relays.exit_code(1), Some(0));
-    assert_eq!(relays.node(0).report().unwrap().shards, 0..4096);
+    assert_eq!(relays.node(0).report().unwrap().shards, (0..4096).into());
 }
 
 #[test]

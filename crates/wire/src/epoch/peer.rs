@@ -1,7 +1,5 @@
 //! What acceptors say to each other.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +7,7 @@ use super::{
     Accept, Assent, Ballot, Certificate, Choice, Claim, Epoch, Incarnation, PastVote, Prepare, Promise,
 };
 use super::{RoundMark, Trimmed, Value, Vote};
-use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Signable};
+use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Shards, Signable};
 
 /// Between the owners of a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +125,7 @@ pub enum EpochPeerMessage {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announced {
     pub incarnation: Incarnation,
-    pub shards: Range<u16>,
+    pub shards: Shards,
     /// Tells this attempt from a forgotten one with the same number.
     pub nonce: u64,
 }

@@ -4,12 +4,11 @@
 //! stores, it asks the listing relays to bear witness, and [`news`](crate::reading::news) judges their heads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Run;
-use tessellate_wire::{BoardId, GroupId, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{BoardId, GroupId, RelayId, RelaySet, Shards, Time, Topic};
 
 use super::Device;
 use crate::membership::Host;
@@ -53,7 +52,7 @@ impl Checks {
         self.queued.insert(id);
     }
 
-    pub fn restart(&mut self, shards: &Range<u16>) {
+    pub fn restart(&mut self, shards: &Shards) {
         let is_void = |id: &BoardId| shards.contains(&id.shard().0);
         self.queued.extend(self.running.extract_if(.., |id, _| is_void(id)).map(|(id, _)| id));
         self.unproven.retain(|id, is_due| *is_due || !is_void(id));

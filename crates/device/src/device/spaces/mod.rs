@@ -8,10 +8,9 @@ mod list;
 mod sharing;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use tessellate_wire::news::News;
-use tessellate_wire::{BoardId, GroupId, Map, RelaySigned, Set, Topic};
+use tessellate_wire::{BoardId, GroupId, Map, RelaySigned, Set, Shards, Topic};
 
 use self::checks::Checks;
 use self::index::Index;
@@ -153,7 +152,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub(super) fn restart_spaces(&mut self, shards: &Range<u16>) {
+    pub(super) fn restart_spaces(&mut self, shards: &Shards) {
         self.spaces.lists.restart(&mut self.core.context, shards);
         self.spaces.checks.restart(shards);
     }

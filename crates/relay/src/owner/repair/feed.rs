@@ -4,15 +4,13 @@
 //! finished eras, so a later change in the same era cannot slip past them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::news::NewsMark;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Fill, Mark, RepairMessage};
-use tessellate_wire::{NodeId, Set, Shard, Time, Topic, TopicKey};
+use tessellate_wire::{NodeId, Set, Shards, Time, Topic, TopicKey};
 
 use crate::owner::Shared;
 use crate::owner::fences::Sweep;
@@ -46,13 +44,13 @@ pub struct Feed {
     /// The sequence that each peer has stored.
     followers: BTreeMap<NodeId, u64>,
     /// For peers that are in the middle of a long listing: where they will go on, for which shards.
-    told: BTreeMap<NodeId, (Mark, Range<u16>, Told)>,
+    told: BTreeMap<NodeId, (Mark, Shards, Told)>,
 }
 
 /// A page of the feed, being put together.
 pub struct Listing {
     changes: Changes,
-    shards: Range<u16>,
+    shards: Shards,
     told: Told,
     /// Topics that `changes.next` is already past.
     todo: Vec<Topic>,
@@ -153,8 +151,7 @@ impl Feed {
             Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
         });
         let known = ask.since.and_then(|mark| Some((self.sequence_of(store, &mark)?, mark.listing_from)));
-        let first_key = Shard(ask.shards.start.min(SHARDS - 1)).first_key();
-        let (sequence, listing_from) = known.unwrap_or((self.finished, Some(first_key)));
+        let (sequence, listing_from) = known.unwrap_or((self.finished, ask.shards.first_key_from(0)));
         let fresh = Told { before: self.finished, complete_at: self.complete_at, topics: Set::default() };
         let told = told.map_or(fresh, |(.., told)| told);
         let changes = Changes {
@@ -235,7 +232,7 @@ impl Feed {
             self.send_listing(shared, to, *listing, is_at_end);
             return None;
         } else if let Some(from) = next.listing_from.take() {
-            (*todo, next.listing_from) = list_all(shared, &from, shards.end);
+            (*todo, next.listing_from) = list_all(shared, &from, shards);
             todo.retain(|topic| shards.contains(&topic.shard().0));
             ROW_TOPICS * TOPIC_COST
         } else {
@@ -269,9 +266,12 @@ impl Feed {
 }
 
 /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
-fn list_all(shared: &mut Shared<impl Store>, from: &[u8], end_shard: u16) -> (Vec<Topic>, Option<Vec<u8>>) {
+fn list_all(shared: &mut Shared<impl Store>, from: &[u8], shards: &Shards) -> (Vec<Topic>, Option<Vec<u8>>) {
     // A peer chose this key, and the disk panics on a very long one.
-    let from = &from[..from.len().min(TopicKey::MAX_BYTES)];
+    let Some((from, end_shard)) = shards.scan_from(&from[..from.len().min(TopicKey::MAX_BYTES)]) else {
+        return (Vec::new(), None);
+    };
+    let from = &from[..];
     let group_from = &from[..from.len().min(32)];
     let groups = shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
     let mut topics = shared.store.topics(from, ROW_TOPICS + 1);
@@ -281,5 +281,5 @@ fn list_all(shared: &mut Shared<impl Store>, from: &[u8], end_shard: u16) -> (Ve
     topics.dedup();
     let next = topics.get(ROW_TOPICS).map(|topic| topic.key().to_vec());
     topics.truncate(ROW_TOPICS);
-    (topics, next)
+    (topics, next.or_else(|| shards.first_key_from(end_shard)))
 }

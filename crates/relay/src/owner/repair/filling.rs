@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tessellate_storage::Store;
-use tessellate_wire::ids::{SHARDS, common_shards, runs};
+use tessellate_wire::Shards;
 use tessellate_wire::repair::Fill;
 
 use crate::Boot;
@@ -19,13 +19,13 @@ pub struct Filling {
 
 struct StoredShards {
     row: &'static [u8],
-    ranges: Vec<Range<u16>>,
+    shards: Shards,
 }
 
 impl Filling {
     /// `boot` is about the disk alone. `arrived` are the shards that have moved to it since it last ran.
-    pub fn open(store: &mut impl Store, boot: Boot, arrived: &[Range<u16>]) -> Filling {
-        let all_if = |is_so: bool| Vec::from_iter(is_so.then_some(0..SHARDS));
+    pub fn open(store: &mut impl Store, boot: Boot, arrived: &Shards) -> Filling {
+        let all_if = |is_so: bool| if is_so { Shards::all() } else { Shards::default() };
         Filling {
             unfilled: StoredShards::open(store, b"unfilled", arrived),
             lost: StoredShards::open(store, b"lost", &all_if(boot == Boot::Lost)),
@@ -33,12 +33,12 @@ impl Filling {
         }
     }
 
-    pub fn of(&self, shards: &Range<u16>) -> Fill {
-        if overlaps(&self.unfilled.ranges, shards) {
+    pub fn of(&self, shards: &Shards) -> Fill {
+        if self.unfilled.shards.overlaps(shards) {
             Fill::Unfilled
-        } else if overlaps(&self.lost.ranges, shards) {
+        } else if self.lost.shards.overlaps(shards) {
             Fill::Lost
-        } else if overlaps(&self.doubted.ranges, shards) {
+        } else if self.doubted.shards.overlaps(shards) {
             Fill::Doubted
         } else {
             Fill::Filled
@@ -48,7 +48,7 @@ impl Filling {
     /// Whether a peer's listing counts towards the end of a repair. Repairing nodes count each other, since all five may
     /// reboot or be restored at once. An empty heir must not count one, which would count the heir in turn. Only if it
     /// `has_copied_all` four relays is nobody left to wait for, and then it takes a reboot for no more than that.
-    pub fn counts(&self, peers_fill: Fill, shards: &Range<u16>, has_copied_all: bool) -> bool {
+    pub fn counts(&self, peers_fill: Fill, shards: &Shards, has_copied_all: bool) -> bool {
         match peers_fill {
             Fill::Filled => true,
             Fill::Doubted if has_copied_all => true,
@@ -58,7 +58,7 @@ impl Filling {
     }
 
     /// The disk has all that this relay had of these shards.
-    pub fn note_filled(&mut self, store: &mut impl Store, shards: &Range<u16>) {
+    pub fn note_filled(&mut self, store: &mut impl Store, shards: &Shards) {
         self.unfilled.remove(store, shards);
         self.lost.remove(store, shards);
         self.doubted.remove(store, shards);
@@ -66,24 +66,21 @@ impl Filling {
 }
 
 impl StoredShards {
-    fn open(store: &mut impl Store, row: &'static [u8], added: &[Range<u16>]) -> StoredShards {
-        let all = [&Table::Repairing.get::<Vec<_>>(store, row).unwrap_or_default(), added].concat();
-        let ranges = runs(|shard| overlaps(&all, &(shard..shard + 1)));
-        if !ranges.is_empty() {
-            Table::Repairing.put(store, row, &ranges);
-        }
-        StoredShards { row, ranges }
+    fn open(store: &mut impl Store, row: &'static [u8], added: &Shards) -> StoredShards {
+        let shards: Shards = Table::Repairing.get::<Vec<Range<u16>>>(store, row).unwrap_or_default().into();
+        let mut stored = StoredShards { row, shards };
+        stored.set(store, &stored.shards | added);
+        stored
     }
 
-    fn remove(&mut self, store: &mut impl Store, shards: &Range<u16>) {
-        if overlaps(&self.ranges, shards) {
-            self.ranges =
-                runs(|shard| !shards.contains(&shard) && overlaps(&self.ranges, &(shard..shard + 1)));
-            Table::Repairing.put(store, self.row, &self.ranges);
+    fn remove(&mut self, store: &mut impl Store, shards: &Shards) {
+        self.set(store, &self.shards - shards);
+    }
+
+    fn set(&mut self, store: &mut impl Store, shards: Shards) {
+        if shards != self.shards {
+            Table::Repairing.put(store, self.row, &shards.ranges());
+            self.shards = shards;
         }
     }
-}
-
-fn overlaps(ranges: &[Range<u16>], shards: &Range<u16>) -> bool {
-    ranges.iter().any(|range| !common_shards(range, shards).is_empty())
 }

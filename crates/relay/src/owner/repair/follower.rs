@@ -1,13 +1,12 @@
 //! Following each peer's feed of changes, and knowing when this node has caught up with it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 use tessellate_storage::Store;
-use tessellate_wire::ids::{MAJORITY, RELAYS, SHARDS};
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
-use tessellate_wire::{NodeId, RelayId, Shard, Time, encode};
+use tessellate_wire::{NodeId, RelayId, Shard, Shards, Time, encode};
 
 use super::filling::Filling;
 use super::notes::Reading;
@@ -40,7 +39,7 @@ pub struct Follower {
 /// A peer, as a source of what this node lacks.
 #[derive(Default)]
 struct Source {
-    shards: Range<u16>,
+    shards: Shards,
     /// It is a node of this relay that keeps moved shards, and no other relay.
     is_keeper: bool,
     caught_up_at: Option<Time>,
@@ -114,7 +113,7 @@ impl Follower {
     }
 
     /// The sources whose notes are wanted now. Those come after the records that they are about.
-    pub fn unread_notes(&mut self) -> impl Iterator<Item = (NodeId, &Range<u16>, &mut Reading)> {
+    pub fn unread_notes(&mut self) -> impl Iterator<Item = (NodeId, &Shards, &mut Reading)> {
         let lacks_pledges = self.lacks_pledges;
         let is_wanted = move |source: &Source| {
             (source.is_keeper || lacks_pledges) && source.caught_up_at.is_some() && !source.notes.has_ended()
@@ -334,7 +333,7 @@ impl Follower {
         if let Some(since) = self.repairing_since
             && self.has_reached(&cx.peers, since, |source| source.filled_at)
         {
-            self.filling.note_filled(store, &(0..SHARDS));
+            self.filling.note_filled(store, &Shards::all());
             self.repairing_since = None;
             Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");

@@ -3,18 +3,15 @@
 //! An heir takes all such *notes* from its keeper. A node that may have lost data takes the other relays' pledges,
 //! which are the only notes that need no trust. Taking a note twice does no harm, so no place is stored.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::epoch::{Certificate, EpochPeerMessage};
-use tessellate_wire::ids::SHARDS;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::{Holding, NotePlace, RepairMessage};
-use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shard, Time, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, GroupId, NodeId, Shards, Time, Topic, decode, encode};
 
 use crate::owner::replication::pledges::copying::{self, Pledged};
 use crate::owner::serving::last_sent::LastSent;
@@ -28,6 +25,8 @@ use crate::scheduler::LOOKUP_BYTES;
 /// A page ends after so many batches, topics or rows, or with the one that passes so many bytes.
 const PAGE_READS: usize = 512;
 const PAGE_BYTES: usize = 512 << 10;
+/// A scan of topics reads past the end of a range of shards.
+const READS_PER_RANGE: usize = 32;
 const TABLES: [Table; 6] =
     [Table::Forks, Table::Intents, Table::Snapshots, Table::Released, Table::Uploads, Table::LastSent];
 
@@ -48,7 +47,7 @@ enum Note {
 
 pub struct Question {
     pub id: u64,
-    pub shards: Range<u16>,
+    pub shards: Shards,
     pub place: NotePlace,
 }
 
@@ -217,18 +216,15 @@ pub fn answer(
     cost
 }
 
-fn first_key(shards: &Range<u16>) -> Vec<u8> {
-    Shard(shards.start.min(SHARDS - 1)).first_key()
+fn first_key(shards: &Shards) -> Vec<u8> {
+    shards.first_key_from(0).unwrap_or_default()
 }
 
-fn read_boards(
-    shared: &mut Shared<impl Store>,
-    shards: &Range<u16>,
-    from: &[u8],
-    page: &mut Page,
-) -> NotePlace {
-    let topics = shared.store.topics(from, PAGE_READS + 1).into_iter();
-    for topic in topics.take_while(|topic| topic.shard().0 < shards.end) {
+fn read_boards(shared: &mut Shared<impl Store>, shards: &Shards, from: &[u8], page: &mut Page) -> NotePlace {
+    let rows = NotePlace::Rows(TABLES[0].key(&first_key(shards)));
+    let Some((from, end_shard)) = shards.scan_from(from) else { return rows };
+    let topics = shared.store.topics(&from, PAGE_READS + 1).into_iter();
+    for topic in topics.take_while(|topic| topic.shard().0 < end_shard) {
         if page.is_full() {
             return NotePlace::Boards(topic.key().to_vec());
         }
@@ -241,16 +237,20 @@ fn read_boards(
         }
         page.add(0, holding.filter(|holding| !holding.heads.is_empty()).map(Note::Board));
     }
-    NotePlace::Rows(TABLES[0].key(&first_key(shards)))
+    page.reads += READS_PER_RANGE;
+    shards.first_key_from(end_shard).map_or(rows, NotePlace::Boards)
 }
 
 /// Returns the key to go on from.
-fn read_row(store: &impl Store, shards: &Range<u16>, from: &[u8], page: &mut Page) -> Option<Vec<u8>> {
+fn read_row(store: &impl Store, shards: &Shards, from: &[u8], page: &mut Page) -> Option<Vec<u8>> {
     let (letter, id) = from.split_first()?;
     let mut tables = TABLES.into_iter().skip_while(|table| *table as u8 != *letter);
     let table = tables.next()?;
-    let Some((key, row)) = table.scan_shards(store, id, shards.end, 1).pop() else {
-        return tables.next().map(|next| next.key(&first_key(shards)));
+    let next_table = tables.next().map(|next| next.key(&first_key(shards)));
+    let Some((id, end_shard)) = shards.scan_from(id) else { return next_table };
+    let Some((key, row)) = table.scan_shards(store, &id, end_shard, 1).pop() else {
+        page.add(0, None);
+        return shards.first_key_from(end_shard).map(|id| table.key(&id)).or(next_table);
     };
     page.add(row.len(), note_of(table, &key[1..], &row));
     Some([&key[..], &[0]].concat())

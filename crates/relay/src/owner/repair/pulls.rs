@@ -1,7 +1,6 @@
 //! Copying from a peer what it holds and this node lacks. Topics that someone waits for go first.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_storage::Store;
@@ -320,11 +319,9 @@ impl Pulls {
     /// every gap is met in an origin's batches, but the other relays hold the same records.
     fn overworked_source(&self, peers: &Peers, stand_in: NodeId) -> Option<NodeId> {
         let own = peers.get(stand_in).filter(|peer| peer.is_repaired)?;
-        let is_within =
-            |shards: &Range<u16>| own.shards.start <= shards.start && shards.end <= own.shards.end;
         let queues = self.urgent.iter().filter(|(node, (order, _))| {
             !order.is_empty()
-                && peers.get(**node).is_some_and(|peer| is_within(&peer.shards))
+                && peers.get(**node).is_some_and(|peer| own.shards.covers(&peer.shards))
                 && self.is_window_full(**node, true)
         });
         queues.max_by_key(|(_, (order, _))| order.len()).map(|(node, _)| *node)

@@ -245,7 +245,7 @@ impl Survey {
         let (now, shard) = (shared.cx.now(), board.shard().0);
         let in_touch = match now - shared.cx.started < SILENCE {
             true => shared.cx.id.relay.others().collect(),
-            false => shared.cx.peers.heard_relays(&(shard..shard + 1), now),
+            false => shared.cx.peers.heard_relays(&(shard..shard + 1).into(), now),
         };
         let awaited = in_touch.iter().filter(|relay| self.settled().all(|it| it != *relay)).count();
         let is_complete = self.settled().count() >= MAJORITY

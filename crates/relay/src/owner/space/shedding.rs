@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::ids::runs;
-use tessellate_wire::{NodeId, Shard};
+use tessellate_wire::{NodeId, Shard, Shards};
 
 use crate::epochs::seatings;
 use crate::owner::rows::Table;
@@ -20,7 +19,8 @@ const PAGE: usize = 8;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shedding {
     /// Handed over, and not owned since.
-    released: Vec<Range<u16>>,
+    #[serde(with = "tessellate_wire::shards::as_ranges")]
+    pub released: Shards,
     /// Those that are still on the disk, in turn. Only the very first may be partly erased.
     unerased: Vec<Range<u16>>,
     /// Where the search for erased groups' seatings goes on. It follows the last shard.
@@ -38,27 +38,23 @@ struct Cursor {
 
 impl Shedding {
     /// Call it before anything reads the store. A shard that has come back must be whole or gone, never half erased.
-    pub fn open(store: &mut impl Store, owned: &Range<u16>) -> Shedding {
+    pub fn open(store: &mut impl Store, owned: &Shards) -> Shedding {
         let mut shedding: Shedding = Table::Shedding.get(store, &[]).unwrap_or_default();
         if let Some(shard) = shedding.first().filter(|shard| owned.contains(shard)) {
             while shedding.first() == Some(shard) {
                 shedding.erase_page(store, shard);
             }
         }
-        let others = |shards: &Range<u16>| runs(|shard| shards.contains(&shard) && !owned.contains(&shard));
-        shedding.released = shedding.released.iter().flat_map(others).collect();
+        let others = |shards: &Range<u16>| (&Shards::from(shards.clone()) - owned).ranges().to_vec();
+        shedding.released = &shedding.released - owned;
         shedding.unerased = shedding.unerased.iter().flat_map(others).collect();
         shedding.save(store);
         shedding
     }
 
-    pub fn is_released(&self, shard: u16) -> bool {
-        self.released.iter().any(|shards| shards.contains(&shard))
-    }
-
-    pub fn begin(&mut self, store: &mut impl Store, shards: &Range<u16>) {
-        self.unerased.extend(runs(|shard| shards.contains(&shard) && !self.is_released(shard)));
-        self.released = runs(|shard| shards.contains(&shard) || self.is_released(shard));
+    pub fn begin(&mut self, store: &mut impl Store, shards: &Shards) {
+        self.unerased.extend_from_slice((shards - &self.released).ranges());
+        self.released = &self.released | shards;
         self.seatings_from = Some(Vec::new());
         self.save(store);
     }
@@ -72,7 +68,8 @@ impl Shedding {
             work += self.erase_page(store, shard);
         }
         if let Some(from) = self.seatings_from.take_if(|_| work == 0) {
-            self.seatings_from = seatings::forget(store, &from, |group| self.is_released(group.shard().0));
+            self.seatings_from =
+                seatings::forget(store, &from, |group| self.released.contains(&group.shard().0));
         }
         self.save(store);
     }
@@ -128,7 +125,7 @@ fn erase_topics(store: &mut impl Store, shard: u16, from: &mut Vec<u8>) -> usize
 /// They say that the disk has a peer's records up to some point, and would be believed if the shard came back.
 fn forget_marks(store: &mut impl Store, shard: u16) {
     for (key, _) in Table::Marks.scan_from(store, &[], usize::MAX) {
-        if parse::<(NodeId, Range<u16>)>(&key[1..]).1.contains(&shard) {
+        if parse::<(NodeId, Shards)>(&key[1..]).1.contains(&shard) {
             store.delete(&key);
         }
     }

@@ -41,7 +41,7 @@ impl Line {
     /// It carries any amount until it is [narrowed](Line::narrow).
     pub async fn to(mut federation: FederationFile) -> Line {
         let state = Arc::new(Mutex::default());
-        let nodes = federation.charter.federation.relays.iter_mut().flat_map(|relay| &mut relay.nodes);
+        let nodes = federation.charter.federation.relays.iter_mut().flat_map(|relay| relay.nodes.iter_mut());
         for address in nodes.filter_map(|node| node.device_address.as_mut()) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let node = std::mem::replace(address, listener.local_addr().unwrap().to_string());

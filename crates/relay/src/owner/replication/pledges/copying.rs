@@ -10,7 +10,7 @@ use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::receipt::{Pledge, Receipt};
 use tessellate_wire::repair::NotePlace;
-use tessellate_wire::{BoardId, Hash, Set, decode, encode};
+use tessellate_wire::{BoardId, Hash, Set, Shards, decode, encode};
 
 use super::publishing::pledges_of;
 use super::review::pledge_rows;
@@ -42,7 +42,7 @@ pub struct Known {
 /// read and the batch, if it concerns the shards.
 pub fn read_next(
     shared: &Shared<impl Store>,
-    shards: &Range<u16>,
+    shards: &Shards,
     numbers: &mut Range<u64>,
     row: &mut u16,
 ) -> Option<(usize, Option<Pledged>)> {
