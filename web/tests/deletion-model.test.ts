@@ -89,7 +89,7 @@ function newBoard(clients = [1, 2, 3]): [Member, Member, Member] {
 function assertGone({ shared }: Member, id: string, message?: string): void {
   const changes = shared.getArray<unknown[]>('changes').toArray();
   const left = [
-    shared.getMap('shapes').get(id),
+    [...shared.getMap('shapes').keys()].find((key) => key.endsWith(id)),
     shared.getText(`text/${id}`).toJSON(),
     changes.filter(([shape]) => shape === id),
   ];
@@ -247,8 +247,29 @@ function editAsVersion03(beforeUndo: boolean): void {
 
 test('an edit by version 0.3 that reaches a deleted shape comes back with it', () => editAsVersion03(true));
 
-test(
-  'an edit by version 0.3 that arrives after the Undo counts too',
-  { todo: 'a known issue: Yjs ranks the copy above it' },
-  () => editAsVersion03(false),
-);
+test('an edit by version 0.3 that arrives after the Undo counts too', () => editAsVersion03(false));
+
+test('the last edit by version 0.3 counts, whoever has deleted and brought back its shape meanwhile', () => {
+  for (let seed = 0; seed < SEEDS; seed++) {
+    const random = prng.create(seed + 1);
+    const members = newBoard([0, 1, 2].map(() => prng.uint32(random, 1, 2 ** 32 - 1)));
+    const [old, ...others] = members;
+    const deleters = new Set<Member>();
+    let link = 'first';
+    for (let step = 0; step < 30; step++) {
+      const [member, action] = [prng.oneOf(random, others), prng.oneOf(random, ['edit', 'hear', 'toggle'])];
+      if (action === 'edit')
+        old.doc.getMap('shapes').set('one', { type: 'text', originalText: '', link: (link = String(step)) });
+      else if (action === 'hear') member.hear(prng.oneOf(random, members));
+      else if (deleters.delete(member)) member.undo();
+      else if (member.words() !== undefined) {
+        member.delete();
+        deleters.add(member);
+        assertGone(member, 'one', `seed ${seed}`);
+      }
+    }
+    for (const member of deleters) member.undo();
+    meet(members);
+    for (const { store } of members) assert.equal(store.read().get('one')?.link, link, `seed ${seed}`);
+  }
+});

@@ -456,7 +456,10 @@ for (const { seed, gestures, who } of histories) {
       const changed = doc.getArray<[string]>('changes').map(([id]) => id);
       const deleted = doc.getArray<[string, string[]]>('deletions').map(([, ids]) => ids);
       return [...deleted.flat(), ...doc.getArray<string>('erased')].every(
-        (id) => !doc.getMap('shapes').has(id) && !changed.includes(id) && !doc.getText(`text/${id}`).length,
+        (id) =>
+          ![...doc.getMap('shapes').keys()].some((key) => key.endsWith(id)) &&
+          !changed.includes(id) &&
+          !doc.getText(`text/${id}`).length,
       );
     });
     await guest.page.context().close();

@@ -54,15 +54,16 @@ export function itemsIn(transaction: Y.Transaction, run: Run): Y.Item[] {
   return items;
 }
 
-/** Puts the content between `after` and `item` in a list, or under the key of `item` in a map. */
+/** Puts the content between `after` and `item` in a list, or under `key` in the map of `item`. */
 export function addItem(
   transaction: Y.Transaction,
   client: number,
   item: Y.Item,
   content: Content,
   after = item.left,
+  key = item.parentSub,
 ): void {
-  const [parent, key] = [item.parent as Y.AbstractType<unknown>, item.parentSub];
+  const parent = item.parent as Y.AbstractType<unknown>;
   const [left, right] = key === null ? [after, item] : [parent._map.get(key) ?? null, null];
   const id = Y.createID(client, Y.getState(transaction.doc.store, client));
   // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- Yjs's contents do not extend that class.

@@ -6,6 +6,7 @@ import * as Y from 'yjs';
 
 import { type Content, type Run, addItem, deleteItems, itemsIn, runOf } from '../letter-runs';
 import { type Copied, noteCopies } from '../restored';
+import { keyForCopy, parseKey } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
 type Deletion = [deleter: string, ids: unknown[]];
@@ -94,10 +95,11 @@ export class Deletions {
     let length = 0;
     for (const piece of piecesOf(content)) {
       const original = Y.getItemCleanStart(transaction, Y.createID(id.client, id.clock + length));
-      const { origin } = original;
+      const { origin, parent, parentSub: key } = original;
+      const isShape = key !== null && parent === this.doc.getMap('shapes');
       // As if made along with the original, so that it comes after all that has been put before that since.
       const after = origin && Y.getItemCleanEnd(transaction, this.doc.store, origin);
-      addItem(transaction, this.client, original, piece, after);
+      addItem(transaction, this.client, original, piece, after, isShape ? keyForCopy(key, original) : key);
       length += piece.getLength();
     }
     return { id, length, redone, content };
@@ -122,8 +124,10 @@ export class Deletions {
 function runsOf(doc: Y.Doc, isMeant: (shape: string) => boolean): [shape: string, run: Run][] {
   const found: [string, Run][] = [];
   for (const map of [doc.getMap('shapes'), copiedTextsIn(doc)])
-    for (const [shape, item] of map._map)
+    for (const [key, item] of map._map) {
+      const shape = parseKey(key).id;
       if (!item.deleted && isMeant(shape)) found.push([shape, runOf(item)]);
+    }
   for (const { id, content } of shownIn(doc.getArray('changes'))) {
     for (const [at, change] of (content.getContent() as unknown[]).entries()) {
       const shape: unknown = Array.isArray(change) && change[0];

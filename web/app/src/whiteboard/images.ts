@@ -10,6 +10,7 @@ import { toHexString } from 'lib0/buffer';
 import type { Board, TessellateProvider } from 'tessellate-sync';
 import type * as Y from 'yjs';
 
+import { madeShapes } from './made-shapes';
 import { type Properties, type ShapeStore, deleteWhere } from './store';
 
 const RETRY_AFTER_MS = 2000;
@@ -91,7 +92,7 @@ export function isBeingStored(
   visit: string,
   { id, fileId }: ExcalidrawImageElement,
 ): boolean {
-  if (doc.getMap('shapes').has(id)) return false;
+  if (madeShapes(doc).has(id)) return false;
   const isHeld = () => storedImages(doc).some(([, { file, heldBy }]) => file === fileId && heldBy === visit);
   return !fileId || ((fileId in api.getFiles() || filesEverIn(doc).has(fileId)) && !isHeld());
 }
@@ -174,7 +175,8 @@ export function bindImages(
   const takeBackOrphans = () => {
     const [files, stored, all] = [api.getFiles(), imagesIn(doc), api.getSceneElementsIncludingDeleted()];
     const freed = [...filesEverIn(doc)].filter((file) => !(file in files) && !stored.has(file));
-    for (const { id, type } of all) if (type === 'image' && doc.getMap('shapes').has(id)) written.add(id);
+    const made = madeShapes(doc);
+    for (const { id, type } of all) if (type === 'image' && made.has(id)) written.add(id);
     const elements = all.filter(
       (one) => one.type !== 'image' || written.has(one.id) || !freed.includes(one.fileId ?? ''),
     );

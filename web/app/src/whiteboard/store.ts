@@ -8,6 +8,7 @@ import * as Y from 'yjs';
 import { type Run, runsIn, setOf, without } from '../letter-runs';
 import { UndoHistory } from '../undo-history';
 import { Deletions } from './deletions';
+import { madeShapes, parseKey } from './made-shapes';
 import { copyOldText, readText, textOf, writeText } from './texts';
 
 export type Properties = Record<string, unknown>;
@@ -91,10 +92,10 @@ export class ShapeStore {
     const isDeleted = this.deletions.test();
     const before = this.cache;
     this.cache = new Map();
-    for (const [id, made] of this.shapes) {
+    for (const [id, made] of madeShapes(this.doc)) {
       if (!isObject(made) || isDeleted(id)) continue;
       const changes = changesOf.get(id) ?? [];
-      const words = made.type === 'text' ? readText(this.doc, this.watchText(id), this.oldText(id)) : null;
+      const words = made.type === 'text' ? readText(this.doc, this.watchText(id), oldTextOf(made)) : null;
       const [parts, cached] = [[made, words, ...changes], before.get(id)];
       if (cached?.parts.length === parts.length && parts.every((part, at) => part === cached.parts[at])) {
         this.cache.set(id, cached);
@@ -118,16 +119,17 @@ export class ShapeStore {
   write(edits: Edit[]): void {
     const pushed: Change[] = [];
     const isDeleted = this.deletions.test();
+    const made = madeShapes(this.doc);
     const outdated = new Map<string, (change: Change) => boolean>();
     this.doc.transact(() => {
       for (const { id, before, after, placed = [], ranks = new Map<string, Rank>() } of edits) {
         const { originalText: words, ...properties } = after ?? {};
         if (!before || !after) {
           if (typeof words === 'string') writeText(this.doc, this.watchText(id), words);
-          if (!after) this.shapes.delete(id);
+          if (!after) this.unmake(id);
           else this.shapes.set(id, words === undefined ? after : { ...after, originalText: '' });
           outdated.set(id, () => true);
-        } else if (this.shapes.has(id) || isDeleted(id)) {
+        } else if (made.has(id) || isDeleted(id)) {
           // By the clock, so that the later of two placings wins however long either drag was.
           const raised = Math.max(Date.now(), ...[...ranks.values()].flat().map((time) => time + 1));
           const written: Ranks = new Map();
@@ -205,7 +207,7 @@ export class ShapeStore {
 
   /** A text's words, ready to be typed in. */
   openText(id: string): Y.Text {
-    copyOldText(this.doc, id, this.oldText(id));
+    copyOldText(this.doc, id, oldTextOf(madeShapes(this.doc).get(id)));
     return textOf(this.doc, this.watchText(id));
   }
 
@@ -246,10 +248,13 @@ export class ShapeStore {
     return id;
   }
 
-  private oldText(id: string): string {
-    const words = (this.shapes.get(id) as Properties | null | undefined)?.originalText;
-    return typeof words === 'string' ? words : '';
+  private unmake(id: string): void {
+    for (const key of this.shapes.keys()) if (parseKey(key).id === id) this.shapes.delete(key);
   }
+}
+
+function oldTextOf(made: unknown): string {
+  return isObject(made) && typeof made.originalText === 'string' ? made.originalText : '';
 }
 
 export function deleteWhere(list: Y.Array<unknown> | Y.Text, doomed: boolean[]): void {
