@@ -289,6 +289,22 @@ test('a subdocument that loads itself does so once, and one inside a private one
   assert.deepEqual(provided, [true, false, false]);
 });
 
+test('a subdocument that is deleted in one board is whole where another board has it', async () => {
+  const { ada, board } = await workspace();
+  const text = await ada.page.evaluate(async (space) => {
+    (map.get('page') as Y.Doc).getText('text').insert(0, 'kept');
+    const other = await client.space(space).createBoard('Other');
+    const { doc } = new lib.TessellateProvider(client, other, new lib.Y.Doc(), { subdocs: true });
+    const moved = doc.getMap<Y.Doc>().set('page', new lib.Y.Doc({ guid: 'page', shouldLoad: false }));
+    map.delete('page');
+    await client.space(space).flush();
+    moved.load();
+    await moved.whenSynced;
+    return moved.getText('text').toJSON();
+  }, board);
+  assert.equal(text, 'kept');
+});
+
 test('a hire cannot read a subdocument that was deleted', { todo: 'a known issue' }, async () => {
   const [{ ada, board }, hire] = await Promise.all([workspace(), newUser(world, root)]);
   await ada.page.evaluate(async () => {

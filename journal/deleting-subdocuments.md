@@ -1,0 +1,28 @@
+# Why deleting a subdocument leaves its content
+
+A subdocument's content is a board of its own, which its `guid` names. The outer document holds only a reference, so deleting that leaves the board readable, even for a newcomer.
+`a hire cannot read a subdocument that was deleted` shows it, and is expected to fail.
+
+We asked whether the provider could delete the content by an ordinary edit, so that a renewal would keep it from newcomers. We worked the options through and built none, since each that is within reach loses live content.
+
+## What a provider cannot know
+
+Yjs has no move. An app moves a subdocument by deleting one reference and making another with the same `guid`, and Undo does the same. Neither carries content: the new `Y.Doc` is empty, and is filled from the board.
+A `guid` may also have several references at once. So a deletion looks just like each of these:
+
+- The first half of a cut and paste, or a step that will be undone.
+- The removal of one of two references. The other may be in a board or a subdocument that this device has never loaded.
+- The loser of a race with a member who is offline, and has moved or copied the reference.
+
+## Options
+
+| Option | What it loses |
+|---|---|
+| Empty the board when the reference goes. | The content, in all three cases. |
+| Also keep the content in the deleter's memory and copy it back, as the app does with [shapes](deleting-shapes.md). | The content in the last two cases, unless the deleter is still there and sees the new reference. Shapes get by because a deletion beats every concurrent change, and here the new reference stands. Copies also have new ids, so a concurrent edit inside a nested type would go with the old type, and the app's own Undo inside the subdocument would stop working. |
+| Empty it before a share, after a search of all the group's boards for references. | The content in the first and last cases. A hire would also have to read up to 10,000 boards. |
+| Empty it after a grace period. | The same, for a member who is away for longer. Newcomers could read it meanwhile. |
+| Seal the board with a key that is derived from the `guid`, so that the reference is the only way in. | Nothing, since each reference brings the key. But a `guid` need not be secret: apps choose names such as `page`, or use it as a map's key, which Yjs keeps after the deletion. Writers could no longer confirm a snapshot of a subdocument without finding its reference. |
+
+Only the app knows that a deletion is final. It can delete the content first, as the manual says.
+`a subdocument that is deleted in one board is whole where another board has it` guards against the first option.
