@@ -28,7 +28,7 @@ impl Core {
     ) -> Result<()> {
         let board = parse_board(board)?;
         self.device.with_membership(|membership, host| membership.sync(host, board.group));
-        Ok(self.device.open_board(board, Pages(Some(forward)))?)
+        Ok(self.device.open_unwatched_board(board, Pages(Some(forward)))?)
     }
 
     #[wasm_bindgen(js_name = syncBoard)]
@@ -48,19 +48,16 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = closeBoard)]
-    pub fn close_board(&mut self, board: &str, seen: u64) -> Result<()> {
-        self.device.close_unwatched_board(parse_board(board)?, seen);
+    pub fn close_board(&mut self, board: &str) -> Result<()> {
+        self.device.close_board(parse_board(board)?);
         Ok(())
     }
 
-    #[wasm_bindgen(js_name = hasNews)]
-    pub fn has_news(&self, board: &str) -> Result<bool> {
-        Ok(self.device.has_news(parse_board(board)?))
-    }
-
-    #[wasm_bindgen(js_name = countForeignEdits)]
-    pub fn count_foreign_edits(&self, board: &str) -> Result<u64> {
-        Ok(self.device.count_foreign_edits(parse_board(board)?))
+    /// A board is opened unwatched.
+    #[wasm_bindgen(js_name = setWatched)]
+    pub fn set_watched(&mut self, board: &str, is_watched: bool) -> Result<()> {
+        self.device.set_watched(parse_board(board)?, is_watched);
+        Ok(())
     }
 
     pub fn checkpoint(&mut self) {

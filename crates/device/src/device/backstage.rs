@@ -13,7 +13,7 @@ use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
 use crate::reading::listed::Listed;
-use crate::reading::news::{News, has_news, is_untouched};
+use crate::reading::news::{News, is_untouched};
 use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Edits, Event, Store};
 
@@ -183,27 +183,11 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// How many edits of other devices an open board holds.
-    pub fn count_foreign_edits(&self, id: BoardId) -> u64 {
+    pub(super) fn count_foreign_edits(&self, id: BoardId) -> u64 {
         self.boards.get(&id).map_or(0, |board| count_foreign(board, self.core.id))
     }
 
-    /// Whether a closed board is known to have an edit that the app has not seen. Opening it ends that.
-    pub fn has_news(&self, id: BoardId) -> bool {
-        has_news(&self.core.context.rows, id)
-    }
-
-    /// Closes a board that stayed open after the app had last looked, when [its count](Device::count_foreign_edits)
-    /// was `seen`. Later edits are news.
-    pub fn close_unwatched_board(&mut self, id: BoardId, seen: u64) {
-        if self.count_foreign_edits(id) > seen && self.watches_group(id.group) {
-            News::note_read(&mut self.core.context.rows, id, None);
-            self.news.tell(&mut self.core.context, id);
-            self.report_refreshed(id);
-        }
-        self.close_board(id);
-    }
-
-    fn report_refreshed(&mut self, id: BoardId) {
+    pub(super) fn report_refreshed(&mut self, id: BoardId) {
         let context = &mut self.core.context;
         if let Some(board) = self.boards.get(&id)
             && Listed::load(&context.rows, id).is_some_and(|listed| listed.is_kept_current)

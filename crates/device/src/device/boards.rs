@@ -39,6 +39,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.rows.check()?;
         self.outbox.light.remove(&id);
         self.snapshot_wishes.remove(&id);
+        self.unwatched.remove(&id);
         self.note_shown(id);
         self.news.note_opened(&mut self.core.context.rows, id);
         // Only the relay's answer will show how much there is to load.
@@ -61,6 +62,11 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Edits in the outbox still go out.
     pub fn close_board(&mut self, id: BoardId) {
+        if self.note_unwatched_news(id) {
+            self.news.tell(&mut self.core.context, id);
+            self.report_refreshed(id);
+        }
+        self.unwatched.remove(&id);
         self.core.context.backstage.remove(&id);
         if let Some(mut board) = self.boards.remove(&id) {
             self.shorthand.forget(id);

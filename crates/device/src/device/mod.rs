@@ -15,6 +15,7 @@ mod scarce_blobs;
 pub(crate) mod spaces;
 mod tokens;
 mod turn;
+mod unwatched;
 mod upkeep;
 mod withheld;
 
@@ -76,6 +77,8 @@ pub struct Device<S, D> {
     outbox: Outbox,
     subscriptions: Subscriptions,
     boards: Map<BoardId, Board<D>>,
+    /// How many edits of other devices each held when the app last looked. `None` if it was opened with news.
+    unwatched: Map<BoardId, Option<u64>>,
     awaiting_backstage: BTreeSet<BoardId>,
     /// Relays' wishes for snapshots of those boards.
     snapshot_wishes: Map<BoardId, Option<bytes::Bytes>>,
@@ -260,6 +263,7 @@ impl<S: Store, D: Document> Device<S, D> {
             outbox,
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
+            unwatched: Map::default(),
             awaiting_backstage: BTreeSet::new(),
             snapshot_wishes: Map::default(),
             closed_boards: ClosedBoards::default(),

@@ -305,6 +305,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.ask_for_date(id);
         }
         self.rebuild_if_tainted(id);
+        self.note_unwatched_news(id);
         self.advance_backstage(id);
     }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessellate_device::Event;
 use tessellate_device::membership::Change;
+use tessellate_device::{Event, YrsDocument};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::log::{Head, Run};
@@ -86,6 +86,34 @@ fn own_edits_that_leave_later_and_the_fences_of_a_removal_are_no_news_and_hide_n
     assert!(!is_told(&mut world));
     world.set(ann, group, "unseen", "1");
     assert!(world.run_within(Duration::from_secs(1), is_told));
+}
+
+#[test]
+fn what_an_unwatched_board_merges_is_news_even_if_the_device_stops_with_it_open() {
+    let mut world = World::new(134_000_000);
+    let ([ann, bob], group) = team(&mut world);
+    let board = group.first_board();
+    let has_news_after_a_stop = |world: &mut World| {
+        world.run_for(Duration::from_secs(1));
+        world.act(bob, |core| core.checkpoint());
+        world.run_for(Duration::from_secs(1));
+        world.kill(bob);
+        world.close(bob, group);
+        world.start(bob);
+        has_news(world, bob, group)
+    };
+    world.act(bob, |core| core.set_watched(board, false));
+    world.set(ann, group, "late", "1");
+    await_key(&mut world, bob, group, "late");
+    assert!(has_news_after_a_stop(&mut world));
+
+    for is_looked_at in [false, true] {
+        world.run_until("the board is open", |world| {
+            world.act(bob, |core| core.open_unwatched_board(board, YrsDocument::new(1)).is_ok())
+        });
+        world.act(bob, |core| [is_looked_at, false].map(|is_watched| core.set_watched(board, is_watched)));
+        assert_eq!(has_news_after_a_stop(&mut world), !is_looked_at);
+    }
 }
 
 #[test]

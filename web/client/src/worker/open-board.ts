@@ -65,8 +65,6 @@ export class OpenBoard {
   private storing = 0;
   private reads = 0;
   private freshReads = 0;
-  /** How many edits of other devices the board held when the app last looked. It stays open for longer. */
-  private seen = 0n;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -95,6 +93,7 @@ export class OpenBoard {
     // The first view gets the stored updates as they are loaded.
     if (this.isLoaded) view.unsent.push(this.driver.core.encodeSince(this.id, stateVector));
     this.load();
+    this.noteSeen();
     this.askToCatchUp(view);
   }
 
@@ -118,8 +117,8 @@ export class OpenBoard {
   removeView(id: string): void {
     const view = this.views.get(id);
     this.takeCopy(view);
-    if (view?.isLive) this.noteSeen();
     this.views.delete(id);
+    if (view?.isLive) this.noteSeen();
   }
 
   handleEvent(event: BoardEvent): void {
@@ -247,21 +246,20 @@ export class OpenBoard {
   }
 
   close(): void {
-    if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id, this.seen));
+    if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id));
     this.isLoaded = false;
   }
 
   private load(): void {
     if (this.isLoaded) return;
-    const isUnread = this.driver.core.hasNews(this.id);
     this.driver.act((core) => core.openBoard(this.id, (update) => this.forward(update)));
     this.isLoaded = true;
-    if (isUnread) this.seen = 0n;
-    else this.noteSeen();
   }
 
+  /** The app sees all that the board holds now, and what comes later only if a view is live. */
   private noteSeen(): void {
-    this.seen = this.driver.core.countForeignEdits(this.id);
+    for (const isWatched of [true, this.hasLiveViews])
+      this.driver.act((core) => core.setWatched(this.id, isWatched));
   }
 
   /** No view is `local` until the work is on disk. */
