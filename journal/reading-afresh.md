@@ -57,6 +57,47 @@ The app gets its reset at once, and a second only if the reading turns out to di
 
 The board is still emptied if release 0.5 marked it, which stored no ids, or if it sheds a removed writer's large edit, whose update is no longer at hand. A viewer's is also emptied if the result would not be exact.
 
+### That was wrong, and whole updates replaced it
+
+Taking ids out of a merged board gave boards that no set of edits gives. Scripts showed five faults.
+
+| Fault | Cause |
+|---|---|
+| [Saved edits were hidden](bugs/rebuild-hides-saved-edits.md). | A record in doubt was shed as if it were known not to count. |
+| The board was empty. | The same, for a large edit |
+| A replaced value did not come back (seeds 120070796, 120072219, 120080209). | We had blamed the journal's folding. In all three a removal cut a rebuild short, and the copy that came back lacked deleted content. |
+| A deleted shape came back. | A saved edit had deleted it too. |
+| A saved edit was hidden, and its author's later ones. | It built on the refused edit, which therefore counts. |
+
+| Option | Verdict |
+|---|---|
+| Mend each in the subtraction | A merged board does not say who has deleted an id, so the fourth cannot be mended. |
+| Shed nothing until the board is read | It is the simplest. But a writer that is offline would publish work with its next edit that it had discarded. |
+| Merge the stored updates again, without the own refused ones | Chosen. Whatever cannot be left out whole stays until the reading ends, and is published ahead of an own edit. |
+
+Others' edits are never shed from the interim board. A viewer builds on nothing, and a writer would make them count anyway. So every rebuild has an interim board, and the three cases that emptied one are gone, with the test for exactness.
+
+The stored ids now only say which updates are the refused ones. Hashes would not do, since the outbox merges edits. Each id accounts for one update, because a refused edit may have published the whole board again.
+
+A refused edit can now be on the interim board, so two things had to follow. It is not struck from the refused work for that, and an import that finds nothing new still publishes it.
+
+## What a snapshot covers may be read again
+
+Seeds 120080796 and 120082446 left members with different boards. Retired logs were the suspect, and had no part in it. All members had started from the same snapshot.
+One then read a liar's branch from its start, since its relay had another name for it, and so met a rival that had lost inside the snapshot. The winner had been overwritten, so the snapshot had only its place, and the richest copy counted.
+
+| Option | Verdict |
+|---|---|
+| Skip more of a liar's branches | A branch that parts in the middle shares records with no hash to show it. |
+| List the contested ids in the snapshot, as final | It needs a new format, and a rank between two snapshots, since a liar also makes devices load older ones. Not built. |
+| Let every id in a snapshot outrank records | The same rank is needed, and a device must store which updates were snapshots. Not built. |
+| Choose so that dropping content never weakens a copy | Chosen. The place counts before the content, and a collected id stays collected. |
+
+`nothing_that_a_snapshot_was_made_of_changes_it` states the rule for three snapshots in a row. It at once found a third way: the end of a losing copy split the winner's emoji. Honest updates fold to the same bytes as before, once the deletion behind a collected copy has come.
+
+History must be able to restore collected content inside a deleted type, and a snapshot then forgets that the id was ever collected. A writer can use that, as `nor_does_one_get_there_by_way_of_a_deleted_type` shows.
+**That stays open.** The snapshot's state would have to list those ids after its history mark, which changes the bytes of honest boards too.
+
 ## The keys that a fold knows
 
 Seeds 95078859, 95057822 and 95081649 all change a relay's key, and only the first was traced. Evidence under a key that the device lacks waits in the snapshot, so the charter was an input that the notice did not name.

@@ -160,8 +160,8 @@ Seventeen failed, which is a worse rate than before. Parts of each million from 
 | Seeds | What failed | Cause |
 |---|---|---|
 | 120002571, 120071012, 120080267, 120092151 | The run never ended. | [A list that never synced](bugs/list-never-syncs-beside-an-open-board.md), traced in the first. All four pass with the fix. |
-| 120080796, 120082446 | Members' boards differed at rest. | Not traced. Both have rival edits, a liar and retired logs. |
-| 120070796, 120072219, 120080209 | The same edits gave different boards. | Each follows refused edits. It is probably [the interim board](reading-afresh.md#a-board-that-sheds-edits), which lacks what a shed edit has deleted. |
+| 120080796, 120082446 | Members' boards differed at rest. | Traced later: [a rival under the snapshot was read again](reading-afresh.md#what-a-snapshot-covers-may-be-read-again). |
+| 120070796, 120072219, 120080209 | The same edits gave different boards. | Each follows refused edits. Traced later: [the interim board](reading-afresh.md#that-was-wrong-and-whole-updates-replaced-it) lacked what a shed edit had deleted. |
 | 120072427 | A relay signed for a record before syncing it. | The records are intents. The relay had just skipped to a peer's cut, and `try_cover` seems to take what lies under a cut for held. |
 | 120040391, 120050446, 120050964 | A reader never caught up. | It reloads one snapshot at each honest relay. The relay's page is of a liar's branch, and fits nothing in the reader's cursor. All have retired logs. Hiding the past on boards with two stories may have caused this. |
 | 120052301, 120052557, 120071470, 120090824 | The same | Not traced |

@@ -1,6 +1,6 @@
 # A rebuild hides a removed writer's saved edits
 
-This bug is open. A model tester found it in the record of full devices under load and faults, in two of nine runs of 110 s. It has no test, and has not been traced.
+A model tester found it in the record of full devices under load and faults, in two of nine runs of 110 s.
 
 In both cases a member saw a writer's edits, which were saved, and closed the board just after the last of them. The writer went on editing, and was removed some seconds later.
 
@@ -9,6 +9,10 @@ In both cases a member saw a writer's edits, which were saved, and closed the bo
 | Killed nodes | Edits 0 and 1 | Edits 2 to 11, for up to 7 s | All |
 | Moving shards | Edits 0 to 3 | Edits 0, 1 and 4 to 7, for under a second | All |
 
-The likely cause is that the device still had those edits in doubt when a snapshot covered them, and [shed](../reading-afresh.md#a-board-that-sheds-edits) them from the board that it shows during a rebuild.
+The cause is that the device still had those edits in doubt when a snapshot covered them, and [shed](../reading-afresh.md#a-board-that-sheds-edits) them from the board that it shows during a rebuild.
 
 In a third run, two devices opened a stored board and found it empty, until a sync filled it within 0.2 s. That board had large edits, so this may be the known emptying for a removed writer's large edit.
+
+**Fix.** The board that the app has during a rebuild [keeps others' edits](../reading-afresh.md#that-was-wrong-and-whole-updates-replaced-it), and is never emptied.
+
+**Tests.** `a_board_shows_a_removed_writers_saved_edit_all_through_a_rebuild` plays the first case with a viewer, and failed before the fix. `a_viewer_that_is_promoted_during_a_rebuild_may_build_on_a_removed_writers_late_edit` plays the emptying.

@@ -33,6 +33,8 @@ A copy that says "collected" hides its place, so it is a rival only if the other
 **A fault in the fix.** Seeds 6432119 and 6432152 at 5edd6ba showed a newcomer that read its board afresh every 3 s for ever, after the writer had been removed. Its first record counted only once the witnesses had agreed, and was then taken for one that might be recalled until their next round.
 So the rivals were sifted after the sync, which had meanwhile ended the dispute. A record that is not kept is now final at once. `a_newcomer_reads_a_removed_writers_rivals_before_it_is_synced_and_then_rests` shows it.
 
+**A second fault.** A copy that had lost in a snapshot [won when it was read again](../reading-afresh.md#what-a-snapshot-covers-may-be-read-again).
+
 **A writer that is added again.** A removed writer's record also counts if its author is added again and goes on with the stream. A member that read a second version first took it for that reason, and one that had the first judged it by the fences alone.
 The same rule lapsed at a second removal, so a newcomer then lacked the whole stream, its saved edits included. Counting every such record would let the writer add more after that removal.
 So both kinds are now judged as if they were sealed in the author's latest spell as a writer (`replica/former_writers.rs`). During it they count once a majority holds them, and afterwards by its fences, which then cover them.

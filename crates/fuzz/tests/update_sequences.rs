@@ -16,6 +16,7 @@ use yrs::{GetString, Map, Transact, WriteTxn};
 type Id = (u32, u32);
 
 const TYPE: u8 = 7;
+const KEEPS_HISTORY: &[u8] = b"\0\0history\0";
 
 #[derive(Default)]
 struct Crafter {
@@ -88,6 +89,10 @@ fn content(rng: &mut Rng) -> (u8, Vec<u8>, u32) {
     }
 }
 
+fn rounds() -> u64 {
+    std::env::var("FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap())
+}
+
 fn read_and_empty(document: &YrsDocument) {
     let (map, text) = (document.doc().get_or_insert_map("map"), document.doc().get_or_insert_text("text"));
     let transaction = document.doc().transact();
@@ -146,9 +151,8 @@ fn given_to_page(seed: u64, opened_after: usize) -> String {
 
 #[test]
 fn a_document_survives_any_sequence_of_updates() {
-    let rounds: u64 = std::env::var("FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
     let mut file = std::env::var_os("FUZZ_SEQUENCES_TO").map(|path| File::create(path).unwrap());
-    for seed in 0..2000 * rounds {
+    for seed in 0..2000 * rounds() {
         println!("seed {seed}");
         show_natively(seed);
         if let Some(file) = &mut file {
@@ -182,6 +186,62 @@ fn rival_copies_make_the_same_board_in_any_order_and_grouping() {
     }
 }
 
+fn fold(updates: &[Vec<u8>]) -> Vec<u8> {
+    let mut state = BoardState::default();
+    updates.iter().for_each(|update| state.add(update.clone().into()).unwrap());
+    state.encode()
+}
+
+/// A liar's second story can make a member read again what its snapshot covers, or load an earlier one.
+#[test]
+fn nothing_that_a_snapshot_was_made_of_changes_it() {
+    for seed in 1..1000 * rounds() {
+        let (rng, mut read) = (&mut Rng::seed_from_u64(seed), Vec::new());
+        let mut snapshot = fold(&[]);
+        for mut crafter in [(); 3].map(|()| Crafter::default()) {
+            (0..rng.random_range(1..20)).for_each(|_| crafter.step(rng));
+            crafter.updates.push(snapshot);
+            snapshot = fold(&crafter.updates);
+            read.extend(crafter.updates);
+        }
+        read.retain(|_| rng.random());
+        read.push(snapshot.clone());
+        assert_eq!(fold(&read), fold(&[snapshot]), "seed {seed}");
+    }
+}
+
+/// One snapshot collects a value whose parent is no type. The next has rivals that make the parent a map, and that
+/// put the value into another one.
+fn read_a_collected_value_again_with_history(is_other_deleted: bool) {
+    let (value, map) = (|| (8, vec![1, 120], 1), || (TYPE, vec![1], 1));
+    let [mut first, mut second] = [(); 2].map(|()| Crafter::default());
+    let parent = first.push(0, 0x20, &encode(&(1u8, "map", "a")), value());
+    first.push(1, 0x20, &encode(&(0u8, parent, "key")), value());
+    second.push(0, 0x20, &encode(&(1u8, "map", "a")), map());
+    second.push(0, 0x20, &encode(&(0u8, parent, "key")), value());
+    let other = second.push(2, 0x20, &encode(&(1u8, "map", "b")), map());
+    second.push(1, 0x20, &encode(&(0u8, other, "key")), value());
+    if is_other_deleted {
+        second.push(2, 0x80, &encode(&other), value());
+    }
+    first.updates.push(KEEPS_HISTORY.to_vec());
+    second.updates.push(fold(&first.updates));
+    let snapshot = fold(&second.updates);
+    first.updates.push(snapshot.clone());
+    assert!(fold(&first.updates) == snapshot, "a repeat has changed the board");
+}
+
+#[test]
+fn history_gives_a_collected_id_no_place_on_the_board() {
+    read_a_collected_value_again_with_history(false);
+}
+
+#[test]
+#[should_panic(expected = "a repeat has changed the board")]
+fn nor_does_one_get_there_by_way_of_a_deleted_type() {
+    read_a_collected_value_again_with_history(true);
+}
+
 fn text_of(document: &YrsDocument) -> String {
     document.doc().get_or_insert_text("text").get_string(&document.doc().transact())
 }
@@ -190,9 +250,8 @@ fn text_of(document: &YrsDocument) -> String {
 /// `FUZZ_ORDERS_TO` names a file for each text and what is passed on, to give Yjs the same.
 #[test]
 fn crafted_neighbours_leave_letters_in_one_order() {
-    let rounds: u64 = std::env::var("FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
     let mut file = std::env::var_os("FUZZ_ORDERS_TO").map(|path| File::create(path).unwrap());
-    for seed in 0..5000 * rounds {
+    for seed in 0..5000 * rounds() {
         let (rng, mut crafter) = (&mut Rng::seed_from_u64(seed), Crafter::default());
         let mut letters = ('a'..='z').chain('A'..='Z');
         for _ in 0..rng.random_range(3..16) {

@@ -33,8 +33,8 @@ pub(super) struct Content<D> {
     pub state: BoardState,
     /// What the document shows in place of `state`, while that is read afresh.
     pub interim: Option<BoardState>,
-    /// The updates of the kept records, if the board is about to be read afresh.
-    pub rebuilds_with: Option<Vec<Bytes>>,
+    /// The board is about to be read afresh, though it is not tainted.
+    pub is_rebuild_due: bool,
     pub document: D,
     pub replica: Replica,
     pub kept: Kept,
@@ -105,7 +105,7 @@ impl<D: Document> Content<D> {
         interim: Option<BoardState>,
     ) -> (Content<D>, Cursor) {
         let left_out = core.context.rows.left_out();
-        let is_tainted = core.context.rows.get_bytes(&Table::Tainted.of_board(board)).is_some();
+        let is_tainted = interim::is_marked(&core.context.rows, board);
         let stored = Journal::load(&core.context.rows, board)
             .map(|stored| (Kept::load(core, board, &stored.1), stored));
         let Some((kept, (journal, cursor, replica, updates))) =
@@ -120,7 +120,7 @@ impl<D: Document> Content<D> {
             board,
             state: BoardState::default(),
             interim,
-            rebuilds_with: None,
+            is_rebuild_due: false,
             document,
             replica,
             hand_in_at: None,
@@ -175,17 +175,18 @@ impl<D: Document> Content<D> {
 
     /// Forgets the board, to read it afresh without what does not count.
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
+        let (has_shed, mut is_broken) = (interim::is_marked(&core.context.rows, self.board), false);
         let mut interim = self.begin_interim(core);
         Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
         self.footing.change(core, self.board, Footing::note_rebuild);
-        let (has_shed, mut is_broken) = (self.is_tainted, false);
-        if has_shed || interim.is_none() {
+        if has_shed {
             self.document.reset(core.context.rng.random());
             core.context.emit(Event::Rebuilt { board: self.board });
-            is_broken = interim.as_mut().is_some_and(|interim| !fill(&mut self.document, interim));
+            is_broken = !fill(&mut self.document, &mut interim);
         }
-        let (mut content, cursor) = Content::load_behind(core, outbox, self.board, self.document, interim);
+        let (mut content, cursor) =
+            Content::load_behind(core, outbox, self.board, self.document, Some(interim));
         (content.has_shed, content.has_broken_document) =
             (has_shed, content.has_broken_document || is_broken);
         (content, cursor)
@@ -393,10 +394,11 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        // An unsaved edit may have to be shed, which takes the content that it has deleted.
+        // An unsaved edit may have to be shed, so it must stay an update of its own.
         let is_unsaved =
             || core.context.sending.get(&self.board.group).is_some_and(|(all, _)| all.contains(&self.board));
-        let is_due = self.journal.wants_folding() && !is_unsaved() && self.dispute.is_none();
+        let is_due =
+            self.journal.wants_folding() && !is_unsaved() && !self.is_tainted && self.dispute.is_none();
         let state = (is_due && self.may_fold()).then(|| self.state.fold());
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();

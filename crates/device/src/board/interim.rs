@@ -1,12 +1,12 @@
 //! What the app sees and edits while its board is read afresh.
 //!
-//! A value replaces only those that its document holds. So the app keeps the board as it was, less any edits that are to
-//! be shed, and with all that arrives.
+//! A value replaces only those that its document holds. So the app keeps the board as it was, less its own refused
+//! edits, and with all that arrives. Others' edits stay even if they are in doubt, since they may be saved.
 //! This *interim* board gives way to the new reading once witnesses say that it is complete.
 //! No record is judged by it, and nothing of it goes into that reading.
 
 use bytes::Bytes;
-use tessellate_wire::{BoardId, Set, Topic, decode};
+use tessellate_wire::{BoardId, Topic, decode};
 
 use super::Board;
 use super::content::Content;
@@ -23,7 +23,7 @@ use crate::{BoardState, Document, Store, merge_updates};
 #[derive(Clone, Copy)]
 enum Row {
     Board,
-    /// The edits in it that no majority of relays was known to hold.
+    /// The edits in it that other members may never merge.
     Unconfirmed,
 }
 
@@ -63,11 +63,20 @@ fn marked_to_shed<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<Footprint>
         .map_or(Some(Footprint::default()), |row| decode(&row).ok())
 }
 
+pub(super) fn is_marked<S: Store>(rows: &Rows<S>, board: BoardId) -> bool {
+    rows.get_bytes(&Table::Tainted.of_board(board)).is_some()
+}
+
 pub(super) fn erase<S: Store>(rows: &mut Rows<S>, board: BoardId) {
     [Row::Board, Row::Unconfirmed].into_iter().for_each(|row| rows.delete(row.key(board)));
 }
 
 impl<D: Document> Board<D> {
+    /// Whether it shows edits that the new reading may lack.
+    pub fn shows_unconfirmed<S: Store>(&self, rows: &Rows<S>) -> bool {
+        rows.get_bytes(&Row::Unconfirmed.key(self.id)).is_some()
+    }
+
     /// Call it before an own edit enters the outbox. It may build on records that the rebuild has forgotten and that
     /// relays may yet lose, so their updates go ahead of it.
     pub fn prepare_edit<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
@@ -94,23 +103,19 @@ impl<D: Document> Content<D> {
     pub fn prepare_interim<S: Store>(&mut self, core: &mut Core<S>) -> bool {
         let can_read = core.context.relay().is_some()
             && matches!(core.standing(self.board.group), Standing::Reader | Standing::Writer);
-        let kept = self.kept.records(0..u64::MAX);
-        let updates = kept.map(|record| self.replica.open_inline(core, &parse_authored(record)?));
-        self.rebuilds_with = if can_read { updates.collect() } else { None };
-        self.rebuilds_with.is_some()
+        self.is_rebuild_due = can_read && self.kept_updates(core).is_some();
+        self.is_rebuild_due
     }
 
-    /// Call it as the board is rebuilt. Returns the interim board, if there is to be one.
-    pub fn begin_interim<S: Store>(&mut self, core: &mut Core<S>) -> Option<BoardState> {
-        let start = match self.is_tainted {
-            true => self.shed(core),
-            false => self.rebuilds_with.take().map(|updates| (std::mem::take(self.shown_mut()), updates)),
+    /// Call it as the board is rebuilt. Returns the interim board.
+    pub fn begin_interim<S: Store>(&mut self, core: &mut Core<S>) -> BoardState {
+        let (interim, has_refused) = match marked_to_shed(&core.context.rows, self.board) {
+            Some(shed) if is_marked(&core.context.rows, self.board) => self.shown().without(&shed),
+            shed => (std::mem::take(self.shown_mut()), shed.is_none()),
         };
-        let rows = &mut core.context.rows;
-        let Some((interim, mut unconfirmed)) = start else {
-            erase(rows, self.board);
-            return None;
-        };
+        let kept = self.kept_updates(core).filter(|_| !has_refused);
+        let (rows, mut unconfirmed) =
+            (&mut core.context.rows, kept.unwrap_or_else(|| vec![interim.encode().into()]));
         unconfirmed.extend(rows.get_bytes(&Row::Unconfirmed.key(self.board)));
         unconfirmed.retain(|update| merge_updates([&update[..]]).is_ok());
         if !unconfirmed.is_empty() {
@@ -118,7 +123,7 @@ impl<D: Document> Content<D> {
             rows.put_bytes(Row::Unconfirmed.key(self.board), merged.expect("each has been read"));
         }
         rows.put_bytes(Row::Board.key(self.board), interim.encode());
-        Some(interim)
+        interim
     }
 
     pub fn end_interim<S: Store>(&mut self, core: &mut Core<S>) {
@@ -130,30 +135,24 @@ impl<D: Document> Content<D> {
         }
     }
 
-    /// Call it before the copy from before the rebuild comes back for good, with the records under it forgotten.
-    pub fn mark_restored<S: Store>(&self, rows: &mut Rows<S>, copy: &[u8]) {
-        let Ok(shed) = self.shown().news_in(copy) else {
-            return rows.put(Table::Tainted.of_board(self.board), &());
-        };
-        let unconfirmed = rows.get_bytes(&Row::Unconfirmed.key(self.board));
-        mark_to_shed(rows, self.board, shed.as_deref().into_iter().chain(unconfirmed.as_deref()));
+    /// Goes back to the copy from before the rebuild. What was shed is stored apart, so that it can be shed again.
+    pub fn abandon_interim<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) {
+        let shed = self.interim.as_ref().and_then(|interim| interim.news_in(&copy).ok());
+        match &shed {
+            Some(shed) => mark_to_shed(&mut core.context.rows, self.board, shed.as_deref()),
+            None => core.context.rows.put(Table::Tainted.of_board(self.board), &()),
+        }
+        let rest = shed.map_or(Some(copy), |shed| shed.map(Bytes::from));
+        let interim = self.interim.as_ref().map(|interim| Bytes::from(interim.encode()));
+        interim.into_iter().chain(rest).for_each(|update| self.add_and_store(core, update, false));
+        if self.interim.take().is_some() {
+            core.context.rows.delete(Row::Board.key(self.board));
+            self.show_afresh(core);
+        }
     }
 
-    /// The board without what does not count, and the updates in it that no majority is known to hold.
-    fn shed<S: Store>(&self, core: &mut Core<S>) -> Option<(BoardState, Vec<Bytes>)> {
-        // Such a board has been published whole, and comes back from the outbox.
-        let mut shed = marked_to_shed(&core.context.rows, self.board).filter(|_| !self.holds_lost_edits)?;
-        let lost: Set<Bytes> =
-            self.kept.lost(core.context.now()).into_iter().map(|lost| lost.record).collect();
-        let may_edit = core.standing(self.board.group) != Standing::Reader;
-        let mut open = |record: &Bytes| self.replica.open_inline(core, &parse_authored(record)?);
-        let updates: Vec<Bytes> = lost.iter().map(&mut open).collect::<Option<_>>()?;
-        shed.add(updates.iter().map(|update| &update[..]));
-        let (board, is_exact) = self.shown().encode_without(shed);
-        let board = Some(Bytes::from(board)).filter(|_| is_exact || may_edit)?;
-        let kept: Option<Vec<Bytes>> =
-            self.kept.records(0..u64::MAX).filter(|it| !lost.contains(*it)).map(open).collect();
-        // A large edit is left only in the board.
-        Some((state_of(board.clone()), kept.unwrap_or(vec![board])))
+    fn kept_updates<S: Store>(&self, core: &mut Core<S>) -> Option<Vec<Bytes>> {
+        let kept = self.kept.records(0..u64::MAX);
+        kept.map(|record| self.replica.open_inline(core, &parse_authored(record)?)).collect()
     }
 }

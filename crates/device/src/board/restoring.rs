@@ -10,9 +10,7 @@ impl<D: Document> Board<D> {
     /// Merges and stores the copy from before the rebuild, with what that was to shed. Returns whether it could.
     pub fn restore<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) -> bool {
         let Some(full) = &mut self.full else { return false };
-        full.content.mark_restored(&mut core.context.rows, &copy);
-        full.content.add_and_store(core, copy, false);
-        full.content.end_interim(core);
+        full.content.abandon_interim(core, copy);
         core.context.emit(Event::SnapshotMerged { board: self.id, streams: Vec::new() });
         self.taint();
         self.checkpoint(core);

@@ -106,7 +106,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_writer = matches!(standing, Standing::Writer | Standing::Creator);
         let is_read = board.is_synced() && (is_writer || standing == Standing::Reader);
         // A writer makes whatever its board holds count for everyone.
-        let Some(state) = board.state().filter(|_| is_read || is_writer) else { return };
+        let does_all_count = is_writer && !board.shows_unconfirmed(&self.core.context.rows);
+        let Some(state) = board.state().filter(|_| is_read || does_all_count) else { return };
         if is_read {
             self.outbox.rule_out_unmerged(&mut self.core.context.rows, id, &board.merged_edits());
         }

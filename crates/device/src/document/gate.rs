@@ -41,7 +41,8 @@ struct Sorted<'a> {
 impl Sorted<'_> {
     fn encode_ready(mut self) -> Option<Vec<u8>> {
         self.ready.sort_by_key(|block| block.ids.first());
-        let part = Union { blocks: self.ready, deleted: self.deleted.into_iter().collect(), forgotten: None };
+        let part =
+            Union { blocks: self.ready, deleted: self.deleted.into_iter().collect(), ..Union::default() };
         (!part.is_empty()).then(|| part.encode())
     }
 }

@@ -45,6 +45,7 @@ struct Layout {
 
 impl<'a> Union<'a> {
     pub fn pruned(mut self) -> Union<'a> {
+        self.keep_collected();
         let (layout, fates) = self.lay_out();
         let fate_of = |home: &Home| match home {
             Home::Unknown => Fate::Shown,
@@ -66,19 +67,43 @@ impl<'a> Union<'a> {
                 }
             }
         }
-        Union { blocks, deleted, forgotten: self.forgotten }
+        Union { blocks, deleted, forgotten: self.forgotten, ..Union::default() }
+    }
+
+    /// A snapshot that has collected an id no longer says where it was, so no copy may give it a place again.
+    /// Only history does, inside a deleted type.
+    fn keep_collected(&mut self) {
+        let mut collected = std::mem::take(&mut self.collected);
+        if collected.is_empty() {
+            return;
+        } else if self.forgotten.is_some() {
+            // What those copies overwrite must not count as deleted.
+            let mut bare = Union { blocks: self.collect(&collected), ..self.clone() };
+            bare.lay_out();
+            let whole = Union { blocks: self.blocks.clone(), ..bare };
+            let layout = Layout::of(&whole);
+            let fates = whole.fates(&layout);
+            collected =
+                collected.difference(&whole.in_chains(&layout, |chain| fates[chain] == Fate::Deleted));
+        }
+        self.blocks = self.collect(&collected);
+    }
+
+    fn collect(&self, ids: &IdSet) -> Vec<Block<'a>> {
+        let pieces = self.blocks.iter().flat_map(|block| cut(*block, ids));
+        pieces.map(|(piece, is_in)| if is_in { Block::collected(piece.ids) } else { piece }).collect()
     }
 
     /// The ids that are known to lie in no deleted type, whether or not they are deleted themselves.
     pub fn outside_deleted_types(mut self) -> IdSet {
         let (layout, fates) = self.lay_out();
-        let is_outside = |home: &Home| matches!(home, Home::In(chain) if fates[*chain] == Fate::Shown);
-        self.blocks
-            .iter()
-            .zip(&layout.homes)
-            .filter(|(_, home)| is_outside(home))
-            .map(|(block, _)| block.ids)
-            .collect()
+        self.in_chains(&layout, |chain| fates[chain] == Fate::Shown)
+    }
+
+    fn in_chains(&self, layout: &Layout, is_wanted: impl Fn(usize) -> bool) -> IdSet {
+        let placed = self.blocks.iter().zip(&layout.homes);
+        let wanted = placed.filter(|(_, home)| matches!(home, Home::In(chain) if is_wanted(*chain)));
+        wanted.map(|(block, _)| block.ids).collect()
     }
 
     /// All the values that a key has had, and the last of them.

@@ -328,7 +328,17 @@ impl BoardState {
         let (forgotten, mut lacking) = (own.forgotten.clone(), own.beyond(&theirs));
         lacking.remove_blocks(&lacking.ids(Detail::Length).difference(&dropped));
         let deleted = lacking.ids(Detail::Length);
-        (!deleted.is_empty()).then(|| Union { blocks: lacking.blocks, deleted, forgotten }.encode())
+        (!deleted.is_empty())
+            .then(|| Union { blocks: lacking.blocks, deleted, forgotten, ..Union::default() }.encode())
+    }
+
+    /// An empty board that forgoes the same gaps.
+    pub(super) fn emptied(&self) -> BoardState {
+        BoardState { gate: self.gate.afresh(), ..BoardState::default() }
+    }
+
+    pub(super) fn holds_any(&self, ids: Ids) -> bool {
+        self.held.overlaps(ids)
     }
 
     /// Where the client's next item would begin.

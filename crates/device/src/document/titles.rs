@@ -70,7 +70,7 @@ impl TitleWriter {
             content: Content::List { kind: kind::VALUES, bytes: &value.0 },
         };
         let deleted = earlier.entries.into_iter().map(Ids::from).collect();
-        Union { blocks: vec![block], deleted, forgotten: None }.encode()
+        Union { blocks: vec![block], deleted, ..Union::default() }.encode()
     }
 }
 

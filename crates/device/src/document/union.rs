@@ -11,6 +11,8 @@ pub(super) struct Union<'a> {
     /// In order of their ids, which do not overlap.
     pub blocks: Vec<Block<'a>>,
     pub deleted: IdSet,
+    /// The ids among `blocks` that some other copy has collected.
+    pub collected: IdSet,
     /// On a board that keeps history, what was deleted before it began to.
     pub forgotten: Option<IdSet>,
 }
@@ -44,12 +46,13 @@ impl<'a> Union<'a> {
                 }
             })?;
         }
-        let (blocks, mut findings) = choose(&blocks, starts.get(first_spare).copied().unwrap_or(usize::MAX));
+        let (blocks, mut findings) = choose(blocks, starts.get(first_spare).copied().unwrap_or(usize::MAX));
         let half_collected = findings.half_collected.iter_mut().map(|(_, last)| last);
         for index in findings.last_rival.iter_mut().chain(half_collected) {
             *index = starts.partition_point(|start| start <= index) - 1;
         }
-        Ok((Union { blocks, deleted: deleted.into_iter().collect(), forgotten }, findings))
+        let collected = std::mem::take(&mut findings.collected);
+        Ok((Union { blocks, deleted: deleted.into_iter().collect(), collected, forgotten }, findings))
     }
 
     /// The index of the block that has the id.
@@ -75,7 +78,7 @@ impl<'a> Union<'a> {
             blocks.extend(outside(block, &known[block.detail() as usize]));
         }
         let forgotten = self.forgotten.filter(|_| other.forgotten.is_none());
-        Union { blocks, deleted: self.deleted.difference(&other.deleted), forgotten }
+        Union { blocks, deleted: self.deleted.difference(&other.deleted), forgotten, ..Union::default() }
     }
 
     /// Only their places are left.

@@ -4,13 +4,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Records;
 
+use crate::removal::merge_a_removed_writers_edit;
 use crate::signing_twice::{common_keys, newcomer, setting, sign};
-use crate::snapshots::ask_for_snapshot;
+use crate::snapshots::{self, ask_for_snapshot, await_trim};
 use crate::{cut_from_peers, message_to, move_to, team};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -116,4 +118,49 @@ fn an_edit_during_a_rebuild_may_build_on_one_that_relays_lose() {
     world.stop_tampering();
     world.settle();
     assert_eq!(world.board(bob, group)["key"], "later");
+}
+
+/// The viewer closes the board before it knows that a majority holds Eve's first edit, whose evidence is then trimmed.
+#[test]
+fn a_board_shows_a_removed_writers_saved_edit_all_through_a_rebuild() {
+    for bytes in [1, 300_000] {
+        let mut world = snapshots::world(1, 5_000);
+        let ([ann, _, eve], group) = team(&mut world);
+        let viewer = newcomer(&mut world, ann, group);
+        world.set(eve, group, "first", &"x".repeat(bytes));
+        crate::await_key(&mut world, viewer, group, "first");
+        world.close(viewer, group);
+        let second = world.set(eve, group, "second", "1");
+        world.run_until("it is saved", |world| world.is_saved(second));
+        world.commit(ann, group, Change::Remove { user: world.user(eve) });
+        world.run_for(MINUTE);
+        ask_for_snapshot(&mut world, ann, 0, group);
+        await_trim(&mut world, group);
+        world.open(viewer, group);
+        world.run_until("it is synced", |world| {
+            assert!(world.board(viewer, group).contains_key("first"), "a saved edit is hidden");
+            world.device(viewer).board_status(group.first_board()).is_synced
+        });
+        world.settle();
+    }
+}
+
+#[test]
+fn a_viewer_that_is_promoted_during_a_rebuild_may_build_on_a_removed_writers_late_edit() {
+    let (mut world, [ann, bob, eve], group) = merge_a_removed_writers_edit(1, Role::Viewer);
+    world.set(eve, group, "large", &"x".repeat(300_000));
+    crate::await_key(&mut world, bob, group, "large");
+    world.destroy(eve);
+    world.heal();
+    world.run_until("Bob reads afresh", |world| {
+        world.device(bob).merged_edits(group.first_board()).is_empty()
+    });
+    world.tamper(move |packet| if is_page_for(packet, bob) { Fate::Drop } else { Fate::Deliver });
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.run_until("Bob may write", |world| world.device(bob).check_writable(group.first_board()).is_ok());
+    assert!(world.board(bob, group).contains_key("large"), "a new value would replace nothing");
+    world.set(bob, group, "large", "bob");
+    world.stop_tampering();
+    world.settle();
+    assert_eq!(world.board(ann, group)["large"], "bob");
 }

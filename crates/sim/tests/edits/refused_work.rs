@@ -5,11 +5,12 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Document, EditId, EditState, Event, YrsDocument};
 use tessellate_sim::{Dev, Fate, World};
-use tessellate_wire::device::ToDevice;
-use tessellate_wire::{BlobId, GroupId};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::{BlobId, GroupId, Topic};
 use yrs::{Map, ReadTxn, Text, Transact, WriteTxn};
 
-use crate::{await_key, count_events, message_to, relay_of, team};
+use crate::signing_twice::{common_keys, setting};
+use crate::{await_key, count_events, message_to, relay_of, request_from, team};
 
 static PHOTO: [u8; 100_000] = [7; 100_000];
 
@@ -230,4 +231,77 @@ fn a_value_that_is_set_while_refused_edits_are_shed_replaces_the_earlier_one() {
         assert_eq!(world.board(bob, group), world.board(ann, group));
         assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Rebuilt { .. })), 1);
     }
+}
+
+/// Bob opens the board offline, and so cannot read it again.
+fn open_as_writer_again(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId, change: Change) {
+    world.commit(ann, group, change);
+    world.run_until("Bob may write", |world| world.device(bob).check_writable(group.first_board()).is_ok());
+    go_offline(world, bob);
+    world.open(bob, group);
+}
+
+#[test]
+fn what_a_refused_edit_has_replaced_comes_back_after_a_rebuild_that_a_removal_cut_short() {
+    let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(2);
+    let user = world.user(bob);
+    world.open(bob, group);
+    world.close(bob, group);
+    world.commit(ann, group, Change::Remove { user });
+    world.run_until("Bob knows", |world| !world.is_member(bob, group));
+    world.open(bob, group);
+    assert_eq!(world.board(bob, group)["goal"], "June");
+    world.close(bob, group);
+    open_as_writer_again(
+        &mut world,
+        [ann, bob],
+        group,
+        Change::Add { users: vec![user], role: Role::Editor },
+    );
+    assert_eq!(world.board(bob, group), world.board(ann, group));
+    world.settle();
+}
+
+/// Bob hears of Ann's edits and saves none of his own. If `is_heard`, they reach her all the same.
+fn demote_after(is_heard: bool, work: impl FnOnce(&mut World, [Dev; 2], GroupId)) {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let user = world.user(bob);
+    world.act(ann, |core| core.apply_edit(group.first_board(), setting(7, "shape", "box"))).unwrap();
+    world.settle();
+    world.tamper(move |packet| match (request_from(packet, bob), message_to(packet, bob)) {
+        (Some(Request::Submit { topic: Topic::Board(_), .. }), _) if !is_heard => Fate::Drop,
+        (_, Some(ToDevice::Saved(_) | ToDevice::Receipt(_) | ToDevice::Fenced { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    work(&mut world, [ann, bob], group);
+    world.run_for(Duration::from_secs(1));
+    world.close(bob, group);
+    world.commit(ann, group, Change::SetRole { user, role: Role::Viewer });
+    world.run_until("it is refused", |world| world.device(bob).board_status(group.first_board()).refused > 0);
+    open_as_writer_again(&mut world, [ann, bob], group, Change::SetRole { user, role: Role::Editor });
+    common_keys(&world, group, &[ann, bob]);
+    world.stop_tampering();
+    world.settle();
+}
+
+#[test]
+fn what_a_saved_edit_has_deleted_stays_so_when_a_refused_one_has_deleted_it_too() {
+    demote_after(false, |world, [ann, bob], group| {
+        let mut copy = YrsDocument::new(8);
+        copy.apply(&setting(7, "shape", "box")).unwrap();
+        let deletion = copy.edit(|edit| edit.get_or_insert_map("forged").clear(edit)).1.unwrap();
+        for device in [bob, ann] {
+            world.act(device, |core| core.apply_edit(group.first_board(), deletion.clone())).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_saved_edit_is_not_hidden_with_a_refused_one_that_it_builds_on() {
+    demote_after(true, |world, [ann, bob], group| {
+        world.set(bob, group, "goal", "June");
+        await_key(world, ann, group, "goal");
+        world.set(ann, group, "goal", "July");
+    });
 }

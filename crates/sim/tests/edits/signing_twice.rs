@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{Event, YrsDocument};
+use tessellate_device::{Document, Event, YrsDocument};
 use tessellate_sim::{Dev, Unsealed, World, relay};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Rng, StreamId, Topic, encode};
-use yrs::{Map, ReadTxn, Transact, WriteTxn};
+use yrs::{Map, MapPrelim, MapRef, ReadTxn, Transact, WriteTxn};
 
 use crate::snapshots::{self, ask_for_snapshot, await_trim};
 use crate::{add_member, count_events, cut_from_peers, move_to, pin, team};
@@ -137,6 +137,44 @@ fn a_rival_of_what_a_snapshot_holds_leaves_members_and_newcomers_with_one_board(
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_for(Duration::from_secs(60));
     assert_eq!([resets(&world, viewer), resets(&world, second)], [before, 0]);
+}
+
+/// A liar's second story shows old records to some members only, so a repeat must change nothing. The copy that has
+/// won is overwritten, so that the snapshot holds only its place, or else lies in a deleted type and leaves not even that.
+#[test]
+fn a_rival_that_has_lost_in_a_snapshot_loses_when_it_is_read_again() {
+    for is_nested in [false, true] {
+        let mut world = snapshots::world(2, 5_000);
+        let ([ann, bob, eve], group) = team(&mut world);
+        let [outer, mut inner] = [2, 7].map(YrsDocument::new);
+        let (_, shape) = outer.edit(|edit| {
+            edit.get_or_insert_map(FORGED).insert(edit, "a", MapPrelim::from([("inner", "first")]));
+        });
+        let (shape, loser) = (shape.unwrap(), setting(7, "b", "loses"));
+        inner.apply(&shape).unwrap();
+        let (_, winner) = inner.edit(|edit| {
+            let root = edit.get_or_insert_map(FORGED);
+            let nested: MapRef = root.get(edit, "a").unwrap().cast().unwrap();
+            if is_nested {
+                nested.insert(edit, "inner", "wins")
+            } else {
+                root.insert(edit, "a", "wins")
+            };
+        });
+        for (stream, update) in
+            (0..).zip([&setting(1, "b", "stays"), &shape, &winner.unwrap(), &loser, &setting(9, "a", "last")])
+        {
+            sign(&mut world, eve, group, stream, update);
+        }
+        world.run_for(Duration::from_secs(20));
+        ask_for_snapshot(&mut world, ann, 0, group);
+        await_trim(&mut world, group);
+        for _ in 0..2 {
+            world.run_for(Duration::from_secs(30));
+            assert_eq!(common_keys(&world, group, &[ann, bob]), ["a", "b"]);
+            sign(&mut world, eve, group, 3, &loser);
+        }
+    }
 }
 
 /// Ann has dropped the overwritten value from her store by the time that the rival comes.
