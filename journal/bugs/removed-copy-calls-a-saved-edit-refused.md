@@ -39,7 +39,15 @@ The first option above was dismissed too quickly. Nobody has to sign anything ne
 | How does a backup find a put-off edit? | The original makes it under an id that the backup cannot know. So it sends an empty *marker* behind it, in a stream that is named after the request, and the backup asks for that. Our first try judged it by the fences, and failed: such a backup has never joined, and knows no epochs. So a marker leaves only once the edit is saved, and its signature is the proof. |
 
 **What remains is "refused, and may be saved", which is true.** No design can do without that answer. A removed device whose relay lies, or lacks the record, sees the same bytes whether or not two relays out of its reach have saved its copy's edit.
-It is also given for a large edit until a snapshot has it, for a record beyond the first 16 MiB of a board's logs, and for a put-off edit that was made without a majority or whose one question met no evidence. Other edits are asked about again in each session.
+It is also given for a large edit until a snapshot has it, and for a put-off edit that was made without a majority or whose one question met no evidence. Other edits are asked about again in each session.
 
 **Tests.** `a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved` and its neighbours, and `a_removed_backup_calls_only_those_postponed_edits_refused_that_its_original_has_not_made`.
 The simulator's checks that a saved edit is on two disks and reaches every member cover the new answer. `two-fences-make-an-edit-saved` plants a bug in it.
+
+## Long logs
+
+One answer covered 16 MiB of logs and 2 MiB of own records, and each repeat of the question covered the same. So the edit stayed refused until a snapshot had it.
+A larger limit would let a removed device hold up a node's turn. The answer now says where each log's search stopped, and the device asks for the rest (`outbox/fenced_pages.rs`).
+It keeps only records that it has signed, each once, and stops at two million digests, since a liar could otherwise fill its memory. That is 400 times the number of records at which relays ask for a snapshot.
+
+`a_removed_backup_finds_its_saved_edits_in_a_long_log` shows it, and `fenced-edits-end-at-the-first-page` plants the old behaviour.

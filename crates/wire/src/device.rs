@@ -13,7 +13,7 @@ use crate::fenced::Fenced;
 use crate::identity::Credential;
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
-use crate::log::{Heads, Records, Run};
+use crate::log::{Heads, LogId, Records, Run};
 use crate::news::{Known, News};
 use crate::objection::Retained;
 use crate::parts::{Part, Took};
@@ -164,6 +164,8 @@ pub enum Request {
         from: Vec<(StreamId, u64)>,
         /// Whether the answer must also cover the records that those may build on.
         covers_all: bool,
+        /// The [`Fenced::rest`] of the last page, or nothing for the first.
+        after: Vec<(LogId, u64)>,
     },
     /// The device has been sent patches to bases that it lacks. Those that the relay has come in a [`ToDevice::Presence`].
     AskPresence {

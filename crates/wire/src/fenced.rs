@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{MAJORITY, RELAYS};
-use crate::log::{Head, Records};
+use crate::log::{Head, LogId, Records};
 use crate::record::{Fence, Record};
 use crate::tally::Tallied;
 use crate::{BoardId, Federation, Hash, Map, RelaySigned, Topic};
@@ -18,6 +18,10 @@ pub struct Fenced {
     pub fences: Vec<RelaySigned<Fence>>,
     /// For edits whose records a snapshot has replaced.
     pub tallied: Vec<Tallied>,
+    /// As in the question.
+    pub after: Vec<(LogId, u64)>,
+    /// The logs that are left for the next page, each with the position up to which it has been searched.
+    pub rest: Vec<(LogId, u64)>,
 }
 
 impl Fenced {
@@ -28,27 +32,33 @@ impl Fenced {
     pub fn epochs(&self, board: BoardId, federation: &Federation) -> FencedIn {
         let mut fences: Vec<_> = self.fences.iter().take(Fenced::MAX_FENCES).collect();
         fences.retain(|fence| fence.statement.board == board && fence.is_valid(federation));
-        let mut ends = Map::<Hash, Vec<_>>::default();
+        let mut ends = Map::<Hash, Vec<(usize, u64)>>::default();
         for RelaySigned { statement, relay, .. } in fences {
             for (_, head) in &statement.heads {
                 ends.entry(head.hash).or_default().push((relay.index(), statement.epoch));
             }
         }
         let mut found = Map::default();
-        for (after, digests) in &self.chains {
+        for (after, digests) in self.chains.iter().rev() {
             let step = |head: &mut Head, digest| {
                 *head = head.next(digest);
                 Some(head.hash)
             };
             let (hashes, mut epochs): (Vec<Hash>, _) =
                 (digests.iter().scan(*after, step).collect(), [u64::MAX; RELAYS]);
-            for (digest, hash) in digests.iter().zip(hashes).rev() {
-                for &(relay, epoch) in ends.get(&hash).into_iter().flatten() {
+            let mut pass = |hash: &Hash| {
+                for &(relay, epoch) in ends.get(hash).into_iter().flatten() {
                     epochs[relay] = epochs[relay].min(epoch);
                 }
-                let epoch = *{ epochs }.select_nth_unstable(MAJORITY - 1).1;
+                epochs
+            };
+            for (digest, hash) in digests.iter().zip(hashes).rev() {
+                let epoch = *pass(&hash).select_nth_unstable(MAJORITY - 1).1;
                 found.extend((epoch < u64::MAX).then_some((*digest, epoch)));
             }
+            // An earlier page's piece may end here.
+            let epochs = pass(&after.hash);
+            ends.insert(after.hash, epochs.into_iter().enumerate().collect());
         }
         FencedIn(Topic::Board(board), found)
     }

@@ -219,7 +219,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::News(news) => self.handle_news(&news),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
-            ToDevice::Fenced { board, fenced } => self.outbox.handle_fenced(core, board, fenced),
+            ToDevice::Fenced { board, fenced } => self.outbox.handle_fenced(core, board, *fenced),
             ToDevice::Lacks { topic } => self.outbox.handle_lacks(&mut core.context, topic),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => self.handle_witness(witness),

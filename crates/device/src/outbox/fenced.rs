@@ -5,13 +5,13 @@
 //! gets the news live refuses its edits at once, since apps must keep them, and takes that back on the answer.
 
 use bytes::Bytes;
-use tessellate_wire::device::Request;
 use tessellate_wire::fenced::Fenced;
 use tessellate_wire::record::Kind;
 use tessellate_wire::tally::{Key, key_of};
 use tessellate_wire::{BoardId, Map, Set, Shards, StreamId, Time, Topic};
 
-use super::timers::ASK_FENCED_AFTER;
+use super::fenced_pages::Pages;
+use super::timers::{ASK_FENCED_AFTER, FENCED_PAGE_WITHIN};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::agenda::doubled;
 use crate::board::stored_kept;
@@ -29,11 +29,28 @@ const QUESTIONS: u32 = 3;
 /// Of one board, in this session.
 #[derive(Default)]
 pub(super) struct Inquiry {
-    answer: Option<Box<Fenced>>,
+    pages: Option<Pages>,
     /// Refused edits have yet to be compared with the answer.
     is_unread: bool,
     times_asked: u32,
     ask_at: Option<Time>,
+}
+
+impl Inquiry {
+    /// Its records are the device's own, with good signatures.
+    fn answer(&self) -> Option<&Fenced> {
+        self.pages.as_ref()?.so_far.as_deref()
+    }
+
+    fn awaits_page(&self) -> bool {
+        self.pages.as_ref().is_some_and(Pages::have_more)
+    }
+
+    fn ask_for_page<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
+        self.pages.iter().for_each(|pages| context.send(pages.question()));
+        self.ask_at = Some(context.now() + FENCED_PAGE_WITHIN);
+        context.agenda.touch(Topic::Board(board));
+    }
 }
 
 /// What an answer proves.
@@ -92,20 +109,28 @@ impl Outbox {
         covers_all: bool,
     ) {
         if !from.is_empty() {
-            self.inquiries.entry(board).or_default().answer = None;
-            context.send(Request::AskFenced { board, from, covers_all });
+            let inquiry = self.inquiries.entry(board).or_default();
+            context.send(inquiry.pages.insert(Pages::new(board, from, covers_all)).question());
         }
     }
 
-    pub fn handle_fenced<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, fenced: Box<Fenced>) {
+    pub fn handle_fenced<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, fenced: Fenced) {
         let has_doubts = self.has_doubts(core, board);
-        self.inquiries.entry(board).and_modify(|it| (it.answer, it.is_unread) = (Some(fenced), has_doubts));
+        let Some(inquiry) = self.inquiries.get_mut(&board) else { return };
+        let was_awaited = inquiry.awaits_page();
+        if !inquiry.pages.as_mut().is_some_and(|pages| pages.add(fenced, core.id)) {
+            return;
+        } else if inquiry.awaits_page() {
+            return inquiry.ask_for_page(&mut core.context, board);
+        }
+        inquiry.ask_at.take_if(|_| was_awaited);
+        inquiry.is_unread = has_doubts;
         self.read_answer(core, board);
     }
 
     /// Whether the store is loading what it takes to judge an answer. The board is attended to after that.
     pub(super) fn awaits_premises<S: Store>(&self, context: &mut Context<S>, board: BoardId) -> bool {
-        self.inquiries.get(&board).is_some_and(|it| it.answer.is_some())
+        self.inquiries.get(&board).is_some_and(|it| it.answer().is_some())
             && !context.has_rows(board, &[Table::Kept])
     }
 
@@ -132,10 +157,10 @@ impl Outbox {
         board: BoardId,
         markers: &[StreamId],
     ) -> Option<Vec<StreamId>> {
-        let (counted, topic) = (self.counted(core, board)?, Topic::Board(board));
-        let records = self.inquiries.get(&board)?.answer.as_ref()?.records.iter().filter_map(parse_authored);
-        let signed = records.filter(|record| record.header.author == core.id && record.is_signed_for(&topic));
-        let sent: Set<StreamId> = signed.map(|record| record.header.stream).collect();
+        let answer = self.inquiries.get(&board).filter(|it| !it.awaits_page())?.answer()?;
+        let (counted, records) =
+            (self.counted(core, board)?, answer.records.iter().filter_map(parse_authored));
+        let sent: Set<StreamId> = records.map(|record| record.header.stream).collect();
         let is_found = |stream: &StreamId| sent.contains(stream) || counted.is_tallied(marker(core, *stream));
         Some(markers.iter().copied().filter(is_found).collect())
     }
@@ -157,7 +182,11 @@ impl Outbox {
         let (context, inquiry) = (&mut core.context, self.inquiries.entry(board).or_default());
         let at =
             *inquiry.ask_at.get_or_insert(context.now() + doubled(ASK_FENCED_AFTER, 2 * inquiry.times_asked));
-        if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
+        if inquiry.awaits_page() {
+            if context.is_due(Topic::Board(board), at) {
+                inquiry.ask_for_page(context, board);
+            }
+        } else if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
             (inquiry.ask_at, inquiry.times_asked) = (None, inquiry.times_asked + 1);
             let refused = RefusedEdit::all(&context.rows, board).into_iter();
             let from = starts(refused.filter(|edit| edit.may_be_saved).map(|edit| edit.edits));
@@ -192,17 +221,16 @@ impl Outbox {
     }
 
     fn counted<S: Store>(&self, core: &mut Core<S>, board: BoardId) -> Option<Counted> {
-        let (answer, federation) = (self.inquiries.get(&board)?.answer.as_ref()?, core.context.federation());
+        let (answer, federation) = (self.inquiries.get(&board)?.answer()?, core.context.federation());
         let mut counts: Vec<_> =
             answer.tallied.iter().flat_map(|one| one.proved(board, federation)).copied().collect();
         counts.sort_unstable();
         let (epochs, mut fenced) = (answer.epochs(board, federation), Map::<_, Vec<_>>::default());
         for bytes in answer.records.iter() {
             if let Some(record) = parse_authored(bytes)
-                && (record.header.kind, record.header.author) == (Kind::Edit, core.id)
+                && record.header.kind == Kind::Edit
                 && let Authority::LostIn(epoch) = core.authority(board.group, &record.header)
                 && epochs.precedes(bytes, epoch)
-                && record.is_signed_for(&Topic::Board(board))
             {
                 fenced.entry(record.header.stream).or_default().extend(edits_of(&record));
             }

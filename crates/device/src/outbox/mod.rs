@@ -4,6 +4,7 @@ mod condensing;
 mod edit_window;
 mod entry;
 mod fenced;
+mod fenced_pages;
 mod gate;
 mod gesture;
 mod making_room;

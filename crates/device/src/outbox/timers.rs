@@ -31,3 +31,5 @@ pub const LONGEST_HOLD_IN_QUEUE: Duration = Duration::from_secs(15);
 pub const SECOND_OPINION_WITHIN: Duration = Duration::from_millis(2500);
 /// A removed device asks which of its refused edits count. Each further wait is four times as long.
 pub const ASK_FENCED_AFTER: Duration = Duration::from_millis(500);
+/// The next page of that answer has not come: it is asked for again.
+pub const FENCED_PAGE_WITHIN: Duration = Duration::from_secs(10);

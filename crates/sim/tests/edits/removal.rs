@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{EditId, EditState, Event};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_storage::Store;
-use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::fenced::Fenced;
+use tessellate_wire::{GroupId, Rng};
 
-use crate::{await_key, count_events, move_to, request_from, team, trimmed};
+use crate::{await_key, count_events, message_to, move_to, request_from, team, trimmed};
 
 fn add_newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let [newcomer] = world.add_users();
@@ -288,16 +290,27 @@ fn a_backup_that_may_still_read_finds_out_which_of_its_edits_were_saved() {
 
 /// Returns Ann, the backup, which is not running, and the edit in its outbox.
 fn save_an_edit_that_a_backup_has(world: &mut World) -> ([Dev; 2], GroupId, EditId) {
+    save_a_backups_edit_between(world, [0, 0])
+}
+
+/// With this many records of 40 KB before it in the outbox, and after it in the log.
+fn save_a_backups_edit_between(world: &mut World, [before, after]: [u64; 2]) -> ([Dev; 2], GroupId, EditId) {
     let ([ann, bob], group) = team(world);
     world.set(ann, group, "key", "0");
     await_key(world, bob, group, "key");
+    let fill = |world: &mut World, seed: u64| {
+        world.set(bob, group, "filler", &Alphanumeric.sample_string(&mut Rng::seed_from_u64(seed), 40_000));
+        world.run_for(ms(100));
+    };
     world.isolate(bob);
+    (0..before).for_each(|seed| fill(world, seed));
     let edit = world.set(bob, group, "key", "1");
     world.run_for(Duration::from_secs(1));
     let backup = world.copy_device(bob);
     world.kill(backup);
     world.heal();
     world.run_until("it is saved", |world| world.is_saved(edit));
+    (0..after).for_each(|seed| fill(world, seed));
     world.run_for(Duration::from_secs(10));
     world.destroy(bob);
     world.commit(ann, group, Change::Remove { user: world.user(backup) });
@@ -313,6 +326,27 @@ fn a_removed_backup_does_not_call_an_edit_refused_that_its_original_has_saved() 
         let ([_, backup], group, edit) = save_an_edit_that_a_backup_has(&mut world);
         start_and_find_saved(&mut world, backup, group, edit);
     }
+}
+
+/// One answer has room for neither the backup's records nor the way from them to the fences.
+#[test]
+fn a_removed_backup_finds_its_saved_edits_in_a_long_log() {
+    let mut world = World::new(1);
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::SnapshotWanted { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let ([_, backup], group, edit) = save_a_backups_edit_between(&mut world, [60, 450]);
+    let mut pages = 0;
+    world.tamper(move |packet| {
+        let Some(ToDevice::Fenced { fenced, .. }) = message_to(packet, backup) else { return Fate::Deliver };
+        assert!(fenced.tallied.is_empty());
+        pages += 1;
+        if pages == 2 { Fate::Drop } else { Fate::Deliver }
+    });
+    world.start(backup);
+    world.run_for(Duration::from_secs(60));
+    assert_is_saved(&mut world, backup, group, edit);
 }
 
 fn start_and_find_saved(world: &mut World, backup: Dev, group: GroupId, edit: EditId) {

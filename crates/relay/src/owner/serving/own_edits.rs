@@ -8,7 +8,7 @@ use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::fenced::Fenced;
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{LogId, Records};
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::tally::key_of;
 use tessellate_wire::{BoardId, DeviceId, Map, Refusal, StreamId, Topic};
@@ -17,7 +17,7 @@ use crate::epochs::{Access, Caller};
 use crate::owner::Shared;
 
 const MAX_STREAMS: usize = 4096;
-/// Each log has its share of these. Snapshots keep nearly all boards far smaller.
+/// For one page, and each log has its share. Snapshots keep nearly all boards far smaller.
 const SEARCHED_BYTES: usize = 16 << 20;
 const SEARCHED_RECORDS: usize = 100_000;
 const READ_BYTES: usize = 64 << 10;
@@ -31,6 +31,7 @@ impl<S: Store> Shared<S> {
         board: BoardId,
         mut from: Vec<(StreamId, u64)>,
         covers_all: bool,
+        after: Vec<(LogId, u64)>,
     ) -> Result<(), Refusal> {
         if self.access(board.group, caller.device) == Access::Write {
             return Ok(());
@@ -41,14 +42,15 @@ impl<S: Store> Shared<S> {
             self.heavy_reads.check(board.group.0)?;
             self.audiences.links.check_room(caller.session)?;
             let keys = from.iter().map(|(stream, _)| key_of(caller.device, *stream)).collect();
-            fenced = self.search(board, caller.device, &from.into_iter().collect(), covers_all);
+            let (from, after) = (from.into_iter().collect(), after.iter().copied().collect());
+            fenced = self.search(board, caller.device, &from, covers_all, &after);
             fenced.tallied = self.prove_tallied(board, &keys);
             let mut is_in_time = |epoch: u64| self.wrote_in(board, caller.device, epoch.saturating_sub(1));
             fenced.fences.sort_by_key(|fence| std::cmp::Reverse(fence.statement.epoch));
             let late = fenced.fences.partition_point(|fence| !is_in_time(fence.statement.epoch));
             fenced.fences = fenced.fences.drain(late..).take(Fenced::MAX_FENCES).collect();
         }
-        let answer = ToDevice::Fenced { board, fenced: Box::new(fenced) };
+        let answer = ToDevice::Fenced { board, fenced: Box::new(Fenced { after, ..fenced }) };
         self.audiences.links.reply(caller.session, Pace::Now, &answer);
         Ok(())
     }
@@ -64,6 +66,7 @@ impl<S: Store> Shared<S> {
         author: DeviceId,
         from: &Map<StreamId, u64>,
         covers_all: bool,
+        after: &Map<LogId, u64>,
     ) -> Fenced {
         let is_wanted = |Authored { header, body, .. }: &Authored| {
             let end =
@@ -73,24 +76,25 @@ impl<S: Store> Shared<S> {
         };
         let (topic, mut found, mut own) = (Topic::Board(board), Fenced::default(), Vec::new());
         let mut logs = self.topic(&topic).logs.clone();
+        logs.retain(|span| after.is_empty() || after.contains_key(&span.log));
         logs.sort_by_key(|span| span.head.position - span.base.position);
         let (mut bytes, mut count) = (0, 0);
         for (index, span) in logs.iter().enumerate() {
             let share = |used: usize, most: usize| used + most.saturating_sub(used) / (logs.len() - index);
             let (most_bytes, most_records) = (share(bytes, SEARCHED_BYTES), share(count, SEARCHED_RECORDS));
-            let (mut position, mut chain) = (span.base.position, None);
-            while position < span.head.position
-                && bytes < most_bytes
-                && count < most_records
-                && let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES)
-            {
+            let searched = after.get(&span.log).copied().unwrap_or(0);
+            let (mut position, mut chain) = (span.base.position.max(searched), None);
+            while position < span.head.position {
+                if bytes >= most_bytes || count >= most_records || own.len() >= RETURNED_BYTES {
+                    found.rest.push((span.log, position));
+                    break;
+                }
+                let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES) else { break };
                 let had = own.len();
                 for record in run.records.iter() {
                     (position, count, bytes) = (position + 1, count + 1, bytes + record.len());
                     match Record::parse(record) {
-                        Ok(Record::Authored(edit)) if is_wanted(&edit) && own.len() < RETURNED_BYTES => {
-                            Records::push(&mut own, record)
-                        }
+                        Ok(Record::Authored(edit)) if is_wanted(&edit) => Records::push(&mut own, record),
                         Ok(Record::Fence(fence)) if record.len() <= READ_BYTES => found.fences.push(fence),
                         _ => {}
                     }
@@ -104,6 +108,7 @@ impl<S: Store> Shared<S> {
         }
         self.heavy_reads.count(board.group.0, bytes);
         self.cx.scheduler.charge_unqueued(bytes);
-        if own.is_empty() { Fenced::default() } else { Fenced { records: Records(own.into()), ..found } }
+        let is_in_vain = own.is_empty() && after.is_empty() && found.rest.is_empty();
+        if is_in_vain { Fenced::default() } else { Fenced { records: Records(own.into()), ..found } }
     }
 }

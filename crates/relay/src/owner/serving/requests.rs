@@ -121,9 +121,9 @@ impl<S: Store> Owner<S> {
                 self.make_room(caller.device, board, &removed, &spent, frees_space, edit_bytes)?;
             }
             Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
-            Request::AskFenced { board, from, covers_all } => {
+            Request::AskFenced { board, from, covers_all, after } => {
                 self.settle_fences(&Topic::Board(board));
-                self.shared.show_fenced(caller, board, from, covers_all)?
+                self.shared.show_fenced(caller, board, from, covers_all, after)?
             }
             Request::Subscribe { topic, interest, opening } => {
                 self.subscribe(caller, topic, interest, opening)?
