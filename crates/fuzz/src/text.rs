@@ -32,6 +32,7 @@ pub fn charter() -> &'static Charter {
             keys: vec![key(seat.into()).public()],
             map_version: 0,
             tenures: Vec::new(),
+            lasting_name: None,
             nodes: vec![node(0), node(1)].into(),
         });
         let federation = Federation {

@@ -60,7 +60,7 @@ pub(crate) enum Received {
 
 impl Link {
     pub fn dial(federation: &Federation, node: NodeId, dialer: Option<Dialer>) -> Link {
-        let address = federation.node(node).and_then(|node| node.device_address.clone());
+        let address = federation.device_address(node).map(String::from);
         let relay = Pinned::relay(federation, node.relay);
         Link::new(Phase::Dialling(connect(node, address, relay, dialer).boxed()))
     }

@@ -10,7 +10,7 @@ use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::nodes::Nodes;
 use tessellate_wire::tenure::Tenure;
-use tessellate_wire::{Charter, Features, Federation, Malformed, PublicKey, RelayId, Signature};
+use tessellate_wire::{Charter, Features, Federation, LastingName, Malformed, PublicKey, RelayId, Signature};
 use toml::Spanned;
 
 use crate::toml_file::{self, FileError};
@@ -48,8 +48,8 @@ impl FederationFile {
     pub fn to_toml(&self) -> String {
         let Charter { federation, map_signatures, amendments, activations } = self.charter.clone();
         let relays = federation.relays.into_iter().zip(map_signatures).map(|(operator, map_signature)| {
-            let Operator { name, keys, map_version, nodes, tenures } = operator;
-            Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes, tenures })
+            let Operator { name, keys, map_version, nodes, tenures, lasting_name } = operator;
+            Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes, tenures, lasting_name })
         });
         let layout = Layout {
             version: VERSION,
@@ -80,8 +80,8 @@ impl FederationFile {
         })?;
         let map_signatures = seats.each_ref().map(|seat| seat.get_ref().map_signature);
         let relays = seats.map(|seat| {
-            let Seat { name, keys, map_version, nodes, tenures, .. } = seat.into_inner();
-            Operator { name, keys, map_version, nodes, tenures }
+            let Seat { name, keys, map_version, nodes, tenures, lasting_name, .. } = seat.into_inner();
+            Operator { name, keys, map_version, nodes, tenures, lasting_name }
         });
         let federation =
             Federation { generation: amendments.len() as u32, admission_key, token_keys, relays, features };
@@ -125,6 +125,7 @@ struct Seat {
     name: String,
     keys: Vec<PublicKey>,
     map_version: u64,
+    lasting_name: Option<LastingName>,
     map_signature: Signature,
     nodes: Nodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -31,6 +31,7 @@ fn founding() -> Charter {
             keys: vec![key(seat as u8).public()],
             map_version: 1,
             tenures: Vec::new(),
+            lasting_name: None,
             nodes: vec![node].into(),
         }
     });

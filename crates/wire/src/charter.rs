@@ -12,7 +12,9 @@ use crate::admission::{MAX_TOKEN_KEYS, TokenKeysRank};
 use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
 use crate::tenure::Tenure;
-use crate::{Features, Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
+use crate::{
+    Features, Federation, Hash, LastingName, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature,
+};
 
 /// In one operator's map. Every node and device holds all five maps.
 pub const MAX_NODES: usize = 1024;
@@ -41,7 +43,7 @@ pub struct Edition {
 }
 
 /// What an operator signs about its nodes.
-#[derive(Serialize)]
+#[derive(PartialEq, Serialize)]
 pub struct ShardMap<'a> {
     pub name: &'a str,
     pub version: u64,
@@ -49,6 +51,9 @@ pub struct ShardMap<'a> {
     /// Left out if there are none, so that the signatures of earlier releases hold.
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     pub tenures: &'a [Tenure],
+    /// Likewise. It cannot pass for a list of one tenure, which would begin with shard 0 where this has its length.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lasting_name: Option<&'a LastingName>,
 }
 
 impl Signable for ShardMap<'_> {
@@ -130,7 +135,7 @@ impl Charter {
         let is_rival = |seat: &RelayId| {
             let [mine, theirs] = [self, other].map(|charter| charter.federation.operator(*seat));
             (&mine.keys, mine.map_version) == (&theirs.keys, theirs.map_version)
-                && (&mine.nodes, &mine.tenures) != (&theirs.nodes, &theirs.tenures)
+                && mine.map() != theirs.map()
                 && other.check_map_signature(*seat).is_ok()
         };
         let problem =
@@ -262,7 +267,13 @@ impl Federation {
 
 impl Operator {
     pub fn map(&self) -> ShardMap<'_> {
-        ShardMap { name: &self.name, version: self.map_version, nodes: &self.nodes, tenures: &self.tenures }
+        ShardMap {
+            name: &self.name,
+            version: self.map_version,
+            nodes: &self.nodes,
+            tenures: &self.tenures,
+            lasting_name: self.lasting_name.as_ref(),
+        }
     }
 
     pub fn check_shape(&self) -> Result<(), String> {
@@ -284,6 +295,9 @@ impl Operator {
         numbers.sort_unstable();
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(format!("two nodes have the number {}", pair[0]));
+        }
+        if numbers.contains(&LastingName::NUMBER) {
+            return Err(format!("a node's number is below {}", LastingName::NUMBER));
         }
         let mut addresses = self.nodes.iter().flat_map(|n| n.device_address.iter().chain([&n.trunk_address]));
         if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {
@@ -308,14 +322,14 @@ impl Operator {
     }
 }
 
-fn is_host_and_port(address: &str) -> bool {
+pub(crate) fn is_host_and_port(address: &str) -> bool {
     is_printable(address)
         && address
             .rsplit_once(':')
             .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
 }
 
-fn is_websocket_url(url: &str) -> bool {
+pub(crate) fn is_websocket_url(url: &str) -> bool {
     is_printable(url) && (url.starts_with("wss://") || url.starts_with("ws://"))
 }
 

@@ -7,7 +7,9 @@ use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
 use crate::nodes::Nodes;
 use crate::tenure::Tenure;
-use crate::{Features, NodeId, PublicKey, RelayId, SecretKey, Shard, Shards, Signable, Signature};
+use crate::{
+    Features, LastingName, NodeId, PublicKey, RelayId, SecretKey, Shard, Shards, Signable, Signature,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Federation {
@@ -32,6 +34,7 @@ pub struct Operator {
     pub nodes: Nodes,
     /// Read them with [`Operator::tenures_of`], since a first map and those of earlier releases list none.
     pub tenures: Vec<Tenure>,
+    pub lasting_name: Option<LastingName>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -180,7 +180,7 @@ impl Output {
     fn of(output: device::Output, federation: &Federation) -> Output {
         match output {
             device::Output::Connect { connection, node } => {
-                let url = federation.node(node).and_then(|node| node.browser_url.clone());
+                let url = federation.browser_url(node).map(String::from);
                 Output::Connect { connection: connection.0, url }
             }
             device::Output::Send { connection, frame } => {

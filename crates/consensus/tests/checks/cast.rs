@@ -30,6 +30,7 @@ impl Cast {
             keys: vec![signer.secret.public()],
             map_version: 0,
             tenures: Vec::new(),
+            lasting_name: None,
             nodes: Default::default(),
         };
         let federation = Federation {

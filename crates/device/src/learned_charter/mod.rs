@@ -4,6 +4,7 @@ use tessellate_wire::charter::Endorsed;
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::nodes::Nodes;
+use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{Charter, Features, Federation, PublicKey, Signature};
 
 use crate::Store;
@@ -15,17 +16,20 @@ const WITHOUT_FEATURES: u8 = 2;
 
 type Earlier<O> = (u32, PublicKey, [O; RELAYS], [Signature; RELAYS], Vec<Endorsed>);
 type WithoutTenures = (String, Vec<PublicKey>, u64, Nodes);
+type WithoutLastingName = (WithoutTenures, Vec<Tenure>);
 
 pub(crate) fn load(rows: &Rows<impl Store>) -> Option<Charter> {
-    let with_tenures = |(name, keys, map_version, nodes): WithoutTenures| Operator {
+    let with_no_name = |((name, keys, map_version, nodes), tenures): WithoutLastingName| Operator {
         name,
         keys,
         map_version,
         nodes,
-        tenures: Vec::new(),
+        tenures,
+        lasting_name: None,
     };
+    let with_tenures = |operator: WithoutTenures| with_no_name((operator, Vec::new()));
     (rows.get(&Table::Charter.of(&FORM)))
-        .or_else(|| Some(from_earlier(rows.get(&Table::Charter.of(&WITHOUT_FEATURES))?, |operator| operator)))
+        .or_else(|| Some(from_earlier(rows.get(&Table::Charter.of(&WITHOUT_FEATURES))?, with_no_name)))
         .or_else(|| Some(from_earlier(rows.get(&Table::Charter.key())?, with_tenures)))
 }
 
@@ -67,6 +71,8 @@ mod tests {
             amendments,
             ..
         } = &charter;
+        let relays =
+            relays.each_ref().map(|old| (&old.name, &old.keys, old.map_version, &old.nodes, &old.tenures));
         rows.delete(Table::Charter.key());
         rows.put(
             Table::Charter.of(&WITHOUT_FEATURES),

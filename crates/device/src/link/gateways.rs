@@ -4,11 +4,14 @@
 //! then cross between no two nodes of a relay, or, where gateways own nothing, once for the whole team.
 
 use tessellate_wire::ids::{RELAYS, SHARDS};
-use tessellate_wire::{DeviceId, Federation, NodeId, RelayId, Rng, Shard, Time};
+use tessellate_wire::{DeviceId, Federation, LastingName, NodeId, RelayId, Rng, Shard, Time};
 
 use super::Link;
 use super::timers::CALM_AFTER;
 use crate::agenda::jittered;
+
+/// Every so-manyth attempt at a relay goes to its lasting name, in case the device's map is out of date.
+const LASTING_NAME_EVERY: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Gateways {
@@ -27,11 +30,20 @@ pub(super) struct Gateways {
 
 impl Gateways {
     pub fn next_to_try(&self, federation: &Federation, relay: RelayId) -> Option<NodeId> {
-        self.choose(federation, relay, self.failures[relay.index()])
+        let failures = self.failures[relay.index()];
+        match federation.operator(relay).lasting_name {
+            None => self.choose(federation, relay, failures),
+            Some(_) if (failures + 1).is_multiple_of(LASTING_NAME_EVERY) => {
+                Some(NodeId { relay, number: LastingName::NUMBER })
+            }
+            Some(_) => self.choose(federation, relay, failures - failures / LASTING_NAME_EVERY),
+        }
     }
 
     pub fn review(&mut self, federation: &Federation, in_use: Option<NodeId>) {
-        let best = self.focus.and(in_use).and_then(|node| self.choose(federation, node.relay, 0));
+        // A standby can only watch a gateway whose number is known.
+        let may_move = |node: &NodeId| self.focus.is_some() || node.number == LastingName::NUMBER;
+        let best = in_use.filter(may_move).and_then(|node| self.choose(federation, node.relay, 0));
         self.better = best.filter(|best| Some(*best) != in_use);
     }
 

@@ -106,7 +106,14 @@ impl Layout {
                 }
             });
             let (name, keys) = (REGIONS[seat].into(), vec![keys[seat].public()]);
-            Operator { name, keys, map_version: 1, nodes: nodes.collect(), tenures: Vec::new() }
+            Operator {
+                name,
+                keys,
+                map_version: 1,
+                nodes: nodes.collect(),
+                tenures: Vec::new(),
+                lasting_name: None,
+            }
         });
         Charter {
             map_signatures: std::array::from_fn(|seat| keys[seat].sign(&relays[seat].map())),

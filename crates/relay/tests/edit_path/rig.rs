@@ -112,6 +112,7 @@ impl<S: Disk> Rig<S> {
             keys: vec![keys[relay].public()],
             map_version: 1,
             tenures: Vec::new(),
+            lasting_name: None,
             nodes: (0..nodes[relay])
                 .map(|number| NodeInfo {
                     number: number as u16,

@@ -86,6 +86,7 @@ impl World {
                 keys: vec![keys[seat].public()],
                 map_version: 0,
                 tenures: Vec::new(),
+                lasting_name: None,
                 nodes: vec![info].into(),
             }
         });

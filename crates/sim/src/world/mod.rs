@@ -172,6 +172,7 @@ impl World {
             keys: vec![signer.secret.public()],
             map_version: 0,
             tenures: Vec::new(),
+            lasting_name: None,
             nodes: maps::first_map(setup.owners[signer.relay.index()], setup.gateways[signer.relay.index()]),
         });
         let map_signatures =

@@ -8,7 +8,7 @@ use tessellate_trust::toml_file;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::nodes::Nodes;
 use tessellate_wire::tenure::Tenure;
-use tessellate_wire::{PublicKey, SecretKey, Shards, Signature};
+use tessellate_wire::{LastingName, PublicKey, SecretKey, Shards, Signature};
 
 /// Of descriptions, proposals and ledgers.
 pub const VERSION: u32 = 1;
@@ -20,6 +20,7 @@ pub struct Description {
     pub name: String,
     pub key: PublicKey,
     map_version: u64,
+    lasting_name: Option<LastingName>,
     pub map_signature: Signature,
     nodes: Nodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -30,9 +31,18 @@ impl Description {
     /// Describes the operator as the holder of `key`.
     pub fn sign(operator: Operator, key: &SecretKey) -> anyhow::Result<Description> {
         let map_signature = key.sign(&operator.map());
-        let Operator { name, map_version, nodes, tenures, .. } = operator;
-        Description { version: VERSION, name, key: key.public(), map_version, map_signature, nodes, tenures }
-            .checked()
+        let Operator { name, map_version, nodes, tenures, lasting_name, .. } = operator;
+        Description {
+            version: VERSION,
+            name,
+            key: key.public(),
+            map_version,
+            map_signature,
+            nodes,
+            tenures,
+            lasting_name,
+        }
+        .checked()
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Description> {
@@ -43,8 +53,8 @@ impl Description {
 
     /// The operator in a seat that has had no other key.
     pub fn operator(&self) -> Operator {
-        let Description { name, key, map_version, nodes, tenures, .. } = self.clone();
-        Operator { name, keys: vec![key], map_version, nodes, tenures }
+        let Description { name, key, map_version, nodes, tenures, lasting_name, .. } = self.clone();
+        Operator { name, keys: vec![key], map_version, nodes, tenures, lasting_name }
     }
 
     pub fn checked(self) -> anyhow::Result<Description> {

@@ -13,7 +13,7 @@ use tessellate_trust::{FederationFile, token_text};
 use tessellate_wire::admission::{AdmissionToken, Grant, Holder};
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{Charter, Federation, PublicKey, UserId};
+use tessellate_wire::{Charter, Federation, LastingName, PublicKey, UserId};
 
 use super::description::{Description, parse_node};
 use super::seat::{Seat, SeatFiles, save_federation};
@@ -41,6 +41,9 @@ pub enum Command {
         /// Each node's public address, for TCP and UDP. The nodes share the shards evenly
         #[arg(long = "node", required = true, value_name = "HOST:PORT[,BROWSER_URL]", value_parser = parse_node)]
         nodes: Vec<NodeInfo>,
+        /// A name that will always lead to one of your gateways, even when all these nodes are gone
+        #[arg(long, value_name = "HOST:PORT[,BROWSER_URL]")]
+        lasting_name: Option<LastingName>,
     },
     /// Write the federation file from five descriptions, and print its fingerprint
     Assemble {
@@ -97,7 +100,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Keygen { keys, add } => output::line(generate(&keys, add)?)?,
-            Command::Describe { keys, name, mut nodes } => {
+            Command::Describe { keys, name, mut nodes, lasting_name } => {
                 let count = nodes.len();
                 for (index, node) in nodes.iter_mut().enumerate() {
                     (node.number, node.shards) = (index.try_into()?, Federation::even_shards(index, count));
@@ -108,6 +111,7 @@ impl Command {
                     map_version: 1,
                     nodes: nodes.into(),
                     tenures: Vec::new(),
+                    lasting_name,
                 };
                 output::bytes(
                     toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?
@@ -141,6 +145,7 @@ impl Command {
 }
 
 pub fn show_nodes(operator: &Operator) -> anyhow::Result<()> {
+    output::lines(operator.lasting_name.iter().map(|name| format!("  lasting name {name}")))?;
     for NodeInfo { number, trunk_address, shards, .. } in operator.nodes.iter() {
         let duty = if shards.is_empty() { "gateway only".into() } else { format!("shards {shards:?}") };
         output::line(format!("  {}-{number}  {trunk_address}  {duty}", operator.name))?;
