@@ -139,7 +139,7 @@ impl Driver {
     }
 
     fn exit(&self) -> Option<Exit> {
-        if self.parts.home.info.is_none() && self.core.kept_shards().is_empty() {
+        if self.parts.home.is_dropped() && self.core.kept_shards().is_empty() {
             return Some(Exit::Stop);
         }
         let Leaving { exit, earliest, latest } = self.leaving?;
@@ -340,6 +340,7 @@ impl Driver {
             },
             uptime: now - self.started,
             is_draining: self.leaving.is_some() || home.info.is_none() || home.has_new_shards(),
+            is_spare: home.is_spare,
             unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
             lacks_majority: lacks_majority(home, &core),
             stored_bytes: self.core.store_mut().table_bytes(),

@@ -21,6 +21,8 @@ pub const BLOCKLIST: &str = "blocklist.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";
+/// Present beside `node.toml` until the node first starts with a map that lists it.
+pub const SPARE: &str = "spare";
 /// In the data folder until the next start: the shards for which the operator has vouched. It lies inside the store, and
 /// so goes with one that is lost, replaced or set aside.
 pub const VOUCHED: &str = "store/vouched.toml";

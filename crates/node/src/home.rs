@@ -23,6 +23,8 @@ pub struct Home {
     pub signer: RelaySigner,
     /// The node's entry in its operator's map when the folder was opened. `None` if the map had dropped it.
     pub info: Option<NodeInfo>,
+    /// It waits for a map that lists it. Any other node without an entry has been dropped.
+    pub is_spare: bool,
     /// Whether the folder has `charter`.
     is_stored: bool,
 }
@@ -66,12 +68,17 @@ impl Home {
         let info = charter.federation.node(id).cloned();
         let has_run = learned_path.exists() || dir.join(&config.disk.data).exists();
         let name = node_name(&charter.federation, id);
-        ensure!(info.is_some() || has_run, "{} has no node {name}", given_path.display());
-        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_stored })
+        let is_spare = info.is_none() && dir.join(files::SPARE).exists();
+        ensure!(info.is_some() || is_spare || has_run, "{} has no node {name}", given_path.display());
+        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_spare, is_stored })
     }
 
     pub fn shards(&self) -> Shards {
         self.info.as_ref().map(|info| info.shards.clone()).unwrap_or_default()
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.info.is_none() && !self.is_spare
     }
 
     pub fn name(&self) -> String {

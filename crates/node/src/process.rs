@@ -59,7 +59,10 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         _ = home.store_charter();
     }
     let vouched = home.take_vouched_shards()?;
-    if home.info.is_none() && vouched.is_none() && !holds_shards(&store) {
+    if !home.is_spare && home.dir.join(files::SPARE).exists() {
+        files::remove(&home.dir.join(files::SPARE))?;
+    }
+    if home.is_dropped() && vouched.is_none() && !holds_shards(&store) {
         blocklist.hand_over(&home);
         tracing::info!(name, "stopped, since the operator's map has dropped this node");
         return files::remove(&pid_file);

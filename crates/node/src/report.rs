@@ -31,6 +31,8 @@ pub struct Report {
     pub boot: String,
     pub uptime: Duration,
     pub is_draining: bool,
+    #[serde(default)]
+    pub is_spare: bool,
     /// Other relays' owners of this node's shards that are down, cannot vote, or are still repairing.
     /// With none, it is safe to restart this node.
     pub unready_peers: Vec<String>,

@@ -69,6 +69,9 @@ pub enum Command {
         /// The node's number in your map
         #[arg(long)]
         number: u16,
+        /// For a spare, which is not in your map yet and waits for `apply`: its address
+        #[arg(long, value_name = "HOST:PORT[,BROWSER_URL]", value_parser = parse_node, conflicts_with = "first_boot")]
+        node: Option<NodeInfo>,
         /// The node's folder
         #[arg(long)]
         dir: PathBuf,
@@ -128,7 +131,9 @@ impl Command {
             Command::Show { federation } => {
                 show(&FederationFile::load_signed(&federation)?.charter.federation)?
             }
-            Command::InitNode { seat, number, dir, first_boot } => init_node(seat, number, &dir, first_boot)?,
+            Command::InitNode { seat, number, node, dir, first_boot } => {
+                init_node(seat, number, node, &dir, first_boot)?
+            }
             Command::Token { keys, user, users_per_month, valid_days, valid_for } => {
                 let now = SystemTime::UNIX_EPOCH.elapsed()?;
                 let lifetime = valid_days
@@ -205,13 +210,28 @@ fn show(federation: &Federation) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> anyhow::Result<()> {
+fn init_node(
+    paths: SeatFiles,
+    number: u16,
+    spare: Option<NodeInfo>,
+    dir: &Path,
+    is_first_boot: bool,
+) -> anyhow::Result<()> {
     let (federation, keys) = (std::path::absolute(&paths.federation)?, std::path::absolute(&paths.keys)?);
     let (seat, path) = (Seat::open(paths)?, dir.join(files::NODE_CONFIG));
     ensure_new(&path)?;
     let operator = seat.operator();
     let node = operator.nodes.iter().find(|node| node.number == number);
-    let node = node.with_context(|| format!("{} has no node {number}", operator.name))?;
+    if let Some((listed, spare)) = node.zip(spare.as_ref()) {
+        ensure!(
+            listed.trunk_address == spare.trunk_address,
+            "you have a node {number} at {} already",
+            listed.trunk_address
+        );
+    }
+    let is_spare = node.is_none();
+    let node = (node.or(spare.as_ref()))
+        .with_context(|| format!("{} has no node {number}; for a spare, pass --node", operator.name))?;
     let is_founding = node.gained_at == 0 && operator.keys.len() == 1;
     ensure!(
         !is_first_boot || is_founding,
@@ -224,6 +244,9 @@ fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> 
         admin: (Ipv4Addr::LOCALHOST, trunks.port().wrapping_add(1)).into(),
         metrics: None,
     };
+    if is_spare {
+        files::replace(&dir.join(files::SPARE), b"")?;
+    }
     NodeFile { keys, ..NodeFile::new(number, federation, listen) }.save(&path)?;
     if is_first_boot {
         files::replace(&dir.join(files::FIRST_BOOT), b"")?;
@@ -241,7 +264,7 @@ fn listen_address(advertised: &str) -> anyhow::Result<SocketAddr> {
         Ok(address) if address.ip().is_loopback() => address,
         _ => (
             tessellate_trust::addresses::everywhere(),
-            advertised.rsplit(':').next().unwrap_or_default().parse()?,
+            advertised.rsplit(':').next().unwrap_or_default().parse().context("an address is HOST:PORT")?,
         )
             .into(),
     })

@@ -2,6 +2,7 @@
 
 mod activating;
 mod amending;
+mod apply;
 mod cluster;
 mod description;
 mod fleet;
@@ -44,6 +45,8 @@ pub enum Task {
     Forming(forming::Command),
     /// Show a node's health, its peers' lag, and whether it is safe to restart
     Status(status::Arguments),
+    /// Bring your relay to the nodes that a file lists. It may be interrupted and run again
+    Apply(apply::Arguments),
     /// Restart your nodes in turn, each when that is safe. They take up their node.toml and the installed program
     RollingRestart(rolling_restart::Arguments),
     #[command(flatten)]
@@ -64,6 +67,7 @@ impl Command {
             Command::Cluster(command) => command.run(),
             Command::Operator(Task::Forming(command)) => command.run(),
             Command::Operator(Task::Status(arguments)) => arguments.run(),
+            Command::Operator(Task::Apply(arguments)) => arguments.run(),
             Command::Operator(Task::RollingRestart(arguments)) => arguments.run(),
             Command::Operator(Task::Vouch(arguments)) => arguments.run(),
             Command::Operator(Task::Users(command)) => command.run(),

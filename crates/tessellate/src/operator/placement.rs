@@ -4,6 +4,7 @@
 //! the same changes keep the same division, and each of their nodes has one peer at each other relay.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use tessellate_wire::Shards;
@@ -49,13 +50,22 @@ pub fn replace(nodes: &mut Vec<NodeInfo>, old: u16, node: NodeInfo, is_running: 
 }
 
 pub fn rebalance(nodes: &mut [NodeInfo]) {
-    let mut shares = shares(nodes);
+    let owners = nodes.iter().filter(|node| !node.shards.is_empty()).map(|node| node.number).collect();
+    share_among(nodes, &owners);
+}
+
+/// These nodes get even shares, and the others none.
+pub fn share_among(nodes: &mut [NodeInfo], owners: &BTreeSet<u16>) {
+    let (staying, leaving): (Vec<_>, Vec<_>) =
+        nodes.iter_mut().partition(|node| owners.contains(&node.number));
+    let freed: Vec<Shards> = leaving.into_iter().map(|node| std::mem::take(&mut node.shards)).collect();
+    let mut shares = shares_of(staying);
     shares.sort_by_key(|share| Reverse(share.due));
     let (all, owners) = (usize::from(SHARDS), shares.len());
     for (rank, share) in shares.iter_mut().enumerate() {
         share.due = all / owners + usize::from(rank < all % owners);
     }
-    hand_out(take_excess(&mut shares), &mut shares);
+    hand_out(&take_excess(&mut shares) | &freed.iter().collect(), &mut shares);
 }
 
 /// Moves these shards and no others.
@@ -76,9 +86,12 @@ struct Share<'a> {
 }
 
 fn shares(nodes: &mut [NodeInfo]) -> Vec<Share<'_>> {
-    let owners = nodes.iter_mut().filter(|node| !node.shards.is_empty());
+    shares_of(nodes.iter_mut().filter(|node| !node.shards.is_empty()))
+}
+
+fn shares_of<'a>(owners: impl IntoIterator<Item = &'a mut NodeInfo>) -> Vec<Share<'a>> {
     let mut shares: Vec<Share> =
-        owners.map(|node| Share { due: node.shards.len(), shards: &mut node.shards }).collect();
+        owners.into_iter().map(|node| Share { due: node.shards.len(), shards: &mut node.shards }).collect();
     shares.sort_by_key(|share| share.shards.first());
     shares
 }

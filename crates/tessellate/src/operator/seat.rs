@@ -1,5 +1,6 @@
 //! An operator at work on its copy of the federation file.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -8,7 +9,7 @@ use tessellate_node::files::{self, KeyFile};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::{PublicKey, RelaySigner, Signature};
+use tessellate_wire::{LastingName, PublicKey, RelaySigner, Signature};
 
 use super::description::VERSION;
 
@@ -68,6 +69,18 @@ impl Seat {
 
     pub fn operator(&self) -> &Operator {
         self.file.charter.federation.operator(self.signer.relay)
+    }
+
+    /// Keeps other commands that take it from signing with this copy of the keys, until the file is dropped.
+    pub fn lock(&self) -> anyhow::Result<File> {
+        let keys = File::open(&self.paths.keys)?;
+        keys.try_lock().context("another command is changing your nodes")?;
+        Ok(keys)
+    }
+
+    /// For the next map that is published.
+    pub fn set_lasting_name(&mut self, name: Option<LastingName>) {
+        self.file.charter.federation.relays[self.signer.relay.index()].lasting_name = name;
     }
 
     /// Signs `nodes` as the next map, and writes the federation file.

@@ -1,5 +1,6 @@
 //! `tessellate operator status`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -8,12 +9,13 @@ use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tessellate_node::Report;
 use tessellate_trust::FederationFile;
-use tessellate_wire::{Features, Release};
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{Features, NodeId, Release};
 
 use super::fleet::{Answer, Fleet, NodeSettings, Whereabouts};
 use crate::output;
 
-const POLL: Duration = Duration::from_millis(200);
+pub const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -131,22 +133,49 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
 }
 
 pub fn obstacle_to_restart(report: &Report) -> Option<String> {
-    obstacle_to_move(report).or_else(|| (!report.core.is_level).then(|| repair(report)))
+    (unfinished_duty(report))
+        .or_else(|| (!report.unready_peers.is_empty()).then(|| waiting_for_peers(report)))
+        .or_else(|| (!report.core.is_level).then(|| repair(report)))
 }
 
-/// A full node cannot catch up, and giving up shards is its remedy. Their new owner fetches the rest from the peers.
+/// Three other relays are enough to vote meanwhile, so one operator's trouble does not hold up another's change.
 pub fn obstacle_to_move(report: &Report) -> Option<String> {
-    if !report.is_voting() || !report.core.kept_shards.is_empty() {
-        Some(state(report))
-    } else if !report.unready_peers.is_empty() {
-        Some(format!("waiting for {}", report.unready_peers.join(", ")))
-    } else {
-        (!report.core.is_level && !report.is_disk_nearly_full).then(|| repair(report))
+    let mut short: BTreeSet<&str> = BTreeSet::new();
+    for name in &report.unready_peers {
+        let peer = report.peer_names.iter().zip(&report.core.peers).find(|(known, _)| *known == name);
+        if !peer.is_some_and(|(_, peer)| peer.is_up && peer.can_vote && peer.is_repaired) {
+            short.extend(name.rsplit_once('-').map(|(relay, _)| relay));
+        }
     }
+    (unfinished_duty(report))
+        .or_else(|| (RELAYS - 1 - short.len() < MAJORITY).then(|| waiting_for_peers(report)))
+        .or_else(|| own_obstacle(report))
+}
+
+/// What the node has left to do after the last change of its shards.
+pub fn own_obstacle(report: &Report) -> Option<String> {
+    let (core, is_sibling) = (&report.core, |node: NodeId| node.relay == report.id.relay);
+    // It never becomes level with a peer that has been down since before they could meet.
+    let lacks_only_silent_peers = core.is_repaired
+        && core.topics_to_repair == 0
+        && core.peers.iter().any(|peer| !peer.is_up)
+        && core.peers.iter().all(|peer| !peer.is_up || peer.lag.is_some() || is_sibling(peer.node));
+    // A full node cannot catch up, and giving up shards is its remedy. Their new owner fetches the rest from the peers.
+    let has_caught_up = core.is_level || lacks_only_silent_peers || report.is_disk_nearly_full;
+    unfinished_duty(report).or_else(|| (!has_caught_up).then(|| repair(report)))
+}
+
+fn unfinished_duty(report: &Report) -> Option<String> {
+    (!report.is_voting() || !report.core.kept_shards.is_empty()).then(|| state(report))
+}
+
+fn waiting_for_peers(report: &Report) -> String {
+    format!("waiting for {}", report.unready_peers.join(", "))
 }
 
 fn state(report: &Report) -> String {
     match (report.core.kept_shards.ranges(), report.is_draining, report.core.can_vote) {
+        _ if report.is_spare => "a spare, which its map does not list yet".into(),
         ([], true, _) => "stopping".into(),
         (_, false, false) => "cannot vote until three other relays have answered".into(),
         ([], false, true) if report.lacks_majority => {

@@ -190,7 +190,7 @@ async fn a_relay_grows_to_four_nodes_and_every_node_restarts_in_turn() {
 }
 
 #[test]
-fn a_shard_moves_at_one_relay_at_a_time() {
+fn a_shard_moves_at_no_more_than_two_relays_at_a_time() {
     let mut relays = Relays::start();
     let dir = relays.cluster.dir.clone();
     let add = |name: &str| {
@@ -200,8 +200,10 @@ fn a_shard_moves_at_one_relay_at_a_time() {
     operator(&dir, &unasked).expect_failure("tokyo-0 would give up shards");
     status_once_safe(&relays, 0);
     operator(&dir, &add("washington")).expect(0);
-    operator(&dir, &add("tokyo")).expect_failure("washington-1");
+    operator(&dir, &add("frankfurt")).expect(0);
+    operator(&dir, &add("tokyo")).expect_failure("washington-1, frankfurt-1");
     start_new_node(&mut relays, &seat("washington"), 1, "washington-1");
+    start_new_node(&mut relays, &seat("frankfurt"), 1, "frankfurt-1");
     status_once_safe(&relays, 2);
     operator(&dir, &add("tokyo")).expect(0);
 }

@@ -3,6 +3,7 @@
 //! No test measures speed. Waits end on a condition, and fail only after [`harness::PATIENCE`].
 
 mod any_order;
+mod applying;
 mod availability;
 mod bad_input;
 mod boards;

@@ -195,10 +195,10 @@ fn a_full_node_can_give_shards_to_a_new_one() {
         !relays.node(2).report().unwrap().core.is_level
     });
     let add = format!("add-node {} --ask nodes/tokyo-0/node.toml --node {}", seat("tokyo"), free_address());
-    relays.kill([4]);
-    relays.wait_until(|report| !report.unready_peers.is_empty());
-    operator(&relays.cluster.dir, &add).expect_failure("waiting for sydney-0");
-    relays.restart([4]);
+    relays.kill([3, 4]);
+    relays.wait_until(|report| report.core.peers.iter().filter(|peer| !peer.is_up).count() == 2);
+    operator(&relays.cluster.dir, &add).expect_failure("waiting for sao-paulo-0, sydney-0");
+    relays.restart([3, 4]);
     relays.wait_until(|report| report.id.relay.index() != 2 || report.unready_peers.is_empty());
     operator(&relays.node(2).dir, "status --config node.toml --wait 0").expect_failure("disk is nearly full");
 

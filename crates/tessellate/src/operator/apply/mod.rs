@@ -1,0 +1,167 @@
+//! `tessellate operator apply`: brings a relay to the nodes of a list, one map at a time, each when it is safe.
+
+mod node_list;
+mod steps;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use tessellate_node::Report;
+use tessellate_node::trunk::Caller;
+use tessellate_wire::federation::NodeInfo;
+
+use self::node_list::NodeList;
+use self::steps::Step;
+use super::fleet::{Answer, Fleet, Whereabouts, ask_each};
+use super::status::{POLL, obstacle_to_move, own_obstacle};
+use crate::output;
+
+/// A wait is explained once it has lasted so long, and again whenever its cause has changed.
+const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    relay: Whereabouts,
+    /// The file that lists the nodes which your relay should have
+    #[arg(value_name = "NODES_TOML")]
+    list: PathBuf,
+    /// Only show the steps
+    #[arg(long)]
+    dry_run: bool,
+    /// A node that you have taken off the list, and that will never answer again. It counts as a lost disk
+    #[arg(long, value_name = "N")]
+    gone: Vec<u16>,
+    /// Give up if one step has to wait this long [default: never]
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+}
+
+struct Run {
+    fleet: Fleet,
+    list: NodeList,
+    gone: BTreeSet<u16>,
+    longest_wait: Duration,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (mut fleet, list) = (Fleet::open(self.relay)?, NodeList::load(&self.list)?);
+        let _lock = (!self.dry_run).then(|| fleet.seat.lock()).transpose()?;
+        let answers = fleet.survey();
+        fleet.seat.ensure_current()?;
+        if let Some(number) = self.gone.iter().find(|number| list.entry(**number).is_some()) {
+            bail!("node {number} is gone, so take it off the list, and give its successor a new number");
+        }
+        let gone: Vec<_> = answers.iter().filter(|answer| self.gone.contains(&answer.node.number)).collect();
+        if let Some(Answer { name, .. }) = gone.iter().find(|answer| answer.outcome.is_ok()) {
+            bail!("{name} still answers, and can hand its shards over; leave out --gone");
+        }
+        let (map, unused) = (fleet.seat.operator(), fleet.seat.unused_number()?);
+        for number in list.nodes.iter().map(|entry| entry.number) {
+            ensure!(
+                number >= unused || map.nodes.numbered(number).is_some(),
+                "the number {number} may have been used before; a new node needs {unused} or a higher one"
+            );
+        }
+        let gone = gone.iter().map(|answer| answer.node.number).collect();
+        let steps = steps::plan(map, &list, &gone)?;
+        (1..)
+            .zip(&steps)
+            .for_each(|(nth, step)| output::progress(format!("{nth:3}. {}", step.describe(&map.name))));
+        if self.dry_run {
+            return output::line(format!("{} steps, of which none has been taken", steps.len()));
+        }
+        let longest_wait = self.wait.map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
+        Run { fleet, list, gone, longest_wait }.take_all(&steps)
+    }
+}
+
+impl Run {
+    fn take_all(&mut self, steps: &[Step]) -> anyhow::Result<()> {
+        for (nth, step) in (1..).zip(steps) {
+            self.take(step)
+                .with_context(|| format!("stopped at step {nth}; the same command goes on from there"))?;
+            let version = self.fleet.seat.operator().map_version;
+            output::progress(format!("step {nth} of {} is in map {version}", steps.len()));
+        }
+        self.wait_until_clear(own_obstacle)
+            .context("every step is taken, but the nodes have not finished")?;
+        output::progress(format!("the relay has the {} nodes of the list", self.list.nodes.len()));
+        Ok(())
+    }
+
+    fn take(&mut self, step: &Step) -> anyhow::Result<()> {
+        self.wait_until_clear(|report| obstacle(step, report))?;
+        let (mut map, nodes) = (self.fleet.seat.operator().clone(), self.nodes());
+        step.change(&mut map, &self.list)?;
+        self.fleet.seat.set_lasting_name(map.lasting_name);
+        self.fleet.seat.publish(map.nodes.to_vec())?;
+        // The next wait offers it again, to all but a node that has just been dropped.
+        ask_each(&self.fleet.caller(), &nodes, Caller::offer_charter);
+        Ok(())
+    }
+
+    /// Until every node answers, has the newest map and shows no obstacle.
+    fn wait_until_clear(&self, obstacle: impl Fn(&Report) -> Option<String>) -> anyhow::Result<()> {
+        let (caller, nodes, start) = (self.fleet.caller(), self.nodes(), Instant::now());
+        let version = self.fleet.seat.operator().map_version;
+        let version_at = |report: &Report| report.edition.map_versions[report.id.relay.index()];
+        let ask = |caller: &Caller, node: &NodeInfo| {
+            let report = caller.report(node)?;
+            if version_at(&report) < version {
+                caller.offer_charter(node)?;
+                bail!("it has yet to take up map {version}");
+            }
+            Ok(report)
+        };
+        let (mut explained, mut explained_at) = (String::new(), start);
+        loop {
+            let answers = ask_each(&caller, &nodes, ask);
+            let is_overtaken =
+                answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > version);
+            ensure!(!is_overtaken, "another command has changed your map meanwhile");
+            let causes = answers.iter().filter_map(|Answer { node, name, outcome }| match outcome {
+                Ok(report) => Some(format!("{name}: {}", obstacle(report)?)),
+                Err(error) if self.list.entry(node.number).is_some() => Some(format!("{name}: {error:#}")),
+                Err(error) => {
+                    Some(format!("{name}: {error:#} (pass --gone {} if it is lost for good)", node.number))
+                }
+            });
+            let causes = Vec::from_iter(causes).join("; ");
+            if causes.is_empty() {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < self.longest_wait, "after {} s: {causes}", self.longest_wait.as_secs());
+            if causes != explained && explained_at.elapsed() >= EXPLAIN_EVERY {
+                output::note(format!("waiting: {causes}"));
+                (explained, explained_at) = (causes, Instant::now());
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Those of the list, at its addresses, and those that are still to be dropped.
+    fn nodes(&self) -> Vec<NodeInfo> {
+        let is_leaving =
+            |node: &&NodeInfo| self.list.entry(node.number).is_none() && !self.gone.contains(&node.number);
+        let leaving = self.fleet.seat.operator().nodes.iter().filter(is_leaving).cloned();
+        self.list.nodes.iter().map(|entry| entry.node()).chain(leaving).collect()
+    }
+}
+
+fn obstacle(step: &Step, report: &Report) -> Option<String> {
+    let number = report.id.number;
+    match step {
+        // These lead up to a write-off, and until then a node may be keeping shards for an heir that is gone.
+        Step::Add(_) | Step::Advertise => None,
+        Step::WriteOff(_) => report.is_draining.then(|| "it is starting or stopping".into()),
+        Step::Move { to, .. } if *to == number && report.is_disk_nearly_full => {
+            Some("its disk has no room for more shards".into())
+        }
+        Step::Move { from, .. } if *from == number => obstacle_to_move(report),
+        Step::Move { .. } | Step::Drop(_) => own_obstacle(report),
+    }
+}
