@@ -34,11 +34,14 @@ impl Name {
         let path = |index| encode(&Path { salt: self.salt, siblings: tree.prove(&[index]).siblings });
         let prefixes =
             (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
-        (BlobId::Long(self.hash(tree.root()).0), prefixes.collect())
+        (self.id(tree.root()), prefixes.collect())
     }
 
-    fn hash(&self, root: Hash) -> Hash {
-        Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root))
+    fn id(&self, root: Hash) -> BlobId {
+        BlobId::of(
+            Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root)),
+            self.stream,
+        )
     }
 }
 
@@ -54,7 +57,7 @@ pub(crate) fn proved_data<'a>(
         let leaves = vec![(header.sequence.try_into().ok()?, leaf(data))];
         let root = Proof { leaf_count: count.try_into().ok()?, leaves, siblings }.root()?;
         let name = Name { author, stream: header.stream, salt };
-        blob.stands_for(name.hash(root)).then_some((name, data))
+        name.id(root).bytes().starts_with(blob.bytes()).then_some((name, data))
     };
     prove((header.author, plaintext)).or_else(|| prove(decode_first(plaintext).ok()?))
 }

@@ -26,6 +26,8 @@ pub struct Config {
     pub gesture_span: Duration,
     /// Whether to take and check snapshots.
     pub takes_snapshots: bool,
+    /// Whether this device's edits lead to automatic versions.
+    pub makes_versions: bool,
     /// Writers must agree on it. Only the simulator changes it.
     #[doc(hidden)]
     pub retire_after_logs: usize,
@@ -64,6 +66,7 @@ impl Config {
             merge_backlog: true,
             gesture_span: Config::GESTURE_SPAN,
             takes_snapshots: true,
+            makes_versions: true,
             retire_after_logs: tessellate_wire::retired::MAX_NAMED_LOGS,
             renews_after: Duration::from_secs(600),
             idle_check_every: Duration::from_secs(600),

@@ -28,6 +28,8 @@ pub enum Error {
     #[error(transparent)]
     BadUpdate(#[from] BadUpdate),
     #[error(transparent)]
+    Version(#[from] crate::VersionError),
+    #[error(transparent)]
     Membership(#[from] membership::Error),
     #[error(transparent)]
     Store(#[from] StoreError),

@@ -40,11 +40,12 @@ pub use config::Config;
 pub use context::Context;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::spaces::{BoardInfo, subdocument_board};
+pub use device::versions::{Version, VersionError};
 pub use device::{Device, prepare_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 pub use document::{
-    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, merge_updates,
+    Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, VersionId, merge_updates,
 };
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;

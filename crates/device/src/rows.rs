@@ -24,6 +24,8 @@ pub(crate) enum Table {
     Directory = b'D',
     /// By group and number: its latest certified epochs, and those that four relays are not known to hold.
     Epochs = b'E',
+    /// By topic: the catalogue's entry of an own version that is being uploaded.
+    VersionDraft = b'F',
     /// By group: the little that stays in memory.
     Groups = b'G',
     /// By digest: own records in the user's directory that witnesses have not confirmed.

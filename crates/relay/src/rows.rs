@@ -103,6 +103,8 @@ pub enum Table {
     Removals = b'3',
     /// A board that may have a snapshot which awaits its confirmation.
     Proposed = b'4',
+    /// A board, to what is known of the removed attachments that its versions hold.
+    Holds = b'7',
 }
 
 /// What becomes of a table's rows when their shard moves to another node.
@@ -131,7 +133,7 @@ impl Table {
                 InAMove::Rebuilt
             }
             // It pulls the records and their notices, which lead to these.
-            Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed => {
+            Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
                 InAMove::Rebuilt
             }
             // The note of each board says which fence it owes.

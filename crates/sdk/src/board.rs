@@ -86,7 +86,8 @@ impl Board {
 
     /// Like [`Board::export`], but only what the board has, as other members see it once it is synced.
     pub fn export_without_refused(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.encode()))
+        self.shared()
+            .read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.encode_with(&[])))
     }
 
     /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.
@@ -300,7 +301,7 @@ impl Board {
         self.shared().read(|state| Ok(state.device.document(self.id).and_then(View::backlog)))
     }
 
-    fn shared(&self) -> &Shared {
+    pub(crate) fn shared(&self) -> &Shared {
         &self.group.client.shared
     }
 }

@@ -67,7 +67,7 @@ impl Client {
     }
 
     /// Waits for a snapshot of an open board, or a group's checkpoint, that the device has under way. Relays need
-    /// those to drop what is old. It also waits for mail, such as keys that the device hands back after its removal.
+    /// those to drop what is old. It also waits for versions, and for mail such as keys that the device hands back after its removal.
     /// A program that runs for only a moment calls this, with a timeout, before it closes.
     pub async fn finish_upkeep(&self) -> Result<()> {
         self.shared.wait_for(|state| Ok((!state.device.has_upkeep()).then_some(()))).await

@@ -28,6 +28,8 @@ pub enum Error {
     TurnedDown(membership::DeviceStanding),
     #[error(transparent)]
     BadUpdate(#[from] BadUpdate),
+    #[error(transparent)]
+    Version(crate::VersionError),
     #[error("{0}")]
     Federation(String),
     #[error("the device in {} is open elsewhere", .0.display())]
@@ -59,6 +61,7 @@ impl From<tessellate_device::Error> for Error {
             Core::WrongStorageKey => Error::WrongStorageKey,
             Core::ReadOnly => Error::ReadOnly,
             Core::BadUpdate(bad) => Error::BadUpdate(bad),
+            Core::Version(error) => Error::Version(error),
             other => Error::Device(other),
         }
     }

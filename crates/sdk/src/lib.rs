@@ -26,6 +26,7 @@ mod shared;
 mod storage;
 mod tcp;
 mod tokens;
+mod versions;
 mod view;
 
 pub use board::{Board, document_of};
@@ -43,7 +44,8 @@ pub use tessellate_device::membership::{
 };
 pub use tessellate_device::{
     Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Encrypted,
-    MAX_IMPORT_BYTES, Salvage, SalvagedBoard, StorageKey, Store, StoreError, check_import,
+    MAX_IMPORT_BYTES, Salvage, SalvagedBoard, StorageKey, Store, StoreError, Version, VersionError,
+    VersionId, check_import,
 };
 #[doc(hidden)]
 pub use tessellate_device::{Contest, KeyOutcome, MapKey};

@@ -28,7 +28,7 @@ mod seeded;
 mod thief;
 mod world;
 
-pub use checks::{PLAINTEXT, Skips};
+pub use checks::{PLAINTEXT, Skips, read_map};
 pub use forger::Unsealed;
 pub use interceptor::Interceptor;
 pub use liar::Lie;

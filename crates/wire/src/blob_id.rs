@@ -5,7 +5,12 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Hash, Malformed};
+use crate::{Hash, Malformed, StreamId};
+
+/// Begins the id of a version, and its chunks' stream. Three bytes of an epoch follow, so that relays need to read
+/// nothing to tell who may have it.
+const VERSION_MARK: u64 = u64::from_be_bytes(*b"vers\0\0\0\0");
+const MAX_VERSION_EPOCH: u64 = (1 << 24) - 1;
 
 /// Names a blob within its board. Both kinds encode as their bytes, so the length tells them apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,9 +34,27 @@ impl BlobId {
         }
     }
 
+    /// The id of the blob that this hash stands for. A version's begins with its stream instead.
+    pub fn of(Hash(mut id): Hash, stream: StreamId) -> BlobId {
+        if version_epoch(&stream.0).is_some() {
+            id[..stream.0.len()].copy_from_slice(&stream.0);
+        }
+        BlobId::Long(id)
+    }
+
     /// Whether it is this hash, or a short id that was cut from it.
     pub fn stands_for(&self, hash: Hash) -> bool {
         hash.0.starts_with(self.bytes())
+    }
+
+    /// The stream of a version that is for the users who have joined by this epoch.
+    pub fn version_stream(epoch: u64) -> StreamId {
+        StreamId((VERSION_MARK | epoch.min(MAX_VERSION_EPOCH)).to_be_bytes())
+    }
+
+    /// That epoch, if the blob is a version.
+    pub fn version_epoch(&self) -> Option<u64> {
+        version_epoch(self.bytes()).filter(|_| !self.is_short())
     }
 
     pub fn is_short(&self) -> bool {
@@ -42,6 +65,10 @@ impl BlobId {
         let id = bytes.try_into().map(BlobId::Long).or_else(|_| bytes.try_into().map(BlobId::Short));
         id.map_err(|_| Malformed("expected 64 or 32 hexadecimal digits".into()))
     }
+}
+
+fn version_epoch(bytes: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(*bytes.first_chunk()?) ^ VERSION_MARK).filter(|epoch| *epoch <= MAX_VERSION_EPOCH)
 }
 
 impl Serialize for BlobId {

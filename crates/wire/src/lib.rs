@@ -17,6 +17,7 @@ pub mod federation;
 pub mod fenced;
 pub mod framing;
 pub mod hashing;
+pub mod hold;
 pub mod identity;
 pub mod ids;
 mod lasting_name;

@@ -7,6 +7,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::federation::KeyCounts;
+use crate::hold::Hold;
 use crate::log::{Head, Heads, LogId};
 use crate::objection::Round;
 use crate::{BlobId, Hash};
@@ -23,6 +24,8 @@ pub struct SnapshotNotice {
     pub covers: Heads,
     /// Blobs that the board no longer needs once this snapshot stands.
     pub releases: Vec<BlobId>,
+    /// Removed attachments that stay for the sake of versions. None without `inputs`.
+    pub holds: Vec<Hold>,
     /// Where the covered records lie that it carries unmerged and that name blobs, by log and position.
     pub awaits: BTreeSet<(LogId, u64)>,
     /// `None` in a notice of release 0.5 or earlier, whose snapshot is a copy of its author's board.
@@ -67,9 +70,9 @@ impl SnapshotNotice {
 /// A notice keeps the form that it was signed, endorsed and stored in.
 impl Serialize for SnapshotNotice {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs, is_urgent, tally } = self;
+        let SnapshotNotice { blob, bytes, covers, releases, awaits, inputs, is_urgent, tally, holds } = self;
         if let Some(inputs) = inputs {
-            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally))
+            return (SECOND_FORM, (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally, holds))
                 .serialize(serializer);
         }
         // The first form lists awaited places after the covered heads, with no hash.
@@ -98,7 +101,7 @@ impl<'de> Visitor<'de> for EitherForm {
         let too_short = || A::Error::invalid_length(0, &self);
         let blob: BlobId = parts.next_element()?.ok_or_else(too_short)?;
         if blob == SECOND_FORM {
-            let (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally) =
+            let (blob, bytes, covers, releases, awaits, inputs, is_urgent, tally, holds) =
                 parts.next_element()?.ok_or_else(too_short)?;
             return Ok(SnapshotNotice {
                 blob,
@@ -109,6 +112,7 @@ impl<'de> Visitor<'de> for EitherForm {
                 inputs: Some(inputs),
                 is_urgent,
                 tally,
+                holds,
             });
         }
         let (bytes, mut covers, releases): (u64, Heads, _) = parts.next_element()?.ok_or_else(too_short)?;
@@ -123,6 +127,7 @@ impl<'de> Visitor<'de> for EitherForm {
             inputs: None,
             is_urgent: false,
             tally: Hash::ZERO,
+            holds: Vec::new(),
         })
     }
 }
@@ -144,6 +149,7 @@ mod tests {
             inputs: None,
             is_urgent: false,
             tally: Hash::ZERO,
+            holds: Vec::new(),
         };
         let inputs = Some(Inputs {
             bases: vec![Hash([8; 32])],
@@ -170,6 +176,7 @@ mod tests {
             &hash(8),
             &[10, 11, 12, 2, 2, 2, 2, 2, 1],
             &hash(13),
+            &[0],
         ];
         for (notice, bytes) in [(first, old), (second, new.concat())] {
             assert_eq!(encode(&notice), bytes);

@@ -72,6 +72,8 @@ pub enum Kind {
     Objection,
     /// Blob: a part of a snapshot's list of [retired](crate::retired) logs, or of its [tally](crate::tally), in the clear.
     Retired,
+    /// Board: a list of [`Hold`](crate::hold::Hold)s, which open removed attachments to more members than the last snapshot does.
+    Disclosure,
 }
 
 /// What a relay held of a board when it learned of an epoch that takes a device's right to write.

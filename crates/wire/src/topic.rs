@@ -62,6 +62,10 @@ impl Topic {
         }
     }
 
+    pub fn is_version(&self) -> bool {
+        matches!(self, Topic::Blob(_, blob) if blob.version_epoch().is_some())
+    }
+
     pub fn shard(&self) -> Shard {
         Shard::of(self.parts().0)
     }

@@ -1,8 +1,8 @@
 import { check } from './arguments.js';
 import { Group, groupOf } from './group.js';
-import type { AttachmentId, BoardInfo, SpaceId } from './types.js';
+import type { AttachmentId, BoardInfo, SpaceId, Version, VersionId } from './types.js';
 
-/** A board's attachments and export. Calls about members reject, unless it is its group's first. */
+/** A board's attachments, versions and export. Calls about members reject, unless it is its group's first. */
 export class Board extends Group {
   /** The id of its group, for {@link Tessellate.space}. */
   get spaceId(): SpaceId {
@@ -56,6 +56,41 @@ export class Board extends Group {
    */
   export(): Promise<Uint8Array> {
     return this.client.tab.call('exportBoard', this.id);
+  }
+
+  /** The versions that this writer may see, oldest first. Like the other calls about versions, it syncs first if it can. */
+  versions(): Promise<Version[]> {
+    return this.client.tab.call('versions', this.id);
+  }
+
+  /** Keeps the board as a named version, and resolves once that is saved. Rejects if the board cannot be synced. */
+  async saveVersion(name: string): Promise<VersionId> {
+    check.text({ name });
+    return this.client.tab.call('saveVersion', this.id, name);
+  }
+
+  /** A version as one Yjs update, for a new document. Offline it waits, unless the device has read it before. */
+  async version(id: VersionId): Promise<Uint8Array> {
+    check.text({ id });
+    return this.client.tab.call('version', this.id, id);
+  }
+
+  /** Edits the board so that it shows a version, with its attachments. Resolves once the edit is on this device's disk. */
+  async restoreVersion(id: VersionId): Promise<void> {
+    check.text({ id });
+    return this.client.tab.call('restoreVersion', this.id, id);
+  }
+
+  /** For an admin. Lets all who are writers now see a version from before they joined, and resolves once they can. */
+  async openVersion(id: VersionId): Promise<void> {
+    check.text({ id });
+    return this.client.tab.call('openVersion', this.id, id);
+  }
+
+  /** For an admin. It also frees the removed attachments that no other version holds. */
+  async deleteVersion(id: VersionId): Promise<void> {
+    check.text({ id });
+    return this.client.tab.call('deleteVersion', this.id, id);
   }
 
   /**

@@ -1,6 +1,6 @@
 import { ObservableV2 } from 'lib0/observable';
 import { Awareness } from 'y-protocols/awareness';
-import type * as Y from 'yjs';
+import * as Y from 'yjs';
 
 import { check } from './arguments.js';
 import type { Board } from './board.js';
@@ -11,7 +11,7 @@ import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { StrandedSubdocuments, type Subdocuments, giveOwnClientId } from './subdocuments.js';
 import { DelegatedSubdocuments, SyncedSubdocuments } from './synced-subdocuments.js';
-import type { Access, BoardId, SaveState, UserId } from './types.js';
+import type { Access, BoardId, SaveState, UserId, VersionId } from './types.js';
 import { UndoneOrder } from './undone-order.js';
 
 const UNSENT = 'the provider was destroyed, and its document has edits that were never sent';
@@ -191,6 +191,18 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       });
       this.endWaits();
     });
+  }
+
+  /** Like {@link Board.restoreVersion}, but as a transaction of the document with this origin, which an undo manager can track. */
+  async restoreVersion(id: VersionId, origin: unknown = null): Promise<void> {
+    check.text({ id });
+    const expectConnected = () => {
+      if (!this.courier.isConnected) throw new Error('only a connected provider can restore a version');
+    };
+    expectConnected();
+    const update = await this.client.tab.call('prepareRestore', this.board.id, id);
+    expectConnected();
+    Y.applyUpdate(this.doc, update, origin);
   }
 
   /** With `subdocs: true`, the provider of a loaded subdocument, at any depth. */

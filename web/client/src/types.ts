@@ -5,6 +5,21 @@ export type SpaceId = string;
 export type UserId = string;
 export type DeviceId = string;
 export type AttachmentId = string;
+export type VersionId = string;
+
+/** A copy of a board as it once was. */
+export interface Version {
+  id: VersionId;
+  /** `null` if it is automatic. */
+  name: string | null;
+  /** Who named it, by that user's own word. */
+  author: UserId | null;
+  /** In milliseconds, as `Date.now()` gives them. */
+  time: number;
+  bytes: number;
+  /** Some of the group's members have joined too late to see it. */
+  closedToNewcomers: boolean;
+}
 
 /** A viewer reads, an editor also writes, and an admin also manages the members. */
 export type Role = 'viewer' | 'editor' | 'admin';

@@ -7,6 +7,7 @@ mod pages;
 mod salvage;
 mod spaces;
 mod store;
+mod versions;
 mod views;
 
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use tessellate_wire::{BlobId, BoardId, DeviceId, Set, Topic};
 use super::replica::{Accepted, Replica};
 use super::rounds::notice_in;
 use super::snapshot::Snapshot;
+use super::versions::prune_catalogue;
 use crate::context::Core;
 use crate::document::{self, outline};
 use crate::reading::cursor::{Cursor, Relation};
@@ -130,7 +131,7 @@ impl Fold {
                 self.largest_proposed = self.largest_proposed.max(bytes);
                 false
             }
-            header => header.is_none_or(|header| header.kind == Kind::Objection),
+            header => header.is_none_or(|header| matches!(header.kind, Kind::Objection | Kind::Disclosure)),
         });
         self.has_news |= !arrivals.is_empty();
         let accepted = self.replica.offer(core, arrivals, |_| false);
@@ -156,7 +157,7 @@ impl Fold {
         self.replica.locate_fences(&self.cursor);
         self.cursor.confirm(&[&self.covers], 1);
         self.replica.admit_confirmed(&self.cursor);
-        let state = loop {
+        let mut state = loop {
             self.merge_what_counts(core);
             if self.replica.is_blocked || self.replica.has_unreadable {
                 return None;
@@ -170,6 +171,9 @@ impl Fold {
         let mut pending = self.replica.pending.clone();
         pending.evidence.prune(&self.cursor, &unjudged);
         pending.spent = self.order_releases(&pending.spent);
+        // No notice names what versions keep, so that must not drift out of the end of the list.
+        let catalogue = prune_catalogue(&mut state, &pending.spent);
+        pending.spent.sort_by_key(|blob| catalogue.keeps(blob));
         pending.sort();
         let mut streams: Vec<_> = self.replica.streams.clone().into_iter().collect();
         streams.sort_unstable();
@@ -241,9 +245,4 @@ impl Fold {
         self.cursor.jump(log, Head::START);
         self.replica.forget_unread(&self.cursor);
     }
-}
-
-/// The blobs that the snapshot's notice releases.
-pub(super) fn releases_of(snapshot: &Snapshot) -> Vec<BlobId> {
-    snapshot.pending.spent.iter().rev().take(MAX_RELEASES).copied().collect()
 }

@@ -30,6 +30,7 @@ mod snapshot;
 mod snapshotting;
 mod timers;
 mod undecided;
+mod versions;
 
 use bytes::Bytes;
 use tessellate_wire::device::Opening;
@@ -83,6 +84,10 @@ pub(crate) struct Board<D> {
     has_all_sent_by: RelaySet,
     /// A sync has begun since the last turn.
     is_sync_new: bool,
+    /// The device's epoch then.
+    sync_began_in: Option<u64>,
+    /// The date before which no automatic version is due.
+    pub version_due_s: u64,
 }
 
 /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
@@ -145,7 +150,10 @@ impl<D: Document> Board<D> {
 
     /// Whether an edit that the board has merged says that the blob is no longer used.
     pub fn has_released(&self, blob: BlobId) -> bool {
-        self.full.as_ref().is_some_and(|full| full.content.replica.pending.has_spent(blob))
+        self.full.as_ref().is_some_and(|full| {
+            full.content.replica.pending.has_spent(blob)
+                && !full.content.state.catalogue().has_restored(&blob)
+        })
     }
 
     /// Each stream's edits that have been merged, from its first on.
@@ -436,6 +444,7 @@ impl<D: Document> Board<D> {
             self.tally.finish_skimming(&mut self.feed);
         }
         if std::mem::take(&mut self.is_sync_new) {
+            self.sync_began_in = core.epoch(self.id.group);
             blob::doubt_absences(&mut core.context, self.id, None);
         }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
@@ -538,6 +547,8 @@ impl<D: Document> Board<D> {
             takes_pages: true,
             has_all_sent_by: RelaySet::default(),
             is_sync_new: true,
+            sync_began_in: None,
+            version_due_s: 0,
         };
         board.resync();
         board

@@ -12,7 +12,7 @@ use tessellate_wire::tally::Tally;
 use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
 
 use super::content::Content;
-use super::fold::{Fold, releases_of};
+use super::fold::Fold;
 use super::folding::{Folding, Progress};
 use super::notices::Notices;
 use super::offers::Offers;
@@ -20,6 +20,7 @@ use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
 use crate::context::Core;
+use crate::document::Catalogue;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
@@ -365,11 +366,13 @@ impl Snapshotting {
                 let bytes = snapshot.encode();
                 if bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
                     let tally = Tally::of(&snapshot.streams);
+                    let (releases, holds) = snapshot.releases_and_holds();
                     let notice = SnapshotNotice {
                         blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired, &tally),
                         tally: tally.tree().root(),
                         bytes: bytes.len() as u64,
-                        releases: releases_of(&snapshot),
+                        releases,
+                        holds,
                         covers: snapshot.retired.abridge(&snapshot.covers),
                         awaits,
                         inputs: Some(inputs),
@@ -415,8 +418,9 @@ fn would_expose<D>(content: &Content<D>, feed: &Feed, folding: &Folding) -> bool
 }
 
 fn is_described_by(snapshot: &Snapshot, notice: &SnapshotNotice) -> bool {
-    let spent: Set<&BlobId> = snapshot.pending.spent.iter().collect();
-    notice.releases.iter().all(|blob| spent.contains(blob))
+    let catalogue = Catalogue::in_update(&snapshot.state).unwrap_or_default();
+    let spent: Set<&BlobId> = snapshot.pending.spent.iter().filter(|blob| !catalogue.keeps(blob)).collect();
+    notice.releases.iter().all(|blob| spent.contains(blob)) && notice.holds == snapshot.releases_and_holds().1
 }
 
 /// Publishes what newcomers would need and no record holds any more. Returns whether the snapshot must wait for that.

@@ -191,7 +191,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         if let Some(board) = self.boards.get(&id)
             && Listed::load(&context.rows, id).is_some_and(|listed| listed.is_kept_current)
-            && let Some(Ok(update)) = board.state().map(|state| state.showable_of(state.encode()))
+            && let Some(Ok(update)) = board.state().map(|state| state.showable_of(state.encode_with(&[])))
         {
             context.emit(Event::Refreshed { board: id, update });
         }

@@ -7,6 +7,7 @@ use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::board::{self, Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
+use crate::document::Catalogue;
 use crate::membership::Status;
 use crate::outbox::RefusedEdit;
 use crate::reading::news::News;
@@ -241,14 +242,17 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Stores and uploads an attachment. The app puts the id in the document.
     pub fn add_attachment(&mut self, id: BoardId, content: &[u8]) -> Result<BlobId, Error> {
         self.check_writable(id).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
-        Ok(self.outbox.push_attachment(&mut self.core, id, &Bytes::copy_from_slice(content)))
+        let blob = self.outbox.push_attachment(&mut self.core, id, &Bytes::copy_from_slice(content));
+        self.note_attachment_added(id, blob);
+        Ok(blob)
     }
 
     /// The attachment, if the device has it. If not, it is fetched and
     /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
     pub fn attachment(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(id, blob);
-        if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) {
+        if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) && !self.is_in_version(id, blob)
+        {
             self.downloads.remove(&topic);
             return Err(Error::NoSuchAttachment);
         }
@@ -279,13 +283,20 @@ impl<S: Store, D: Document> Device<S, D> {
     /// after the snapshot that this leads to.
     pub fn remove_attachment(&mut self, id: BoardId, blob: BlobId) -> Result<EditId, Error> {
         self.check_writable(id)?;
-        blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
+        // A version needs all of it at the relays.
+        if !(self.note_attachment_removed(id, blob) && self.outbox.is_uploading(id, blob)) {
+            blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
+        }
+        Ok(self.release_blob(id, blob))
+    }
+
+    pub(super) fn release_blob(&mut self, id: BoardId, blob: BlobId) -> EditId {
         let edits = self.outbox.push_release(&mut self.core, id, blob);
         match self.boards.get_mut(&id) {
             Some(board) => board.note_own(&mut self.core, &edits, Bytes::new(), Some(blob), true),
             None => self.note_closed_edit(id, &[]),
         }
-        Ok(edits.first)
+        edits.first
     }
 
     pub(super) fn follow_live(&mut self, id: BoardId, board: Board<D>) {
@@ -305,8 +316,14 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.focus_on(small.map(|id| id.shard()), context.clock.now, &mut context.rng);
     }
 
-    pub(super) fn take_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
+    pub(super) fn take_edit(&mut self, id: BoardId, mut update: Bytes, is_shown: bool) -> EditId {
+        Catalogue::strip_from(&mut update);
         self.date_board(id, || true);
+        self.make_version_if_due(id);
+        self.push_edit(id, update, is_shown)
+    }
+
+    pub(super) fn push_edit(&mut self, id: BoardId, update: Bytes, is_shown: bool) -> EditId {
         if let Some(board) = self.boards.get_mut(&id) {
             board.prepare_edit(&mut self.core, &mut self.outbox);
         }
@@ -351,6 +368,6 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 }
 
-fn check_size(what: &'static str, bytes: &[u8], limit: usize) -> Result<(), Error> {
+pub(super) fn check_size(what: &'static str, bytes: &[u8], limit: usize) -> Result<(), Error> {
     if bytes.len() <= limit { Ok(()) } else { Err(Error::TooLarge { what, limit }) }
 }

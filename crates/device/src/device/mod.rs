@@ -17,6 +17,7 @@ mod tokens;
 mod turn;
 mod unwatched;
 mod upkeep;
+pub(crate) mod versions;
 mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,6 +96,8 @@ pub struct Device<S, D> {
     renewal: tokens::Renewal,
     /// When a closed board may next be opened for a renewal of its snapshot.
     renewal_retries: Map<BoardId, Time>,
+    /// Own versions whose uploads relays have refused.
+    refused_versions: BTreeSet<crate::VersionId>,
     reported: Connectivity,
     /// The date of the last word from the relay in use, if that has a majority.
     in_touch_at: Option<u64>,
@@ -255,6 +258,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.follow_charter(&learned);
         }
         context.wake_for_renewals();
+        context.wake_for_versions();
         let outbox = Outbox::load(&mut context);
         context.rows.check()?;
         Ok(Device {
@@ -277,6 +281,7 @@ impl<S: Store, D: Document> Device<S, D> {
             withheld: BTreeMap::new(),
             renewal: Default::default(),
             renewal_retries: Map::default(),
+            refused_versions: BTreeSet::new(),
             reported: Connectivity::Offline,
             in_touch_at: None,
             has_failed: false,

@@ -273,6 +273,9 @@ impl<S: Store, D: Document> Device<S, D> {
         self.subscribe_if_due(topic);
         self.outbox.advance(&mut self.core, topic, permit);
         self.advance_scarce_blob(topic);
+        if let (Topic::Blob(id, blob), true) = (topic, topic.is_version()) {
+            self.advance_version(id, blob);
+        }
         if let Topic::Board(id) = topic
             && let Some(board) = self.boards.get_mut(&id)
         {
@@ -303,6 +306,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if board.is_synced() && !was_synced {
             self.review_refused(id);
             self.ask_for_date(id);
+            self.thin_versions(id);
         }
         self.rebuild_if_tainted(id);
         self.note_unwatched_news(id);

@@ -13,6 +13,7 @@ use super::lineage::Lineage;
 use super::losers::Losers;
 use super::nesting::{Position, Positions, Ruling, rule_on};
 use super::reader::{Piece, Reader};
+use super::tree::Tree;
 use super::union::Union;
 
 #[derive(Default)]
@@ -69,6 +70,12 @@ impl Gate {
     /// The same of the first update, for which nothing has waited.
     pub fn pass_whole(&mut self, board: Vec<u8>) -> Bytes {
         self.pass(board.into()).pop().unwrap_or_else(|| Union::default().encode().into())
+    }
+
+    /// What a new document makes of that update.
+    pub fn tree<'a>(&self, board: &'a [u8]) -> Tree<'a> {
+        let Sorted { ready, deleted, .. } = self.afresh().admit(board, &mut Vec::new());
+        Tree::of(ready, &deleted.into_iter().collect())
     }
 
     /// Stops waiting for these gaps in authors' ids. Returns what that frees.
@@ -151,7 +158,7 @@ fn sort_out<'a>(
     _ = Reader::new(update).update(|piece| match piece {
         Piece::Block(block) => due.push(block),
         Piece::Deletion(ids) => sorted.deleted.push(ids),
-        Piece::History(_) => {}
+        Piece::History(_) | Piece::Catalogue(_) => {}
     });
     due.reverse();
     let mut parked = BTreeMap::<Id, Vec<Block>>::new();

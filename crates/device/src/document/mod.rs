@@ -3,6 +3,7 @@
 //! A board is its updates, which [`BoardState`] holds and merges. A library's [`Document`] only shows them.
 
 mod block;
+mod catalogue;
 mod contest;
 mod copies;
 mod gate;
@@ -19,6 +20,7 @@ pub(crate) mod outline;
 mod pairs;
 mod pruning;
 mod reader;
+mod restore;
 mod rivals;
 pub(crate) mod shedding;
 mod spelling;
@@ -26,11 +28,14 @@ mod state;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;
 mod titles;
+mod tree;
 mod union;
 mod writer;
 
 use bytes::Bytes;
 
+pub use catalogue::VersionId;
+pub(crate) use catalogue::{Catalogue, Entry};
 pub use contest::{Contest, KeyOutcome, MapKey};
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
@@ -101,6 +106,11 @@ pub(crate) fn fold(updates: &mut Vec<Bytes>) -> Bytes {
     union.expect("they have been read before").pruned().encode().into()
 }
 
+/// An update that has been read before, with this catalogue in place of its own.
+pub(crate) fn with_catalogue(state: &[u8], catalogue: Catalogue) -> Vec<u8> {
+    union::Union { catalogue, ..union::Union::of([state]).expect("it has been read") }.encode()
+}
+
 /// Whether `state` is a fold that has all which `known` has, shows all that it shows, and takes back none of `edits`.
 pub(crate) fn only_restores(state: &Bytes, known: &[u8], edits: &[Bytes]) -> Result<bool, BadUpdate> {
     outline::check(state)?;
@@ -112,6 +122,7 @@ pub(crate) fn only_restores(state: &Bytes, known: &[u8], edits: &[Bytes]) -> Res
         && deleted.difference(&new.deleted).is_empty()
         && !rivals::has_rivals_from(1, both, findings)
         && new.forgotten == old.forgotten
+        && old.catalogue.clone().beyond(&new.catalogue).is_empty()
         && old.beyond(&new).blocks.is_empty()
         && fold(&mut vec![state.clone()]) == state)
 }

@@ -10,6 +10,7 @@ pub(crate) enum Part {
     /// A neighbour, a parent, or something that it deletes.
     RefersTo(Ids),
     KeepsHistory,
+    Catalogue,
 }
 
 pub(crate) fn check(update: &[u8]) -> Result<(), BadUpdate> {
@@ -30,6 +31,7 @@ pub(crate) fn outline(update: &[u8], mut visit: impl FnMut(Part)) -> Result<(), 
             }
             Piece::Deletion(ids) => visit(Part::RefersTo(ids)),
             Piece::History(_) => visit(Part::KeepsHistory),
+            Piece::Catalogue(_) => visit(Part::Catalogue),
         }
     })?;
     run.into_iter().for_each(|run| visit(Part::Inserts(run)));

@@ -26,7 +26,7 @@ impl Pairs {
                 }
             }
             Piece::Deletion(ids) => cuts.extend([ids.first(), Id { client: ids.client, clock: ids.end }]),
-            Piece::History(_) => {}
+            Piece::History(_) | Piece::Catalogue(_) => {}
         });
         for pair in cuts.into_iter().map(Ids::from) {
             if self.whole.overlaps(pair) {

@@ -67,7 +67,7 @@ impl<'a> Union<'a> {
                 }
             }
         }
-        Union { blocks, deleted, forgotten: self.forgotten, ..Union::default() }
+        Union { blocks, deleted, forgotten: self.forgotten, catalogue: self.catalogue, ..Union::default() }
     }
 
     /// A snapshot that has collected an id no longer says where it was, so no copy may give it a place again.

@@ -4,12 +4,17 @@
 //! limit, and can loop for ever on blocks that overlap. The verdict here depends on the bytes alone, so it is
 //! the same on every device, whichever library shows the board.
 
+use tessellate_wire::codec::decode_first;
+
 use super::block::{Anchor, Block, Content, HAS_KEY, HAS_LEFT, HAS_RIGHT, Parent, kind};
+use super::catalogue::Catalogue;
 use super::ids::{Id, Ids};
 use super::json;
 
 /// Follows the deletions of an update that makes a board keep history. Yjs and `yrs` stop reading before it.
 pub(super) const HISTORY_MARK: &[u8] = b"history";
+/// Comes next in an update that changes the board's versions.
+pub(super) const CATALOGUE_MARK: &[u8] = b"versions";
 pub(super) const TEXT_TYPE: u8 = 2;
 pub(super) const XML_ELEMENT: u8 = 3;
 pub(super) const XML_HOOK: u8 = 5;
@@ -28,6 +33,7 @@ pub(super) enum Piece<'a> {
     Deletion(Ids),
     /// The board keeps history, but for these ids, which were deleted before it began to.
     History(Vec<Ids>),
+    Catalogue(Catalogue),
 }
 
 /// The start of an encoded value. The members of an array or object follow it.
@@ -58,6 +64,10 @@ impl<'a> Reader<'a> {
             self.rest = rest;
             self.id_set(|ids| forgotten.push(ids))?;
             visit(Piece::History(forgotten));
+        }
+        if let Some(Ok((catalogue, rest))) = self.rest.strip_prefix(CATALOGUE_MARK).map(decode_first) {
+            self.rest = rest;
+            visit(Piece::Catalogue(catalogue));
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ impl Footprint {
             _ = Reader::new(update).update(|piece| match piece {
                 Piece::Block(block) => self.inserted.push(block.ids),
                 Piece::Deletion(ids) => self.deleted.push(ids),
-                Piece::History(_) => {}
+                Piece::History(_) | Piece::Catalogue(_) => {}
             });
         }
         for runs in [&mut self.inserted, &mut self.deleted] {

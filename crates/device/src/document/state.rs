@@ -5,12 +5,14 @@ use tessellate_wire::Set;
 
 use super::BadUpdate;
 use super::block::Detail;
+use super::catalogue::Catalogue;
 use super::copies::Findings;
 use super::gate::Gate;
 use super::ids::{Id, IdSet, Ids};
 use super::outline::{Part, outline};
 use super::pairs::Pairs;
 use super::reader::Reader;
+use super::restore::restoring_update;
 use super::rivals::{Rivals, has_rivals_from};
 use super::union::Union;
 use super::writer::Writer;
@@ -34,12 +36,15 @@ pub struct BoardState {
     keeps_history: bool,
     /// The board is about to keep history, and the content of these deleted ids with it.
     wish: Option<IdSet>,
+    catalogue: Catalogue,
 }
 
+#[derive(Default)]
 struct Outline {
     inserted: Vec<Ids>,
     referred_to: Vec<Ids>,
     keeps_history: bool,
+    has_catalogue: bool,
 }
 
 impl BoardState {
@@ -68,6 +73,9 @@ impl BoardState {
                 .for_each(|(ids, _)| self.missing.insert(ids));
         }
         self.keeps_history |= outline.keeps_history;
+        if outline.has_catalogue {
+            self.catalogue.merge(Catalogue::in_update(&update)?);
+        }
         let passed = self.gate.pass(update.clone());
         self.has_split_pair |= self.pairs.note(&update, &self.gate);
         // A pair may have been split while it waited.
@@ -219,15 +227,38 @@ impl BoardState {
         self.pruned_with(&[]).encode()
     }
 
-    /// The same with edits that the board did not take, as far as they can be read.
+    /// The same for an app, and so without the catalogue. It has the `refused` edits too, as far as they can be read.
     pub fn encode_with(&self, refused: &[&[u8]]) -> Vec<u8> {
         let is_readable = |update: &&[u8]| Reader::new(update).update(drop).is_ok();
-        self.pruned_with(&refused.iter().copied().filter(is_readable).collect::<Vec<_>>()).encode()
+        let union = self.pruned_with(&refused.iter().copied().filter(is_readable).collect::<Vec<_>>());
+        Union { catalogue: Catalogue::default(), ..union }.encode()
+    }
+
+    /// The same for a version, which has no deleted content even if the board keeps history.
+    pub(crate) fn encode_version(&self) -> Vec<u8> {
+        Union { forgotten: None, catalogue: Catalogue::default(), ..self.gather(&[]).0 }.pruned().encode()
+    }
+
+    /// The update after which the board shows what `version` does. Its client id is the first unused one from `client` on.
+    pub fn restoring_update(&self, version: &[u8], client: u32) -> Result<Vec<u8>, BadUpdate> {
+        Outline::of(version)?;
+        let is_unused = |client: &u64| !self.held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
+        let (client, board) = ((client.into()..).find(is_unused).expect("few are used"), self.encode());
+        Ok(restoring_update(&self.gate.tree(version), &self.gate.tree(&board), client))
+    }
+
+    pub(crate) fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    /// Whether it has never had any content.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.held.is_empty()
     }
 
     /// What a document with this Yjs state vector may lack.
     pub fn encode_since(&self, state_vector: &[u8]) -> Result<Vec<u8>, BadUpdate> {
-        let showable = self.gate.afresh().pass_whole(self.encode());
+        let showable = self.gate.afresh().pass_whole(self.encode_with(&[]));
         let mut union = Union::of([&showable[..]])?;
         union.remove_blocks(&Reader::new(state_vector).state_vector()?.into_iter().collect());
         Ok(union.encode())
@@ -369,11 +400,12 @@ impl BoardState {
 
 impl Outline {
     fn of(update: &[u8]) -> Result<Outline, BadUpdate> {
-        let mut parts = Outline { inserted: Vec::new(), referred_to: Vec::new(), keeps_history: false };
+        let mut parts = Outline::default();
         outline(update, |part| match part {
             Part::Inserts(ids) => parts.inserted.push(ids),
             Part::RefersTo(ids) => parts.referred_to.push(ids),
             Part::KeepsHistory => parts.keeps_history = true,
+            Part::Catalogue => parts.has_catalogue = true,
         })?;
         Ok(parts)
     }

@@ -2,6 +2,7 @@
 
 use super::BadUpdate;
 use super::block::{Block, Content, Detail};
+use super::catalogue::Catalogue;
 use super::copies::{Findings, choose};
 use super::ids::{Id, IdSet};
 use super::reader::{Piece, Reader};
@@ -15,6 +16,7 @@ pub(super) struct Union<'a> {
     pub collected: IdSet,
     /// On a board that keeps history, what was deleted before it began to.
     pub forgotten: Option<IdSet>,
+    pub catalogue: Catalogue,
 }
 
 impl<'a> Union<'a> {
@@ -28,7 +30,7 @@ impl<'a> Union<'a> {
         first_spare: usize,
     ) -> Result<(Union<'a>, Findings), BadUpdate> {
         let (mut blocks, mut deleted, mut forgotten) = (Vec::new(), Vec::new(), None::<IdSet>);
-        let mut starts = Vec::new();
+        let (mut starts, mut catalogue) = (Vec::new(), Catalogue::default());
         for update in updates {
             starts.push(blocks.len());
             if update.is_empty() {
@@ -40,6 +42,7 @@ impl<'a> Union<'a> {
                     blocks.push(block);
                 }
                 Piece::Deletion(ids) => deleted.push(ids),
+                Piece::Catalogue(part) => catalogue.merge(part),
                 Piece::History(ids) => {
                     let ids: IdSet = ids.into_iter().collect();
                     forgotten = forgotten.as_ref().map(|earlier| earlier.intersection(&ids)).or(Some(ids));
@@ -52,7 +55,10 @@ impl<'a> Union<'a> {
             *index = starts.partition_point(|start| start <= index) - 1;
         }
         let collected = std::mem::take(&mut findings.collected);
-        Ok((Union { blocks, deleted: deleted.into_iter().collect(), collected, forgotten }, findings))
+        Ok((
+            Union { blocks, deleted: deleted.into_iter().collect(), collected, forgotten, catalogue },
+            findings,
+        ))
     }
 
     /// The index of the block that has the id.
@@ -66,6 +72,7 @@ impl<'a> Union<'a> {
         self.blocks.iter().filter(|block| block.detail() >= detail).map(|block| block.ids).collect()
     }
 
+    /// Whether it has nothing for a document.
     pub fn is_empty(&self) -> bool {
         self.blocks.is_empty() && self.deleted.is_empty() && self.forgotten.is_none()
     }
@@ -78,7 +85,14 @@ impl<'a> Union<'a> {
             blocks.extend(outside(block, &known[block.detail() as usize]));
         }
         let forgotten = self.forgotten.filter(|_| other.forgotten.is_none());
-        Union { blocks, deleted: self.deleted.difference(&other.deleted), forgotten, ..Union::default() }
+        let catalogue = self.catalogue.beyond(&other.catalogue);
+        Union {
+            blocks,
+            deleted: self.deleted.difference(&other.deleted),
+            forgotten,
+            catalogue,
+            ..Union::default()
+        }
     }
 
     /// Only their places are left.

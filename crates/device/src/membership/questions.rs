@@ -76,6 +76,22 @@ impl Membership {
         self.roster(host, group)?.user_of(device)
     }
 
+    /// The epoch of this user's oldest seat.
+    pub(crate) fn joined(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
+        let user = self.identity().user();
+        self.roster(host, group)?.joined(user)
+    }
+
+    /// The same of the user who has joined last.
+    pub(crate) fn last_joined(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
+        self.roster(host, group)?.first_seatings().into_values().max()
+    }
+
+    /// The date of the oldest key in a seat. The group is no younger.
+    pub(crate) fn oldest_key_s(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
+        self.roster(host, group)?.seats().map(|(_, seat)| seat.keyed_unix_s).filter(|date| *date > 0).min()
+    }
+
     /// The epoch that gave the device its present seat.
     pub fn seated_in(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<u64> {
         Some(self.roster(host, group)?.seat(device)?.joined)

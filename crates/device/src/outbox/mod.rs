@@ -19,6 +19,7 @@ mod set_aside;
 mod shared_window;
 mod timers;
 mod upload_window;
+mod versions;
 
 use std::collections::BTreeMap;
 
@@ -46,6 +47,7 @@ use self::set_aside::SetAside;
 use self::shared_window::SharedWindow;
 use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
+pub(crate) use self::versions::Upload;
 use crate::blob_name::Name;
 use crate::context::{Context, Core, Errand, Standing};
 use crate::link::Link;

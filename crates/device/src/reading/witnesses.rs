@@ -134,6 +134,11 @@ impl Witnesses {
         RelayId::ALL.into_iter().filter(|relay| self.epochs[relay.index()] >= Some(epoch)).collect()
     }
 
+    /// The newest epoch in which so many have that one has signed for any edit which was saved before.
+    pub fn witnessed_epoch(&self) -> Option<u64> {
+        self.epochs.into_iter().flatten().filter(|epoch| self.in_epoch(*epoch).len() >= WITH_ONE_SIGNER).max()
+    }
+
     pub fn is_asking(&self) -> bool {
         self.round.is_some()
     }

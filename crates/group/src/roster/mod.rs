@@ -25,7 +25,7 @@ pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
-use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, StreamId, UserId};
 
 pub use unseen::Unseen;
 
@@ -225,6 +225,22 @@ impl Roster {
 
     pub fn seats(&self) -> impl Iterator<Item = (DeviceId, &Seat)> {
         self.seats.iter().map(|(device, seat)| (*device, seat))
+    }
+
+    /// The epoch of each user's oldest seat.
+    pub fn first_seatings(&self) -> Map<UserId, u64> {
+        let mut joined: Map<UserId, u64> = Map::default();
+        for (_, seat) in self.seats().filter(|(_, seat)| seat.kind != SeatKind::Invite) {
+            joined
+                .entry(seat.user)
+                .and_modify(|first| *first = seat.joined.min(*first))
+                .or_insert(seat.joined);
+        }
+        joined
+    }
+
+    pub fn joined(&self, user: UserId) -> Option<u64> {
+        self.first_seatings().get(&user).copied()
     }
 
     pub fn seat(&self, device: DeviceId) -> Option<&Seat> {

@@ -331,7 +331,7 @@ impl<H: Host> Group<'_, H> {
             let revoked_in = transition.revokes().then_some(choice.slot);
             let adds_user = choice.slot > 0
                 && transition.access.iter().any(|change| change.before == Access::None)
-                && super::first_seatings(&advance.state.roster).values().any(|first| *first == choice.slot);
+                && advance.state.roster.first_seatings().values().any(|first| *first == choice.slot);
             let added_in = adds_user.then_some(choice.slot);
             self.learned.push_back(Learned { group: id, standing, revoked_in, added_in, lacks_welcome });
         }

@@ -45,7 +45,6 @@ use load::Load;
 use memory::Memory;
 pub use memory::holds_shards;
 use pages::PageBudgets;
-pub use seatings::first_seatings;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
 use tessellate_group::{Assumption, Intent, IntentId};

@@ -1,8 +1,7 @@
 //! Which of this node's groups each user has had a seat in. It follows from the epochs, so a refilled node has it too.
 
-use tessellate_group::{Roster, SeatKind};
 use tessellate_storage::Store;
-use tessellate_wire::{GroupId, Map, UserId};
+use tessellate_wire::{GroupId, UserId};
 
 use super::rows::ROSTERS;
 use crate::rows::{Table, parse};
@@ -40,13 +39,4 @@ pub fn migrate(store: &mut dyn Store) -> bool {
     }
     Table::SeatingsDue.put(store, &[], &rosters.get(ROSTERS_PER_TICK).map(|(next, _)| *next));
     rosters.len() <= ROSTERS_PER_TICK
-}
-
-/// The epoch of each user's oldest seat.
-pub fn first_seatings(roster: &Roster) -> Map<UserId, u64> {
-    let mut joined: Map<UserId, u64> = Map::default();
-    for (_, seat) in roster.seats().filter(|(_, seat)| seat.kind != SeatKind::Invite) {
-        joined.entry(seat.user).and_modify(|first| *first = seat.joined.min(*first)).or_insert(seat.joined);
-    }
-    joined
 }

@@ -126,6 +126,7 @@ impl Arena {
         let body = encode(&SnapshotNotice {
             inputs: None,
             is_urgent: false,
+            holds: Vec::new(),
             tally: tessellate_wire::Hash::ZERO,
             blob: BlobId::Long(rng.random()),
             bytes: 1000,

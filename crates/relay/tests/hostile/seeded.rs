@@ -151,6 +151,7 @@ impl Attacker {
                 let notice = encode(&SnapshotNotice {
                     inputs: None,
                     is_urgent: false,
+                    holds: Vec::new(),
                     tally: tessellate_wire::Hash::ZERO,
                     blob,
                     bytes,

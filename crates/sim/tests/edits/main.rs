@@ -68,6 +68,7 @@ mod swapped_blobs;
 mod synced;
 mod trimmed;
 mod unreadable;
+mod versions;
 mod written_twice;
 
 use std::cell::Cell;

@@ -11,7 +11,7 @@ use tessellate_sdk::{Board, BoardId, EditId, Error, Event, GroupId, KeyOutcome, 
 
 use super::salvage::Wanted;
 use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
-use super::{board_list, transfer};
+use super::{board_list, transfer, versions};
 use crate::output::{self, Format};
 
 const MAP: &str = "board";
@@ -82,6 +82,8 @@ pub enum Command {
     },
     /// Merge a Yjs update into the document, and wait until that is saved
     Import(transfer::Import),
+    #[command(flatten)]
+    Versions(versions::Command),
     /// Object to the snapshots of the last day, and get back any edits that they have lost
     Recover {
         #[arg(value_name = "BOARD")]
@@ -164,6 +166,7 @@ impl Command {
                 transfer::export(session, board_id, output.as_deref(), with_refused).await
             }
             Command::Import(import) => import.run(session).await,
+            Command::Versions(command) => command.run(session).await,
             Command::Recover { board_id } => recover(session, board_id).await,
             Command::Discard { board_id } => Ok(session.client.discard_refused(board_id)?),
         }
@@ -256,7 +259,10 @@ async fn recover(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {
-    let entries = board.read(|document| entries(document, MAP))??;
+    print_entries(board.read(|document| entries(document, MAP))??, format)
+}
+
+pub fn print_entries(entries: serde_json::Map<String, Value>, format: Format) -> anyhow::Result<()> {
     if format.json {
         return output::line(Value::Object(entries));
     }

@@ -42,4 +42,5 @@ mod unsaved_work;
 mod upgrades;
 mod upkeep;
 mod users;
+mod versions;
 mod waiting;

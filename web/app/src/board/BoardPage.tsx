@@ -12,6 +12,7 @@ import type { Session } from '../session';
 import { Whiteboard } from '../whiteboard/Whiteboard';
 import { titleOf } from '../words';
 import { Banners, Blank, hasEnded } from './Banners';
+import { History } from './History';
 import { Indicator, useFreshness } from './Indicator';
 import { Notes } from './Notes';
 import { useOwnName, usePeople } from './people';
@@ -84,6 +85,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
   const people = usePeople(client, provider);
   useOwnName(client, info, name);
   const [isSharing, setSharing] = useState(false);
+  const [showsHistory, setShowsHistory] = useState(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
   const [isStoring, setStoring] = useState(false);
   const [lacksImages, setLacksImages] = useState(false);
@@ -132,6 +134,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
           ))}
         </span>
         <Relays client={client} />
+        {writable && <button onClick={() => setShowsHistory(true)}>History</button>}
         <button aria-pressed={showsNotes} onClick={() => setShowsNotes(!showsNotes)}>
           Notes
         </button>
@@ -154,6 +157,15 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
       <Banners session={session} provider={provider} info={info} freshness={freshness} />
+      {showsHistory && writable && (
+        <History
+          client={client}
+          provider={provider}
+          info={info}
+          people={people}
+          onClose={() => setShowsHistory(false)}
+        />
+      )}
       {isSharing && !isOver ? (
         <Share
           client={client}

@@ -21,7 +21,7 @@ export class Deletions {
   readonly entries: Y.Array<unknown>;
   /** The ids of shapes with a deletion that nobody can undo any more. */
   private readonly erased: Y.Array<unknown>;
-  private erasedIds = { count: 0, ids: new Set<unknown>() };
+  private erasedIds: Set<unknown> | undefined;
   private kept: Kept[] = [];
   private readonly client = newCopyingClient();
 
@@ -57,6 +57,15 @@ export class Deletions {
     });
     this.settle();
   }
+
+  /** Restoring a version takes entries out too. It brings its own copies of those shapes, so the kept ones must go. */
+  readonly heedRestore = ({ local, changed }: Y.Transaction): void => {
+    const types: Map<unknown, unknown> = changed;
+    if (types.has(this.erased)) this.erasedIds = undefined;
+    if (local || !types.has(this.entries)) return;
+    const own = this.idsOf((deleter) => deleter === this.visit);
+    this.kept = this.kept.filter(({ shape }) => own.has(shape));
+  };
 
   /** Takes out and puts back what the entries call for. */
   settle(): void {
@@ -106,9 +115,7 @@ export class Deletions {
   }
 
   private final(): Set<unknown> {
-    const count = this.erased.length;
-    if (count !== this.erasedIds.count) this.erasedIds = { count, ids: new Set(this.erased.toArray()) };
-    return this.erasedIds.ids;
+    return (this.erasedIds ??= new Set(this.erased.toArray()));
   }
 
   private idsOf(isMeant: (deleter: string) => boolean): Set<unknown> {

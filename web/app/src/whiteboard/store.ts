@@ -80,6 +80,7 @@ export class ShapeStore {
     });
     for (const type of [this.shapes, this.changes, this.deletions.entries]) type.observe(onChange);
     this.deletions.entries.observe(this.noteDeletion);
+    doc.on('beforeObserverCalls', this.deletions.heedRestore);
     doc.on('afterAllTransactions', this.settleOwn);
   }
 
@@ -215,6 +216,7 @@ export class ShapeStore {
     for (const type of [this.shapes, this.changes, this.deletions.entries, ...this.texts])
       type.unobserve(this.onChange);
     this.deletions.entries.unobserve(this.noteDeletion);
+    this.doc.off('beforeObserverCalls', this.deletions.heedRestore);
     this.doc.off('afterAllTransactions', this.settleOwn);
     this.history.destroy();
   }

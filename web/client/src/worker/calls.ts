@@ -21,6 +21,7 @@ import type { Driver } from './driver.js';
 import type { Lists } from './lists.js';
 import type { OpenBoard } from './open-board.js';
 import type { Once } from './started-calls.js';
+import { makeVersionCalls } from './versions.js';
 
 export type Calls = ReturnType<ReturnType<typeof makeCalls>>;
 
@@ -118,6 +119,7 @@ export function makeCalls(
     },
     exportBoard: (board: BoardId) => openBoard(board).export(),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
+    ...makeVersionCalls(driver, openBoard, once, callerGone),
 
     followList: async (space: SpaceId) => {
       await lists.follow(space);

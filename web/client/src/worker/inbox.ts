@@ -9,6 +9,13 @@ import type { Driver } from './driver.js';
 const OPENING = new Set<keyof Calls>([
   'exportBoard',
   'recoverBoard',
+  'versions',
+  'version',
+  'saveVersion',
+  'prepareRestore',
+  'restoreVersion',
+  'openVersion',
+  'deleteVersion',
   'storeDocument',
   'holdsDocument',
   'attachment',

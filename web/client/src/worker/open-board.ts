@@ -13,7 +13,7 @@ import type { Driver } from './driver.js';
 const FORWARD_BYTES = 128 << 10;
 /** How long a device may be without a majority, as after its start, before an export makes do with its own copy. */
 const REACH_WITHIN_MS = 5000;
-const EMPTY_UPDATE_BYTES = 2;
+export const EMPTY_UPDATE_BYTES = 2;
 /** A smaller copy of a board costs little to send again, so it is stored at once. */
 const LARGE_COPY_BYTES = 64 << 10;
 const LONGEST_HOLD_MS = 30_000;
@@ -183,12 +183,23 @@ export class OpenBoard {
 
   /** Syncs first, since the device may never have read the board, or not lately. */
   async export(): Promise<Uint8Array> {
-    await (this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh() : this.read());
+    await this.readNow();
     const update = this.driver.core.exportBoard(this.id);
     this.noteSeen();
     if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
       throw new Error('this device has no copy of the board, and cannot read it now');
     return update;
+  }
+
+  /** Syncs first in the same way, and keeps the board open for the work. */
+  async afterReading<T>(work: () => T | Promise<T>): Promise<T> {
+    this.reads++;
+    try {
+      await this.readNow();
+      return await work();
+    } finally {
+      this.reads--;
+    }
   }
 
   async recover(): Promise<void> {
@@ -211,6 +222,10 @@ export class OpenBoard {
       return core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
     };
     return this.driver.act(read) ?? (await this.driver.until(read));
+  }
+
+  private readNow(): Promise<void> {
+    return this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh() : this.read();
   }
 
   /** Views stay synced meanwhile. An app that exports at each `sync` event would otherwise never stop. */

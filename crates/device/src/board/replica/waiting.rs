@@ -40,6 +40,10 @@ impl Pending {
         self.spent.contains(&blob) || self.unechoed.iter().any(|(_, spent)| *spent == blob)
     }
 
+    pub fn all_spent(&self) -> tessellate_wire::Set<BlobId> {
+        self.spent.iter().chain(self.unechoed.iter().map(|(_, blob)| blob)).copied().collect()
+    }
+
     /// Whether each waiting record is the one that its key names, and signed. A snapshot's are checked nowhere else.
     pub fn is_genuine(&self, board: BoardId) -> bool {
         let topic = Topic::Board(board);

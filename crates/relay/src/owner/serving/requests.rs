@@ -394,7 +394,8 @@ impl<S: Store> Owner<S> {
             {
                 Err(Refusal::Gone)
             }
-            (Topic::Board(board), Kind::Snapshot) | (Topic::Blob(board, _), Kind::Chunk | Kind::Retired)
+            (Topic::Board(board), Kind::Snapshot | Kind::Disclosure)
+            | (Topic::Blob(board, _), Kind::Chunk | Kind::Retired)
                 if is_own =>
             {
                 self.check_access(caller, board.group, Access::Write)

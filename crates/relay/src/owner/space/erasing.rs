@@ -61,6 +61,7 @@ fn erase_rows(shared: &mut Shared<impl Store>, board: BoardId) {
         table.delete(&mut shared.store, &board.to_bytes());
     }
     shared.unlist_board(board);
+    shared.forget_holds(board);
     shared.forget_oversized_edits(board);
     shared.set_more_to_free(board, false);
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tessellate_group::{Access, Roster};
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::hold::Hold;
 use tessellate_wire::log::{Head, Heads, LogId, Records, head_of, records_under};
 use tessellate_wire::record::Header;
 use tessellate_wire::retired::{Retired, is_mark};
@@ -16,7 +17,6 @@ use super::objections::Objector;
 use super::retention::Trim;
 use super::snapshot_list::{Snapshot, Snapshots};
 use super::stories::Stories;
-use crate::epochs::first_seatings;
 use crate::owner::shared::Shared;
 
 /// What the rows say of a cached board, until they or its members change.
@@ -28,6 +28,8 @@ pub struct History {
     /// When each device's user has joined, if that is behind any of them. Its seat says who that is, since any user
     /// can certify any device for a session.
     joined: Map<DeviceId, u64>,
+    /// On the removed attachments that [versions](super::versions) keep.
+    pub holds: Vec<Hold>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
     /// Those that devices are not told of.
@@ -78,7 +80,7 @@ impl History {
 
     fn note_members(&mut self, roster: &Roster) {
         let oldest = self.curtains.iter().map(|curtain| curtain.epoch).min().unwrap_or(u64::MAX);
-        let first = first_seatings(roster);
+        let first = roster.first_seatings();
         self.joined =
             roster.seats().filter_map(|(device, seat)| Some((device, *first.get(&seat.user)?))).collect();
         self.joined.retain(|_, joined| *joined > oldest);
@@ -156,6 +158,9 @@ impl<S: Store> Shared<S> {
     }
 
     pub(in crate::owner) fn is_hidden(&mut self, device: DeviceId, board: BoardId, blob: BlobId) -> bool {
+        if self.is_of_closed_version(device, board, blob) {
+            return true;
+        }
         let Some(joined) = self.history(board).joined.get(&device).copied() else { return false };
         self.is_hidden_since(joined, board, blob)
     }
@@ -263,6 +268,7 @@ impl<S: Store> Shared<S> {
         let newest =
             snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
         history.round = newest.unwrap_or(0);
+        history.holds = self.holds_of(board, &snapshots);
         for snapshot in
             snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)
         {

@@ -15,7 +15,6 @@ use tessellate_wire::record::Header;
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{BoardId, DeviceId, GroupId, NodeId, Refusal, RelayId, RelaySet, Time, Topic};
 
-use crate::epochs::first_seatings;
 use crate::owner::Owner;
 use crate::owner::repair::pulls::is_lacking;
 use crate::owner::rows::Table;
@@ -133,7 +132,7 @@ impl<S: Store> Owner<S> {
             return None;
         }
         let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group))?;
-        first_seatings(&roster).get(&roster.user_of(device)?).copied().filter(|it| epochs.contains(it))
+        roster.joined(roster.user_of(device)?).filter(|it| epochs.contains(it))
     }
 
     /// Call it before an edit of an earlier epoch is delivered. Newcomers that were let in without a peer's

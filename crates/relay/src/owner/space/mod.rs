@@ -26,3 +26,4 @@ mod tallies;
 pub mod trims;
 mod unbound_snapshots;
 pub mod usage;
+mod versions;

@@ -54,7 +54,8 @@ impl<S: Store> Owner<S> {
             Topic::Blob(..) if !records.iter().all(is_of_oversized_edit) => (0, 0),
             _ => (promised.for_edits.saturating_add(quota / EDITS_SHARE), 0),
         };
-        if self.shared.group_usage(group) > quota.saturating_add(extra)
+        let spared = if extra > 0 { self.shared.version_usage(group) } else { 0 };
+        if self.shared.group_usage(group).saturating_sub(spared) > quota.saturating_add(extra)
             || !self.shared.leaves_room(group, to_come)
         {
             self.snapshot_questions.consider(&mut self.shared, board);

@@ -143,6 +143,9 @@ impl<S: Store> Owner<S> {
         } else if state.epoch() > Some(epoch) && header.kind == Kind::Edit {
             self.note_late_edit(board, epoch);
         }
+        if header.kind == Kind::Disclosure {
+            self.shared.note_disclosure(board, bytes);
+        }
         if matches!(header.kind, Kind::Snapshot | Kind::Objection) {
             self.note_or_defer(board, header.kind, bytes);
         } else if is_due {

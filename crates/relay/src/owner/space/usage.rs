@@ -179,6 +179,9 @@ impl<S: Store> Shared<S> {
         let before = self.topic_usage(topic);
         let after = change(before);
         put_unless_zero(&mut self.store, &topic.key(), after);
+        if topic.is_version() {
+            self.change_version_usage(group, before.charged, after.charged);
+        }
         self.change_group_usage(group, |total| (total + after.charged).saturating_sub(before.charged));
         if let Some(board) = self.topics.get_mut(&topic.board().map_or(Topic::of_group(group), Topic::Board))
         {
@@ -272,6 +275,10 @@ fn board_key(board: BoardId, name: &[u8]) -> Vec<u8> {
     [if board.is_first() { &board.group.0[..] } else { &topic[..] }, name].concat()
 }
 
-fn put_unless_zero<T: Serialize + Default + PartialEq>(store: &mut impl Store, id: &[u8], value: T) {
+pub(super) fn put_unless_zero<T: Serialize + Default + PartialEq>(
+    store: &mut impl Store,
+    id: &[u8],
+    value: T,
+) {
     if value == T::default() { Table::Usage.delete(store, id) } else { Table::Usage.put(store, id, &value) }
 }

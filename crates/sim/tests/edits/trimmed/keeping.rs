@@ -6,11 +6,16 @@ use tessellate_device::Event;
 use tessellate_sim::{World, ms, relay};
 use tessellate_wire::{GroupId, RelayId};
 
-use super::{
-    HOUR_S, add_attachment, pass_hours, relays_with, remove_attachment, retained_bytes, snapshot, world,
-};
+use super::{HOUR_S, add_attachment, pass_hours, relays_with, remove_attachment, retained_bytes, snapshot};
 use crate::snapshots::{blobs, trimmed_at};
 use crate::{count_events, team};
+
+/// An automatic version would hold attachments, and be a blob more.
+fn world(seed: u64, adjust: impl FnOnce(&mut tessellate_relay::Limits)) -> World {
+    let mut world = super::world(seed, adjust);
+    world.device_config.makes_versions = false;
+    world
+}
 
 fn erased(world: &mut World, group: GroupId) -> [u64; 5] {
     RelayId::ALL.map(|relay| trimmed_at(world, relay, group))

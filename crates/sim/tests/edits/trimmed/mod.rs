@@ -55,14 +55,14 @@ pub fn pass_hours(world: &mut World, hours: i64) {
     world.run_for(Duration::from_secs(10));
 }
 
-fn add_attachment(world: &mut World, writer: Dev, group: GroupId, bytes: usize) -> BlobId {
+pub fn add_attachment(world: &mut World, writer: Dev, group: GroupId, bytes: usize) -> BlobId {
     let board = group.first_board();
     let blob = world.act(writer, |core| core.add_attachment(board, &vec![7; bytes])).unwrap();
     world.run_until("it is saved", |world| world.device(writer).board_status(board).unsaved_attachments == 0);
     blob
 }
 
-fn remove_attachment(world: &mut World, writer: Dev, group: GroupId, blob: BlobId) {
+pub fn remove_attachment(world: &mut World, writer: Dev, group: GroupId, blob: BlobId) {
     world.act(writer, |core| core.remove_attachment(group.first_board(), blob)).unwrap();
 }
 
@@ -84,7 +84,7 @@ fn change_user(world: &mut World, device: Dev, seed: u64) {
     world.stop_tampering();
 }
 
-fn relays_with(world: &mut World, group: GroupId, blob: BlobId) -> usize {
+pub fn relays_with(world: &mut World, group: GroupId, blob: BlobId) -> usize {
     let holds = |relay: &RelayId| {
         let owner = world.federation().owner(*relay, group.shard());
         !world.store(owner).logs(&Topic::Blob(group.first_board(), blob)).is_empty()

@@ -197,6 +197,7 @@ impl Session {
             };
             self.confirm(flushed).await?;
         }
+        self.confirm(self.client.flush_versions()).await?;
         // An earlier release may have erased what refused edits build on, and the export needs that.
         for id in self.client.boards_with_refused_work()? {
             let board = self.open_board(id)?;

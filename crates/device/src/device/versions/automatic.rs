@@ -1,0 +1,91 @@
+//! The versions that a board gets by itself, and their thinning.
+//!
+//! A writer makes one just before an edit of its own, if the last is an hour old. So the board is kept as it was left,
+//! before anyone can erase it, and a quiet board needs no timer.
+
+use tessellate_wire::{BlobId, BoardId, BoardKey, Hash, Set};
+
+use super::Device;
+use crate::context::Standing;
+use crate::document::{Catalogue, Entry};
+use crate::{Document, Store};
+
+const HOUR_S: u64 = 3600;
+const DAY_S: u64 = 24 * HOUR_S;
+/// Up to each age, the first version of each such period stays.
+const KEPT: [(u64, u64); 3] = [(DAY_S, 1), (30 * DAY_S, DAY_S), (90 * DAY_S, 7 * DAY_S)];
+/// A version whose maker has not finished its upload by then is given up.
+const UPLOADED_WITHIN_S: u64 = 7 * DAY_S;
+/// A board of over 1.8 MB waits longer than an hour, up to a day.
+const BYTES_PER_S: u64 = 512;
+/// Writers that are at work when the hour ends take turns within this, so that the first is heard by the others.
+const SPREAD_S: u64 = 300;
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Call it before each edit of the app's.
+    pub(in crate::device) fn make_version_if_due(&mut self, id: BoardId) {
+        let context = &mut self.core.context;
+        let (Some(board), Some(date)) = (self.boards.get_mut(&id), context.calendar.date()) else { return };
+        if !context.config.makes_versions
+            || date < board.version_due_s
+            || !board.is_synced()
+            || id.key == BoardKey::INDEX
+        {
+            return;
+        }
+        let automatic = board.catalogue().versions.into_values().filter(|it| it.name.is_none());
+        let due_s = automatic
+            .filter(|it| it.unix_s < date + HOUR_S)
+            .map(|it| it.unix_s + (it.bytes / BYTES_PER_S).clamp(HOUR_S, DAY_S));
+        // Nothing dates a board, but it is no older than its group.
+        let due_s = due_s.max().unwrap_or_else(|| match board.state().is_none_or(|state| state.is_empty()) {
+            true => date + HOUR_S,
+            false => self.core.membership.oldest_key_s(context, id.group).unwrap_or(0).saturating_add(HOUR_S),
+        });
+        let next_s = if date < due_s { due_s } else { date + HOUR_S };
+        let turn = Hash::of("tessellate version turn", &(context.stream, next_s)).0[0];
+        board.version_due_s = next_s + u64::from(turn) * SPREAD_S / 256;
+        if date >= due_s && self.core.standing(id.group) == Standing::Writer {
+            _ = self
+                .make_version(id, None)
+                .inspect_err(|error| tracing::warn!(?id, %error, "made no version"));
+            self.thin_versions(id);
+        }
+    }
+
+    /// Call it when the board has become synced too, since a quiet one gets no new version.
+    pub(in crate::device) fn thin_versions(&mut self, id: BoardId) {
+        let date =
+            self.core.context.calendar.date().filter(|_| self.core.standing(id.group) == Standing::Writer);
+        let surplus = date.map(|date| surplus(&self.catalogue(id), date)).unwrap_or_default();
+        if !surplus.is_empty() {
+            self.end_versions(id, |blob, _| surplus.contains(&blob));
+        }
+    }
+}
+
+/// A version goes only in favour of an earlier one, or of its own later blob. So writers that thin at once, each with
+/// its own date and part of the catalogue, never leave a period empty.
+pub(super) fn surplus(catalogue: &Catalogue, date: u64) -> Set<BlobId> {
+    let mut all: Vec<(&BlobId, &Entry)> = catalogue.versions.iter().rev().collect();
+    all.sort_by_key(|(_, entry)| (entry.unix_s, entry.id));
+    let (mut seen, mut last_kept_s) = (Set::default(), None::<u64>);
+    all.retain(|(_, Entry { is_uploaded, id, unix_s, name, .. })| {
+        let age = date.abs_diff(*unix_s);
+        if !is_uploaded {
+            // One that is being opened to newcomers has the date of its first blob.
+            let is_opening = catalogue.versions.values().any(|other| other.id == *id && other.is_uploaded);
+            return age > UPLOADED_WITHIN_S && !is_opening;
+        } else if !seen.insert(*id) {
+            return true;
+        } else if name.is_some() {
+            return false;
+        }
+        let is_kept = KEPT.iter().find(|(oldest, _)| age <= *oldest).is_some_and(|(_, period)| {
+            last_kept_s.is_none_or(|last| unix_s - last >= HOUR_S && unix_s / period > last / period)
+        });
+        last_kept_s = if is_kept { Some(*unix_s) } else { last_kept_s };
+        !is_kept
+    });
+    all.into_iter().map(|(blob, _)| *blob).collect()
+}

@@ -1,0 +1,183 @@
+//! Making and ending versions.
+//!
+//! One edit announces a version as its upload begins, and a second lists it once its blob is saved. In between it is a
+//! *draft*, which is stored, so that a device which makes one call and exits finishes it later.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rand::RngExt;
+use tessellate_wire::{BlobId, BoardId, Topic};
+
+use super::{Device, VersionError};
+use crate::blob::{self, MAX_BLOB_BYTES};
+use crate::board::Board;
+use crate::context::{Context, Standing};
+use crate::device::boards::check_size;
+use crate::document::{Catalogue, Entry};
+use crate::outbox::Upload;
+use crate::rows::Table;
+use crate::{Document, EditId, Error, Store, VersionId};
+
+const MAX_NAME_BYTES: usize = 256;
+/// Every snapshot lists them all.
+const MAX_NAMED: usize = 1000;
+
+impl<S: Store> Context<S> {
+    pub(in crate::device) fn wake_for_versions(&mut self) {
+        self.version_drafts().into_iter().for_each(|topic| self.agenda.touch(topic));
+    }
+
+    fn version_drafts(&self) -> Vec<Topic> {
+        self.rows
+            .keys(&Table::VersionDraft.key())
+            .iter()
+            .filter_map(|key| Topic::from_key(&key[1..]))
+            .collect()
+    }
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Makes a named version of an open board. `None` until the board is synced, since a copy that is behind could
+    /// show newcomers what was deleted before they joined.
+    pub fn save_version(&mut self, id: BoardId, name: &str) -> Result<Option<VersionId>, Error> {
+        self.check_version(id, name)?;
+        self.make_version(id, Some(name))
+    }
+
+    /// Whether [`Device::save_version`] would refuse, so that its caller need not sync first.
+    pub fn check_version(&self, id: BoardId, name: &str) -> Result<(), Error> {
+        self.check_writable(id)?;
+        check_size("a version's name", name.as_bytes(), MAX_NAME_BYTES)?;
+        if name.trim().is_empty() {
+            Err(VersionError::EmptyName.into())
+        } else if self.catalogue(id).versions.values().filter(|it| it.name.is_some()).count() >= MAX_NAMED {
+            Err(VersionError::TooMany(MAX_NAMED).into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// For an admin. Lets all who are members now see a version, by uploading it again. Returns whether that has begun,
+    /// which waits for the version to be fetched. [`Device::is_version_saved`] says when it has ended.
+    pub fn open_version(&mut self, id: BoardId, version: VersionId) -> Result<bool, Error> {
+        self.check_admin(id)?;
+        let (blob, entry) = self.find_version(id, version)?;
+        let last_joined = self.core.membership.last_joined(&mut self.core.context, id.group);
+        let Some(epoch) = last_joined.filter(|_| blob.version_epoch() < last_joined) else { return Ok(true) };
+        let Some(content) = self.version_content(id, blob)? else { return Ok(false) };
+        self.disclose_attachments(id, &entry, epoch);
+        self.begin_upload(id, epoch, content, entry);
+        Ok(true)
+    }
+
+    /// Whether a version that this device has made or opened is uploaded, and the edit that lists it is saved.
+    pub fn is_version_saved(&mut self, id: BoardId, version: VersionId) -> Result<bool, Error> {
+        if self.unsaved_versions().contains(&version) {
+            return Ok(false);
+        } else if self.refused_versions.contains(&version) {
+            return Err(VersionError::Refused.into());
+        }
+        self.find_version(id, version).map(|_| true)
+    }
+
+    /// Those of any board for which that has yet to be decided.
+    pub fn unsaved_versions(&self) -> BTreeSet<VersionId> {
+        let context = &self.core.context;
+        let drafts = context.version_drafts().into_iter();
+        let drafts = drafts.filter_map(|topic| context.rows.get(&Table::VersionDraft.of_topic(topic)));
+        let edits =
+            BTreeSet::from_iter(self.outbox.boards()).into_iter().flat_map(|id| self.outbox.own_edits(id));
+        let unsaved = edits
+            .filter(|(.., is_saved)| !is_saved)
+            .filter_map(|(_, update, _)| Catalogue::in_update(update).ok());
+        unsaved
+            .flat_map(|catalogue| catalogue.versions.into_values())
+            .chain(drafts)
+            .map(|entry| entry.id)
+            .collect()
+    }
+
+    /// Call it whenever a version's topic has been attended to.
+    pub(in crate::device) fn advance_version(&mut self, id: BoardId, blob: BlobId) {
+        let topic = Topic::Blob(id, blob);
+        let (rows, key) = (&self.core.context.rows, Table::VersionDraft.of_topic(topic));
+        let Some(entry): Option<Entry> = rows.get(&key) else {
+            // A download shares the room of attachments.
+            if blob::is_stored(rows, topic) && rows.get_bytes(&Table::Cached.of_topic(topic)).is_none() {
+                self.core.note_attachment_downloaded(topic);
+            }
+            return;
+        };
+        match (self.core.standing(id.group), self.outbox.upload(topic)) {
+            (Standing::Reader | Standing::Out, _) => {}
+            (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
+            (Standing::Writer, Upload::Refused) => {
+                self.refused_versions.insert(entry.id);
+                self.end_version(id, blob);
+            }
+            (Standing::Writer, Upload::Ended) => {
+                self.edit_catalogue(
+                    id,
+                    Catalogue::of_version(blob, Entry { is_uploaded: true, ..entry.clone() }),
+                );
+                self.end_versions(id, |earlier, other| other.id == entry.id && earlier < blob);
+            }
+        }
+        self.core.context.rows.delete(key);
+    }
+
+    pub(super) fn make_version(
+        &mut self,
+        id: BoardId,
+        name: Option<&str>,
+    ) -> Result<Option<VersionId>, Error> {
+        let synced_in = self.boards.get(&id).and_then(Board::synced_in).min(self.core.epoch(id.group));
+        let (Some(synced_in), Some(state)) = (synced_in, self.board_state(id)) else { return Ok(None) };
+        let (content, unix_s) = (state.encode_version(), self.core.context.calendar.best_guess());
+        check_size("a version", &content, MAX_BLOB_BYTES)?;
+        let version = VersionId(self.core.context.rng.random());
+        let entry = Entry {
+            is_uploaded: false,
+            id: version,
+            tick: self.catalogue(id).next_tick(unix_s),
+            unix_s,
+            bytes: content.len() as u64,
+            name: name.map(|name| (name.into(), self.user())),
+        };
+        let epoch = synced_in.max(self.own_joining(id));
+        self.begin_upload(id, epoch, content, entry);
+        Ok(Some(version))
+    }
+
+    fn begin_upload(&mut self, id: BoardId, epoch: u64, content: Vec<u8>, entry: Entry) {
+        let entry = Entry { is_uploaded: false, ..entry };
+        let blob = self.outbox.push_version(&mut self.core, id, epoch, &content.into());
+        self.refused_versions.remove(&entry.id);
+        self.core.context.rows.put(Table::VersionDraft.of_topic(Topic::Blob(id, blob)), &entry);
+        self.edit_catalogue(id, Catalogue::of_version(blob, entry));
+    }
+
+    /// Returns the last of the edits that this takes.
+    pub(super) fn end_versions(
+        &mut self,
+        id: BoardId,
+        has_ended: impl Fn(BlobId, &Entry) -> bool,
+    ) -> Option<EditId> {
+        let ended = self.catalogue(id).versions.into_iter().filter(|(blob, entry)| has_ended(*blob, entry));
+        ended.fold(None, |_, (blob, _)| Some(self.end_version(id, blob)))
+    }
+
+    fn end_version(&mut self, id: BoardId, blob: BlobId) -> EditId {
+        self.core.context.rows.delete(Table::VersionDraft.of_topic(Topic::Blob(id, blob)));
+        self.outbox.abandon_upload(&mut self.core.context, id, blob);
+        blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
+        self.release_blob(id, blob)
+    }
+
+    pub(super) fn edit_catalogue(&mut self, id: BoardId, change: Catalogue) {
+        if !change.is_empty() {
+            self.push_edit(id, Bytes::from(change.into_update()), true);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A board's *versions*: copies of it as it once was, each in a blob that its [catalogue](Catalogue) names.
+
+mod attachments;
+mod automatic;
+mod making;
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tessellate_wire::{BlobId, BoardId, Topic, UserId};
+
+use super::Device;
+use crate::blob::{self, Availability};
+use crate::board::Board;
+use crate::document::{Catalogue, Entry};
+use crate::membership::Role;
+use crate::{Document, EditId, Error, Store, VersionId};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Version {
+    pub id: VersionId,
+    /// `None` if it is automatic.
+    pub name: Option<String>,
+    /// The user who named it, by its own word.
+    pub author: Option<UserId>,
+    pub unix_s: u64,
+    pub bytes: u64,
+    /// Whether some of the group's members have joined too late to see it.
+    pub is_closed_to_newcomers: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum VersionError {
+    #[error("the board has no such version, or it is from before this user joined")]
+    Unknown,
+    #[error("the relays in reach do not supply this version")]
+    Unavailable,
+    #[error("relays have refused the version, as they do when the group's storage is full")]
+    Refused,
+    #[error("only an admin may delete a version or open it to newcomers")]
+    NotAdmin,
+    #[error("a version's name cannot be empty")]
+    EmptyName,
+    #[error("a board may have {0} named versions at most")]
+    TooMany(usize),
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// The versions of an open board that this writer may see, oldest first.
+    pub fn versions(&mut self, id: BoardId) -> Result<Vec<Version>, Error> {
+        let last_joined = self.core.membership.last_joined(&mut self.core.context, id.group);
+        let describe = |(blob, Entry { id, unix_s, bytes, name, .. }): (BlobId, Entry)| {
+            let (name, author) = name.unzip();
+            Version {
+                id,
+                name,
+                author,
+                unix_s,
+                bytes,
+                is_closed_to_newcomers: blob.version_epoch() < last_joined,
+            }
+        };
+        Ok(self.listed_versions(id)?.into_iter().map(describe).collect())
+    }
+
+    /// A version as one Yjs update. `None` while it is fetched: ask again after later turns.
+    pub fn version(&mut self, id: BoardId, version: VersionId) -> Result<Option<Vec<u8>>, Error> {
+        let (blob, _) = self.find_version(id, version)?;
+        let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
+        Ok(Some(self.board_state(id).ok_or(Error::NotMember)?.showable_of(content)?.into()))
+    }
+
+    /// Brings back a version's attachments, and returns the update that makes the board show the version. The caller
+    /// makes an edit of that. `None` while the version is fetched, as above.
+    pub fn prepare_restore(&mut self, id: BoardId, version: VersionId) -> Result<Option<Vec<u8>>, Error> {
+        let (blob, entry) = self.find_version(id, version)?;
+        let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
+        let client = self.core.context.rng.random();
+        let update = self.board_state(id).ok_or(Error::NotMember)?.restoring_update(&content, client)?;
+        self.restore_attachments(id, &entry);
+        Ok(Some(update))
+    }
+
+    /// For an admin. Relays free the version, and the attachments that it alone holds, after the next snapshot.
+    pub fn delete_version(&mut self, id: BoardId, version: VersionId) -> Result<EditId, Error> {
+        self.check_admin(id)?;
+        self.find_version(id, version)?;
+        Ok(self.end_versions(id, |_, entry| entry.id == version).expect("it has just been found"))
+    }
+
+    fn check_admin(&self, id: BoardId) -> Result<(), Error> {
+        self.check_writable(id)?;
+        let role = self.core.membership.group(id.group).and_then(|info| info.role);
+        if role == Some(Role::Admin) { Ok(()) } else { Err(VersionError::NotAdmin.into()) }
+    }
+
+    fn catalogue(&self, id: BoardId) -> Catalogue {
+        self.boards.get(&id).map(Board::catalogue).unwrap_or_default()
+    }
+
+    fn own_joining(&mut self, id: BoardId) -> u64 {
+        self.core.membership.joined(&mut self.core.context, id.group).unwrap_or(u64::MAX)
+    }
+
+    fn listed_versions(&mut self, id: BoardId) -> Result<Vec<(BlobId, Entry)>, Error> {
+        self.check_writable(id)?;
+        let (joined, catalogue) = (self.own_joining(id), self.catalogue(id));
+        let surplus = automatic::surplus(&catalogue, self.core.context.calendar.best_guess());
+        let all = catalogue.versions.into_iter().filter(|(blob, _)| !surplus.contains(blob));
+        // Blobs sort by their epochs, so each version is left with the one that the most members may read.
+        let open = all.filter(|(blob, entry)| entry.is_uploaded && blob.version_epoch() >= Some(joined));
+        let by_id: BTreeMap<_, _> = open.map(|(blob, entry)| (entry.id, (blob, entry))).collect();
+        let mut listed = Vec::from_iter(by_id.into_values());
+        listed.sort_by_key(|(_, entry)| (entry.unix_s, entry.tick));
+        Ok(listed)
+    }
+
+    fn find_version(&mut self, id: BoardId, version: VersionId) -> Result<(BlobId, Entry), Error> {
+        let found = self.listed_versions(id)?.into_iter().find(|(_, entry)| entry.id == version);
+        Ok(found.ok_or(VersionError::Unknown)?)
+    }
+
+    fn version_content(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
+        let topic = Topic::Blob(id, blob);
+        if self.downloads.contains_key(&topic) {
+            return Ok(None);
+        }
+        match blob::request(&mut self.core.context, topic) {
+            Availability::Stored(content) => {
+                self.core.note_attachment_read(topic);
+                Ok(Some(content))
+            }
+            Availability::Fetching => Ok(None),
+            Availability::NotFound(_) => Err(VersionError::Unavailable.into()),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A board's *catalogue*: its versions, and which attachments they hold.
+//!
+//! It follows an update's Yjs content, where libraries stop reading, and merges as updates do. So it is saved, synced
+//! and carried in snapshots like any edit. A version ends when its blob is released.
+//!
+//! Only apps know where a document names its attachments. So a version holds those that were on the board when it was
+//! made, by *ticks*: a logical clock that is never behind the date in seconds.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::hold::Hold;
+use tessellate_wire::{BlobId, Set, UserId, byte_string};
+
+use super::BadUpdate;
+use super::reader::{CATALOGUE_MARK, Piece, Reader};
+use super::union::Union;
+
+/// A version that is made this soon after a removal, and without knowledge of it, still holds the attachment.
+const REMOVAL_SPREADS_S: u64 = 60;
+
+byte_string!(
+    /// Names a version within its board.
+    VersionId, 16
+);
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Catalogue {
+    /// A version that is opened to newcomers gets a second blob, which replaces the first.
+    pub versions: BTreeMap<BlobId, Entry>,
+    attachments: BTreeMap<BlobId, Ticks>,
+}
+
+/// Of two entries for one blob, the greater counts.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// Until then it is not listed. But it holds attachments, and spares other writers an automatic version.
+    pub is_uploaded: bool,
+    pub id: VersionId,
+    pub tick: u64,
+    pub unix_s: u64,
+    pub bytes: u64,
+    /// With the user who gave it. `None` if the version is automatic.
+    pub name: Option<(String, UserId)>,
+}
+
+/// When each thing last happened to an attachment. Zero if it has not, or not while the board had versions.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Ticks {
+    added: u64,
+    removed: u64,
+    /// That of the last removal which a restore has undone.
+    restored: u64,
+}
+
+impl Ticks {
+    fn is_removed(&self) -> bool {
+        self.removed > self.restored
+    }
+
+    fn span(&self, version: &Entry) -> bool {
+        (self.added..=self.removed).contains(&version.tick)
+    }
+}
+
+impl Catalogue {
+    pub fn in_update(update: &[u8]) -> Result<Catalogue, BadUpdate> {
+        let mut found = Catalogue::default();
+        Reader::new(update).update(|piece| {
+            if let Piece::Catalogue(catalogue) = piece {
+                found = catalogue;
+            }
+        })?;
+        Ok(found)
+    }
+
+    /// An app may pass on an update of another board, whose versions are not this one's.
+    pub fn strip_from(update: &mut Bytes) {
+        if update.windows(CATALOGUE_MARK.len()).any(|bytes| bytes == CATALOGUE_MARK)
+            && Catalogue::in_update(update).is_ok_and(|catalogue| !catalogue.is_empty())
+        {
+            *update = super::with_catalogue(update, Catalogue::default()).into();
+        }
+    }
+
+    pub fn into_update(self) -> Vec<u8> {
+        Union { catalogue: self, ..Union::default() }.encode()
+    }
+
+    pub fn of_version(blob: BlobId, entry: Entry) -> Catalogue {
+        Catalogue { versions: [(blob, entry)].into(), ..Catalogue::default() }
+    }
+
+    fn of_attachments(attachments: impl IntoIterator<Item = (BlobId, Ticks)>) -> Catalogue {
+        Catalogue { attachments: attachments.into_iter().collect(), ..Catalogue::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty() && self.attachments.is_empty()
+    }
+
+    pub fn merge(&mut self, other: Catalogue) {
+        for (blob, entry) in other.versions {
+            if self.versions.get(&blob).is_none_or(|known| *known < entry) {
+                self.versions.insert(blob, entry);
+            }
+        }
+        for (blob, Ticks { added, removed, restored }) in other.attachments {
+            let known = self.attachments.entry(blob).or_default();
+            *known = Ticks {
+                added: added.max(known.added),
+                removed: removed.max(known.removed),
+                restored: restored.max(known.restored),
+            };
+        }
+    }
+
+    /// What merging it would change in `other`.
+    pub fn beyond(mut self, other: &Catalogue) -> Catalogue {
+        self.merge(other.clone());
+        self.versions.retain(|blob, entry| other.versions.get(blob) != Some(entry));
+        self.attachments.retain(|blob, ticks| other.attachments.get(blob) != Some(ticks));
+        self
+    }
+
+    /// Forgets the versions whose blobs are `spent`.
+    pub fn without(mut self, spent: &Set<BlobId>) -> Catalogue {
+        self.versions.retain(|blob, _| !spent.contains(blob) && blob.version_epoch().is_some());
+        self
+    }
+
+    /// The same for a snapshot, which also forgets the removed attachments that it releases.
+    pub fn pruned(self, spent: &Set<BlobId>) -> Catalogue {
+        let Catalogue { versions, mut attachments } = self.without(spent);
+        attachments.retain(|_, ticks| !ticks.is_removed() || versions.values().any(|it| ticks.span(it)));
+        Catalogue { versions, attachments }
+    }
+
+    /// Whether relays must keep an attachment although it is spent.
+    pub fn keeps(&self, blob: &BlobId) -> bool {
+        self.has_restored(blob) || self.hold_on(*blob).is_some()
+    }
+
+    pub fn has_restored(&self, blob: &BlobId) -> bool {
+        self.attachments.get(blob).is_some_and(|ticks| ticks.restored > 0 && !ticks.is_removed())
+    }
+
+    /// Who may read a removed attachment: those who may see any version that holds it.
+    pub fn hold_on(&self, blob: BlobId) -> Option<Hold> {
+        let ticks = self.attachments.get(&blob).filter(|ticks| ticks.is_removed())?;
+        let holders = self.versions.iter().filter(|(_, version)| ticks.span(version));
+        let epoch = holders.filter_map(|(blob, _)| blob.version_epoch()).max()?;
+        Some(Hold { prefix: Hold::prefix_of(blob), removal: ticks.removed, epoch })
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = Hold> {
+        self.attachments.keys().filter_map(|blob| self.hold_on(*blob))
+    }
+
+    pub fn holds_of(&self, version: &Entry) -> impl Iterator<Item = Hold> {
+        self.held_by(version).filter_map(|(blob, _)| self.hold_on(blob))
+    }
+
+    fn held_by(&self, version: &Entry) -> impl Iterator<Item = (BlobId, Ticks)> {
+        let all = self.attachments.iter().map(|(blob, ticks)| (*blob, *ticks));
+        all.filter(|(_, ticks)| ticks.is_removed() && ticks.span(version))
+    }
+
+    fn last_version_tick(&self) -> u64 {
+        self.versions.values().map(|version| version.tick).max().unwrap_or(0)
+    }
+
+    /// The tick for a new version.
+    pub fn next_tick(&self, unix_s: u64) -> u64 {
+        let ticks = self.attachments.values().map(|ticks| ticks.added.max(ticks.removed));
+        ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(unix_s)
+    }
+
+    /// Says that no version so far holds a new attachment.
+    pub fn adding(&self, blob: BlobId) -> Catalogue {
+        let added = self.last_version_tick().saturating_add(1);
+        Catalogue::of_attachments([(blob, Ticks { added, ..Ticks::default() })])
+    }
+
+    /// Says that no later version holds it.
+    pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
+        let ticks = self.attachments.get(&blob).copied().unwrap_or_default();
+        let removed =
+            self.last_version_tick().max(ticks.restored.saturating_add(1)).max(unix_s + REMOVAL_SPREADS_S);
+        Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
+    }
+
+    /// Undoes the removal of those that this version holds.
+    pub fn restoring(&self, version: &Entry) -> Catalogue {
+        let held = self.held_by(version);
+        Catalogue::of_attachments(
+            held.map(|(blob, ticks)| (blob, Ticks { restored: ticks.removed, ..ticks })),
+        )
+    }
+}

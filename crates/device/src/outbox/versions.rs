@@ -1,0 +1,45 @@
+//! Uploading the blobs of versions.
+
+use bytes::Bytes;
+use rand::RngExt;
+use tessellate_wire::{BlobId, BoardId, Topic};
+
+use super::{ChunkHome, Outbox, chunk_cargo};
+use crate::Store;
+use crate::blob_name::Name;
+use crate::context::Core;
+use crate::reading::cursor::WITH_ONE_HONEST;
+
+#[derive(PartialEq)]
+pub(crate) enum Upload {
+    Unsaved,
+    /// By two relays, as at the quota.
+    Refused,
+    /// It is saved, unless the device may no longer write.
+    Ended,
+}
+
+impl Outbox {
+    /// Relays will refuse it to users who have joined after `epoch`.
+    pub fn push_version<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        board: BoardId,
+        epoch: u64,
+        content: &Bytes,
+    ) -> BlobId {
+        let name =
+            Name { author: core.id, stream: BlobId::version_stream(epoch), salt: core.context.rng.random() };
+        let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
+        chunks.for_each(|chunk| self.push(&mut core.context, Topic::Blob(board, blob), chunk));
+        blob
+    }
+
+    pub fn upload(&self, topic: Topic) -> Upload {
+        match self.queues.get(&topic).filter(|queue| queue.first_unsaved().is_some()) {
+            Some(queue) if queue.refused_at.len() >= WITH_ONE_HONEST => Upload::Refused,
+            Some(_) => Upload::Unsaved,
+            None => Upload::Ended,
+        }
+    }
+}

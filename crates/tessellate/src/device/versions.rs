@@ -1,0 +1,135 @@
+//! A board's versions.
+
+use std::path::PathBuf;
+
+use anyhow::{anyhow, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tessellate_sdk::yrs::Transact;
+use tessellate_sdk::{Board, BoardId, Version, VersionId, document_of};
+
+use super::board::{confirm_saved, entries_after, print_entries};
+use super::session::{NotConfirmed, Session, print_unless_failed};
+use crate::output::{self, Format};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Sync, then keep the board as a named version, and print its id
+    SaveVersion {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        #[arg(allow_hyphen_values = true)]
+        name: String,
+    },
+    /// Sync, then list the board's versions, oldest first
+    Versions {
+        #[arg(value_name = "BOARD")]
+        board_id: BoardId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Print a version's map
+    ShowVersion {
+        #[command(flatten)]
+        named: Named,
+        #[command(flatten)]
+        format: Format,
+        /// Write the whole version to this file as one Yjs update instead
+        #[arg(long, value_name = "FILE", conflicts_with = "json")]
+        output: Option<PathBuf>,
+    },
+    /// Edit the board so that it shows a version, and wait until that is saved
+    Restore(Named),
+    /// As an admin, let all present writers see a version from before they joined
+    OpenVersion(Named),
+    /// As an admin, delete a version
+    DeleteVersion(Named),
+}
+
+#[derive(Args)]
+pub struct Named {
+    #[arg(value_name = "BOARD")]
+    board_id: BoardId,
+    #[arg(value_name = "VERSION")]
+    id: VersionId,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Command::SaveVersion { board_id, name } => {
+                let board = session.prepare_board(board_id).await?;
+                let id = session.confirm(board.save_version(&name)).await.map_err(as_unchanged)?;
+                print_unless_failed(session.confirm(board.version_saved(id)).await, || output::line(id))
+            }
+            Command::Versions { board_id, format } => {
+                session.report(board_id, |board| list(board, format)).await
+            }
+            Command::ShowVersion { named, format, output } => {
+                let board = session.prepare_to_read(named.board_id).await?;
+                named.look_for(session, &board).await?;
+                let update = session.confirm(board.version(named.id)).await?;
+                match output {
+                    Some(file) => output::bytes(&update, Some(&file)),
+                    None => print_entries(entries_after(&document_of(update)?.transact(), &[])?, format),
+                }
+            }
+            Command::Restore(named) => {
+                let board = named.prepare(session).await?;
+                // Otherwise it would undo only some of the later edits.
+                ensure!(
+                    board.status()?.is_caught_up,
+                    "the board could not be read in time, so nothing was changed"
+                );
+                let edit = session.confirm(board.restore_version(named.id)).await.map_err(as_unchanged)?;
+                confirm_saved(session, &board, edit).await
+            }
+            Command::OpenVersion(named) => {
+                let board = named.prepare(session).await?;
+                session.confirm(board.open_version(named.id)).await.map_err(as_unchanged)?;
+                session.confirm(board.version_saved(named.id)).await
+            }
+            Command::DeleteVersion(named) => {
+                let board = named.prepare(session).await?;
+                confirm_saved(session, &board, Some(board.delete_version(named.id)?)).await
+            }
+        }
+    }
+}
+
+impl Named {
+    async fn prepare(&self, session: &Session) -> anyhow::Result<Board> {
+        let board = session.prepare_board(self.board_id).await?;
+        self.look_for(session, &board).await.map_err(as_unchanged)?;
+        Ok(board)
+    }
+
+    /// Only a majority shows that there is no such version.
+    async fn look_for(&self, session: &Session, board: &Board) -> anyhow::Result<()> {
+        let is_listed = board.versions()?.iter().any(|version| version.id == self.id);
+        if is_listed { Ok(()) } else { session.confirm(board.sync()).await }
+    }
+}
+
+/// For a wait after which nothing stays on the device to go out later.
+fn as_unchanged(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(NotConfirmed(cause)) => anyhow!("nothing was changed, since {cause}"),
+        None => error,
+    }
+}
+
+fn list(board: &Board, format: Format) -> anyhow::Result<()> {
+    let rows = board.versions()?.into_iter().map(|version| {
+        let Version { id, name, author, unix_s, bytes, is_closed_to_newcomers } = version;
+        json!({
+            "id": id,
+            "name": name,
+            "time": unix_s,
+            "author": author,
+            "bytes": bytes,
+            "closed_to_newcomers": is_closed_to_newcomers,
+        })
+    });
+    format.table(&["id", "time", "name"], rows)
+}

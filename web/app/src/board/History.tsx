@@ -1,0 +1,124 @@
+import './history.css';
+
+import { useCallback, useState } from 'react';
+import type { BoardInfo, Tessellate, TessellateProvider, Version, VersionId } from 'tessellate-sync';
+
+import { useAction, useAnswer, useLive } from '../hooks';
+import { Confirm, Dialog, Problem } from '../parts';
+import type { People } from './people';
+import { Preview } from './Preview';
+
+const DATES = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+
+interface Props {
+  client: Tessellate;
+  provider: TessellateProvider;
+  info: BoardInfo;
+  people: People;
+  onClose: () => void;
+}
+
+export function History({ client, provider, info, people, onClose }: Props) {
+  const { board } = provider;
+  const isSynced = useLive(provider, 'synced', () => provider.synced);
+  const { run, isWaiting, error } = useAction();
+  const [name, setName] = useState('');
+  const [changes, setChanges] = useState(0);
+  const [picked, setPicked] = useState<VersionId>();
+  const read = useCallback(
+    async () => ({ changes, all: (await board.versions()).reverse() }),
+    [board, changes],
+  );
+  const versions = useAnswer(client, 'boards', read);
+  const shown = versions?.all.find(({ id }) => id === picked) ?? versions?.all[0];
+  const isBusy = isWaiting || !isSynced || versions?.changes !== changes;
+
+  const change = (action: () => Promise<unknown>) =>
+    run(() => action().finally(() => setChanges((count) => count + 1)));
+  const save = async () => {
+    setPicked(await board.saveVersion(name.trim()));
+    setName('');
+  };
+  const restore = async ({ id }: Version) => {
+    // A full board must be restorable too.
+    await board.saveVersion('Before restoring').catch((error: unknown) => {
+      if (!confirm('The board as it is now could not be kept as a version. Restore anyway?')) throw error;
+    });
+    await board.restoreVersion(id);
+    onClose();
+  };
+
+  return (
+    <Dialog title="Version history" onClose={onClose}>
+      <div className="history">
+        <nav aria-label="Versions">
+          <form
+            className="row"
+            onSubmit={(event) => {
+              event.preventDefault();
+              change(save);
+            }}
+          >
+            <input
+              className="grow"
+              aria-label="Name of a new version"
+              placeholder="Name the board as it is"
+              maxLength={60}
+              value={name}
+              onChange={({ target }) => setName(target.value)}
+            />
+            <button disabled={isBusy || !name.trim()}>Save</button>
+          </form>
+          <div className="versions">
+            {versions?.all.map((version) => (
+              <button key={version.id} aria-pressed={version === shown} onClick={() => setPicked(version.id)}>
+                <bdi>{version.name ?? 'Automatic'}</bdi>
+                <small>
+                  {DATES.format(version.time)}
+                  {version.author && <bdi> · {people.nameOf(version.author)}</bdi>}
+                </small>
+              </button>
+            ))}
+          </div>
+          <small>
+            The board gets a version about once an hour while it changes. Those thin out, and go after 90
+            days. Named ones stay.
+          </small>
+        </nav>
+        {shown ? (
+          <Preview key={shown.id} board={board} version={shown.id} />
+        ) : (
+          <p className="preview">{versions ? 'There are no versions since you joined.' : 'Loading…'}</p>
+        )}
+      </div>
+      <Problem>{error || (isSynced ? '' : 'Saving and restoring versions need a connection.')}</Problem>
+      {shown && (
+        <fieldset className="row version-actions" disabled={isBusy}>
+          {info.role === 'admin' && (
+            <Confirm
+              key={`delete ${shown.id}`}
+              label="Delete version"
+              question="Delete for everyone?"
+              onConfirm={() => change(() => board.deleteVersion(shown.id))}
+            />
+          )}
+          {info.role === 'admin' && shown.closedToNewcomers && (
+            <Confirm
+              key={`open ${shown.id}`}
+              label="Show to later members"
+              question="Let all editors see it?"
+              onConfirm={() => change(() => board.openVersion(shown.id))}
+            />
+          )}
+          <small className="grow">
+            {shown.closedToNewcomers &&
+              'Some members joined after this version. Restoring it shows it to them.'}
+          </small>
+          <button className="primary" onClick={() => change(() => restore(shown))}>
+            Restore
+          </button>
+        </fieldset>
+      )}
+    </Dialog>
+  );
+}

@@ -1,0 +1,64 @@
+// What a tab can ask about a board's versions.
+
+import type { BoardId, Version, VersionId } from '../types.js';
+import type { Core } from './core.js';
+import type { Driver } from './driver.js';
+import { EMPTY_UPDATE_BYTES, type OpenBoard } from './open-board.js';
+import type { Once } from './started-calls.js';
+
+export function makeVersionCalls(
+  driver: Driver,
+  openBoard: (id: BoardId) => OpenBoard,
+  once: Once,
+  callerGone: AbortSignal,
+) {
+  /** The last try may leave work for a turn, as the first does. */
+  const answer = async <T>(ask: (core: Core) => T | undefined) => {
+    const again = (core: Core) => {
+      callerGone.throwIfAborted();
+      return ask(core);
+    };
+    return driver.act(ask) ?? driver.until(again).finally(() => driver.requestTurn());
+  };
+  const saved = (board: BoardId, id: VersionId) =>
+    answer((core) => (core.isVersionSaved(board, id) ? id : undefined));
+
+  return {
+    versions: (board: BoardId) =>
+      openBoard(board).afterReading(() =>
+        driver.act((core) => core.versions(board) as Version[]).map(withNulls),
+      ),
+    version: (board: BoardId, id: VersionId) =>
+      openBoard(board).afterReading(() => answer((core) => core.version(board, id))),
+    saveVersion: (board: BoardId, name: string) =>
+      openBoard(board).afterReading(() => {
+        const make = (core: Core) => {
+          const id = core.saveVersion(board, name);
+          if (id === undefined) throw new Error('the board cannot be synced now, so no version was made');
+          return id;
+        };
+        return saved(board, once(make));
+      }),
+    prepareRestore: (board: BoardId, id: VersionId) =>
+      openBoard(board).afterReading(() => answer((core) => core.prepareRestore(board, id))),
+    restoreVersion: (board: BoardId, id: VersionId) =>
+      openBoard(board).afterReading(async () => {
+        const update = await answer((core) => core.prepareRestore(board, id));
+        if (update.length > EMPTY_UPDATE_BYTES) driver.act((core) => core.applyEdit(board, update));
+        await openBoard(board).store(undefined);
+      }),
+    openVersion: (board: BoardId, id: VersionId) =>
+      openBoard(board).afterReading(async () => {
+        await answer((core) => core.openVersion(board, id) || undefined);
+        await saved(board, id);
+      }),
+    deleteVersion: (board: BoardId, id: VersionId) =>
+      openBoard(board).afterReading(() =>
+        openBoard(board).store(once((core) => core.deleteVersion(board, id))),
+      ),
+  };
+}
+
+/** The core gives `undefined` for what is missing. */
+const withNulls = (version: Version): Version =>
+  version.name ? version : { ...version, name: null, author: null };
