@@ -172,6 +172,12 @@ pub enum Request {
         board: BoardId,
         bases: Vec<BaseName>,
     },
+    /// These relays' witnesses name heads that the device has passed and can no longer match. They are told what the
+    /// device's own relay holds, so that they copy it at once and can be asked again.
+    Prompt {
+        board: BoardId,
+        relays: RelaySet,
+    },
 }
 
 /// What a reader would ask for next, once it had the heads.
@@ -438,6 +444,7 @@ impl Request {
             | Request::AskPresence { board, .. }
             | Request::Notice { board, .. }
             | Request::AskFenced { board, .. }
+            | Request::Prompt { board, .. }
             | Request::MakeRoom { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
@@ -452,7 +459,7 @@ impl Request {
             Request::Submit { .. } | Request::Recall { .. } => Operation::Submit,
             Request::Subscribe { .. } | Request::Unsubscribe { .. } => Operation::Subscribe,
             Request::Fetch { .. } => Operation::Fetch,
-            Request::AskWitnesses { .. } => Operation::AskWitnesses,
+            Request::AskWitnesses { .. } | Request::Prompt { .. } => Operation::AskWitnesses,
             Request::Presence { .. } | Request::AskPresence { .. } => Operation::Presence,
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,

@@ -44,6 +44,8 @@ pub enum RepairMessage {
         group: GroupId,
         welcomes: Vec<(u64, Bytes)>,
     },
+    /// What the sender holds of a topic. A device's sync waits for the receiver to copy that.
+    Prompt(Holding),
 }
 
 /// Where a page of notes begins. They come in this order, and other relays get only the first kind.

@@ -95,6 +95,10 @@ impl Cursor {
         self.retired.values().map(|log| (log.id, log.confirmed)).filter(|head| !is_mark(head))
     }
 
+    pub fn keeps_trail(&self) -> bool {
+        self.keeps_trail
+    }
+
     pub fn is_retired(&self, log: LogId) -> bool {
         self.retired.contains_key(&log)
     }
@@ -159,14 +163,16 @@ impl Cursor {
     /// Whether the device has read up to a witness's head, under whichever name its own relay uses.
     /// `witnessed` are the heads of all witnesses in the round.
     pub fn covers(&self, log: LogId, head: Head, witnessed: &[&Heads]) -> bool {
+        self.matches(log, head)
+            || self.relation(log, head) == Relation::Confirmed && self.is_rightly_named(log, witnessed)
+    }
+
+    /// The same by hash alone. A head that is covered only by name may end a shorter story of a liar's.
+    pub fn matches(&self, log: LogId, head: Head) -> bool {
         // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
         let stands_for =
             |own: LogId| own.is_kin_of(log) && (!own.is_graft() || log.is_branch() || own.is_family_of(log));
-        match self.relation(log, head) {
-            Relation::Read => true,
-            Relation::Confirmed if self.is_rightly_named(log, witnessed) => true,
-            _ => self.logs_with(head).any(stands_for),
-        }
+        self.relation(log, head) == Relation::Read || self.logs_with(head).any(stands_for)
     }
 
     /// Whether the head may lie in a story whose hashes are forgotten.

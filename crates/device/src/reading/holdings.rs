@@ -151,10 +151,13 @@ impl Holdings {
     ) -> Request {
         let Tracker { asked, race, .. } = self.topics.entry(topic).or_default();
         let repeated = asked.iter().rposition(|asked| asked.question == question);
-        let is_timed = repeated.and_then(|index| asked.remove(index)).is_none() && !is_routine;
+        let repeated = repeated.and_then(|index| asked.remove(index));
+        let is_timed = repeated.is_none() && !is_routine;
+        let unasked =
+            repeated.iter().flat_map(|it| it.unasked.iter()).filter(|it| !relays.contains(*it)).collect();
         while asked.pop_front_if(|asked| asked.at + FORGOTTEN_AFTER <= now).is_some() {}
         let is_race = is_timed && relays.len() > SAVED_RELAYS;
-        asked.push_back(Asked { question, at: now, is_timed, is_race, unasked: RelaySet::default() });
+        asked.push_back(Asked { question, at: now, is_timed, is_race, unasked });
         if is_race {
             // An early race follows an outage or a hiccup, and may have the wrong winner.
             let is_early = race.is_some_and(|(until, _)| now < until);

@@ -10,6 +10,7 @@ pub mod lists;
 pub mod mailbox;
 pub mod news;
 mod page_size;
+mod prompts;
 pub mod renaming;
 pub mod subscriptions;
 mod synced;

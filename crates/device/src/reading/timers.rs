@@ -15,6 +15,8 @@ pub const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 /// Witnesses have not answered, or the own relay has not delivered what they name: the round fails. It starts again
 /// while pages arrive. A closed board waits twice as long.
 pub const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
+/// A relay that seems to lag has been prompted to catch up: it is asked again. It doubles.
+pub const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(250);
 /// A sync lacks only its fourth witness, which may wait for two slow writes: the round fails. Until then the same
 /// question is repeated.
 pub const FOURTH_WITHIN: Duration = Duration::from_secs(8);

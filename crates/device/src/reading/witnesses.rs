@@ -11,6 +11,7 @@ use tessellate_wire::retired::mark_in;
 use tessellate_wire::{Hash, Refusal, RelayId, RelaySet, Time, Topic};
 
 use super::holdings::{Answer, Holdings, Question};
+use super::prompts::Prompts;
 use super::synced::{Quorum, Reader, Reading, Tally, Verdict, Word};
 use super::timers::{ASK_EVERY, DELIVERY_WITHIN, FOURTH_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
 use crate::Store;
@@ -71,6 +72,7 @@ struct Round {
     confirmed: Heads,
     /// Of each relay's first answer, since a liar could renew its claim for ever.
     came_at: [Option<Time>; RELAYS],
+    prompts: Prompts,
     began: Time,
     expiry: Time,
 }
@@ -245,6 +247,7 @@ impl Witnesses {
             epoch,
             confirmed: if self.is_synced { Vec::new() } else { feed.cursor.confirmed() },
             came_at: Default::default(),
+            prompts: Prompts::default(),
             began: context.now(),
             expiry,
         }));
@@ -265,6 +268,7 @@ impl Witnesses {
         let (tally, read) = round.tally(context, feed, epoch, self.claimants);
         if round.is_for_board_sync {
             self.claimants = tally.claimants();
+            round.prompts.advance(context, topic, round.question, tally.unmatched());
         }
         if tally.answered().len() >= tally.quorum.size() {
             let witnessed = heads_since(&context.holdings, topic, round.question);
@@ -413,7 +417,8 @@ impl Round {
                 feed.reread_if_misnamed(head);
             }
         }
-        let reader = Reader { cursor: &feed.cursor, epoch, is_behind: feed.is_behind(), witnessed };
+        let (is_behind, needs_hashes) = (feed.is_behind(), self.is_for_board_sync);
+        let reader = Reader { cursor: &feed.cursor, epoch, is_behind, witnessed, needs_hashes };
         let (mut words, mut read) = ([None::<Word>; RELAYS], Vec::new());
         for answer in holdings.since(topic, self.question) {
             let (seat, before) = (answer.relay.index(), words[answer.relay.index()].map(|word| word.reading));
@@ -452,7 +457,8 @@ fn heads_since(holdings: &Holdings, topic: Topic, question: Question) -> Vec<&He
 
 fn has_read_newest(holdings: &Holdings, feed: &Feed, epoch: Option<u64>, relay: RelayId) -> bool {
     let witnessed = &heads_since(holdings, feed.topic, Question::EARLIEST);
-    let reader = Reader { cursor: &feed.cursor, epoch, is_behind: feed.is_behind(), witnessed };
+    let reader =
+        Reader { cursor: &feed.cursor, epoch, is_behind: feed.is_behind(), witnessed, needs_hashes: true };
     holdings
         .relays(feed.topic, Question::EARLIEST, |it| reader.reading(it) >= Reading::NothingNew)
         .contains(relay)

@@ -545,6 +545,7 @@ impl<S: Store> Owner<S> {
                 self.peer_reads.queue_notes(from, notes::Question { id, shards, place })
             }
             RepairMessage::Notes { id, notes, next } => self.handle_notes(from, id, &notes, next),
+            RepairMessage::Prompt(holding) => self.handle_prompt(from, holding),
             RepairMessage::AskWelcomes { group, epochs } => self.send_welcomes(from, group, &epochs),
             RepairMessage::Welcomes { group, welcomes } => self.handle_welcomes(from, group, welcomes),
         }

@@ -176,16 +176,43 @@ fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
     (world, bob, group)
 }
 
-/// A known issue: Bob has forgotten his hashes at that place, so he takes the one witness's head for no claim.
+/// Bob has forgotten his hashes at that place, so he can neither match nor refute the one witness's head.
 #[test]
-#[should_panic(expected = "synced without the saved edit")]
 fn a_sync_tells_of_a_returning_relays_edit_whose_place_the_others_have_trimmed() {
     let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
     crate::claims::keep_records_at(&mut world, &[0]);
     crate::claims::keep_records_at(&mut world, &[1, 2, 3, 4]);
     world.heal();
     world.run_for(Duration::from_secs(1));
-    crate::synced::has_when_synced(&mut world, bob, group, 5);
+    assert!(crate::synced::has_when_synced(&mut world, bob, group, 5).is_some());
+    assert_eq!(world.device(bob).board_status(group.first_board()).claimed_by, Some(relay(0)));
+}
+
+/// Its head looks the same to Bob, and its routine repair has yet to come to this board.
+#[test]
+fn a_relay_that_only_lags_there_is_caught_up_by_the_sync_and_makes_no_claim() {
+    for lagging in [&[0][..], &[0, 4]] {
+        let mut world = world(5, 20);
+        let ([_, bob], group) = team(&mut world);
+        write(&mut world, bob, group, 2);
+        world.run_for(Duration::from_secs(2));
+        world.tamper(move |packet| match &packet.message {
+            Message::Peer(
+                PeerMessage::Batch(_)
+                | PeerMessage::Repair(RepairMessage::Changes(_))
+                | PeerMessage::Witness { .. },
+            ) if packet.to.relay().is_some_and(|to| lagging.contains(&to.index())) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        write(&mut world, bob, group, 5);
+        world.run_for(Duration::from_secs(2));
+        for _ in 0..2 {
+            assert!(crate::synced::has_when_synced(&mut world, bob, group, 2).is_some());
+            assert_eq!(world.device(bob).board_status(group.first_board()).claimed_by, None);
+        }
+        let [held, all] = [0, 1].map(|seat| crate::liars::logs_at(&mut world, relay(seat), group));
+        assert_eq!(held, all);
+    }
 }
 
 #[test]

@@ -37,11 +37,17 @@ pub(crate) struct Reader<'a> {
     pub is_behind: bool,
     /// The heads of each relay that has answered the round.
     pub witnessed: &'a [&'a Heads],
+    /// No head is taken for read by its log's name. A relay that lags looks just like one with another story.
+    pub needs_hashes: bool,
 }
 
 impl Reader<'_> {
     pub fn reading(&self, holds: &Holds) -> Reading {
-        let of_head = |&(log, head): &(LogId, Head)| match self.cursor.covers(log, head, self.witnessed) {
+        let is_read = |log, head| match self.needs_hashes && self.cursor.keeps_trail() {
+            true => self.cursor.matches(log, head),
+            false => self.cursor.covers(log, head, self.witnessed),
+        };
+        let of_head = |&(log, head): &(LogId, Head)| match is_read(log, head) {
             true => Reading::Read,
             false if self.is_behind || !self.cursor.may_cover(log, head) => Reading::Unread,
             false if holds.emptied.contains(&log) => Reading::NothingNew,

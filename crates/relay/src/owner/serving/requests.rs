@@ -152,6 +152,10 @@ impl<S: Store> Owner<S> {
                 self.check_reader(caller, topic)?;
                 self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
             }
+            Request::Prompt { board, relays } => {
+                self.check_reader(caller, Topic::Board(board))?;
+                self.prompt(Topic::Board(board), relays);
+            }
             Request::Presence { board, record, waited_ms } => {
                 self.check_access(caller, board.group, Access::Read)?;
                 self.shared.take_presence(caller, board, record, waited_ms)?;

@@ -9,7 +9,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
-use tessellate_wire::repair::Holding;
+use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::retired::{MAX_NAMED_LOGS, is_mark};
 use tessellate_wire::{NodeId, RelaySet, RelaySigner, Topic};
 
@@ -107,6 +107,22 @@ impl<S: Store> Owner<S> {
         }
         if is_asked {
             self.bear_witness(self.shared.cx.id, asker, topic, nonce);
+        }
+    }
+
+    pub(super) fn prompt(&mut self, topic: Topic, relays: RelaySet) {
+        let (epoch, heads) = self.shared.peek(&topic, |state, _| (state.epoch(), state.heads()));
+        let prompt = PeerMessage::Repair(RepairMessage::Prompt(Holding { topic, epoch, heads }));
+        let cx = &mut self.shared.cx;
+        for relay in cx.id.relay.others().filter(|relay| relays.contains(*relay)) {
+            cx.send(cx.federation.owner(relay, topic.shard()), Lane::Live, &prompt);
+        }
+    }
+
+    /// Repair would bring the same records, but after a long outage that can take minutes.
+    pub(in crate::owner) fn handle_prompt(&mut self, from: NodeId, holding: Holding) {
+        if self.shared.cx.owns(holding.topic.shard()) {
+            self.want_now(from, holding);
         }
     }
 
