@@ -10,7 +10,7 @@ Seed 85002099 pointed to it, and a model tester wrote the script. An admin remov
 
 | Option | Verdict |
 |---|---|
-| The add names its snapshot | It is exact, and would also cover a relay that is cut off. But it changes signed history, and a group can have 10,000 boards. Not built. |
+| The add names its snapshot | It is exact, and would also cover a relay that is cut off. But it changes signed history, and a group can have 10,000 boards. Built later, as below. |
 | Notices travel with epochs | It misses a relay that learns the epoch by votes, or from a device. |
 | Wait for routine repair | A listing can be 10 s old, and every join would wait for that. |
 | Ask on every first read | Built first. It delayed the opening of new, empty boards too, which upset three scripts. |
@@ -23,8 +23,19 @@ An older edit that arrives meanwhile ends the subscription first, or it would be
 The first version had every relay wait for two peers. That also closed the case of two relays, but it failed three scripts in `snapshots::endorsements`, where a newcomer opens a board with one or two relays just after its add.
 The second went by missed batches alone, and leaked: the relay was cut off before it was told of them. Peers that fall silent while they are being asked now count as a sign too.
 
-**What stays.** Two relays that both lack the renewal satisfy each other, and a relay learns of a missed batch only from its origin. Only the first option would close those.
-It would have to name each board's latest renewal, and not only those of this share, since a relay can be hours behind.
+**Naming the renewal.** Two relays that both lacked the renewal still satisfied each other, and a relay learns of a missed batch only from its origin. So an add or a link now names each board's latest snapshot that its author knows,
+and not only those of this share, since a relay can be hours behind. A relay that has it serves at once, which keeps the `endorsements` scripts. One that lacks it needs two peers.
 
-**Tests.** `a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text`, `a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off`,
+| Choice | Why |
+|---|---|
+| The name is the number of records under the snapshot. | A relay may have skipped to a later snapshot, and would never see a digest. |
+| The names follow the action in the intent's record. | No old record changes, and adds and both kinds of link need no further variants. |
+| The roster keeps them. | A link is used long after it was made, and a relay that skips to a checkpoint sees no intents. |
+| Two peers' answers overrule a name. | A made-up number then costs nothing while a majority is in touch. For that a share must always wait until three relays hold the notices. Groups of one or two writers used to skip that round of witnesses. |
+| At most 32 boards are named. | That fits the 1 KiB which the largest add leaves in its record. Further boards need two peers, so a newcomer to a large space may have to wait for a majority to read those, if its relay lost that within seconds of the add. |
+
+The earlier signs of being behind stay. They also cover a renewal that the sharer never knew of, such as one between the making of a link and its use.
+
+**Tests.** `two_relays_that_are_cut_off_without_the_renewal_give_no_deleted_text`, `nor_do_relays_that_know_of_no_gap_after_an_add_or_a_link_on_any_board`,
+`a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted_text`, `a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off`,
 `a_relay_that_hears_late_of_a_removal_gives_a_guest_no_deleted_text` and `a_relay_that_has_missed_the_renewal_gives_a_guest_no_deleted_text`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessellate_group::Renewals;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
@@ -276,6 +277,10 @@ impl<S: Store> Host for Context<S> {
             self.agenda.touch(Topic::Group(group));
         }
         may_share_first && wish < waiting.start
+    }
+
+    fn renewals(&self, group: GroupId) -> Renewals {
+        crate::board::latest_renewals(&self.rows, group)
     }
 
     fn follow(&mut self, topic: Topic) {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
@@ -10,7 +11,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byt
 
 use crate::error::require;
 use crate::mls::{Handover, InitKey};
-use crate::{Error, Identity, KeyLink, KeyPackage, LinkTerms, Revocation, Roster, Standby};
+use crate::{Error, Identity, KeyLink, KeyPackage, LinkTerms, Renewals, Revocation, Roster, Standby};
 
 const CARRIERS_REQUEST: StreamId = StreamId([0; 8]);
 
@@ -102,6 +103,11 @@ impl Action {
     pub fn is_rejoin(&self) -> bool {
         matches!(self, Action::Rejoin(_) | Action::RejoinAfresh(_))
     }
+
+    /// Whether it may let a newcomer in, and so may name renewals.
+    fn shares(&self) -> bool {
+        matches!(self, Action::Add { .. } | Action::CreateInvite { .. } | Action::CreateInviteOnTerms { .. })
+    }
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.
@@ -118,6 +124,8 @@ pub struct Intent {
     group: GroupId,
     header: Header,
     action: Action,
+    /// They follow the action in the record, unless there are none. Rules before version 4 have none.
+    pub(crate) renewals: Renewals,
     record: Bytes,
     /// Checked once, since relays and committers ask many times whom a waiting intent would remove.
     pub(crate) has_signed_revocation: bool,
@@ -174,7 +182,7 @@ impl Intent {
     /// `epoch` is the newest that the author knows. Resend the same record until it has an outcome or
     /// has expired: signing again makes another intent.
     pub fn sign(author: &Identity, group: GroupId, epoch: u64, action: Action, rng: &mut Rng) -> Intent {
-        Intent::sign_as(author, group, epoch, action, StreamId(random_bytes(rng)), None)
+        Intent::sign_as(author, group, epoch, action, StreamId(random_bytes(rng)), None, Renewals::default())
     }
 
     /// `request` is a random name for what was asked. Every copy of the author's store signs it under that name,
@@ -186,13 +194,14 @@ impl Intent {
         action: Action,
         request: StreamId,
         looked_up_unix_s: Option<u64>,
+        renewals: Renewals,
     ) -> Intent {
         // An intent is alone in its stream, so its number is free to hold the date.
         let sequence = looked_up_unix_s.unwrap_or(0);
         let header = Header { kind: Kind::Intent, epoch, author: author.device(), stream: request, sequence };
-        let body = encode(&action);
+        let body = if renewals.is_empty() { encode(&action) } else { encode(&(&action, &renewals)) };
         let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
-        Intent::new(IntentId::of(&header, &body), group, header, action, record)
+        Intent::new(IntentId::of(&header, &body), group, header, action, renewals, record)
     }
 
     /// A revocation as a relay brings it to a group. It speaks for itself, so the author is a key that means
@@ -200,7 +209,15 @@ impl Intent {
     pub fn carrying(revocation: Revocation, roster: &Roster) -> Intent {
         let (group, epoch) = (roster.group(), roster.epoch());
         let author = carrier(group, epoch, &revocation);
-        Intent::sign_as(&author, group, epoch, Action::Revoke(revocation), CARRIERS_REQUEST, None)
+        Intent::sign_as(
+            &author,
+            group,
+            epoch,
+            Action::Revoke(revocation),
+            CARRIERS_REQUEST,
+            None,
+            Renewals::default(),
+        )
     }
 
     /// The revocation, if this intent was made by [`Intent::carrying`].
@@ -224,22 +241,35 @@ impl Intent {
         require(authored.header.kind == Kind::Intent, "the record is not an intent")?;
         require(authored.body.len() <= MAX_RECORD_BYTES, "the intent is too large")?;
         require(authored.is_signed_for(&Topic::Intents(group)), "the intent's signature is wrong")?;
-        let (id, action) = (IntentId::of(&authored.header, authored.body), decode(authored.body)?);
+        let (action, rest) = decode_first::<Action>(authored.body)?;
+        let renewals = if rest.is_empty() { Renewals::default() } else { decode(rest)? };
+        require(
+            rest.is_empty() || action.shares() && renewals.is_in_bounds(),
+            "the intent may not name those renewals",
+        )?;
         Ok(Intent::new(
-            id,
+            IntentId::of(&authored.header, authored.body),
             group,
             authored.header,
             action,
+            renewals,
             encode(&Record::Authored(authored.clone())).into(),
         ))
     }
 
-    fn new(id: IntentId, group: GroupId, header: Header, action: Action, record: Bytes) -> Intent {
+    fn new(
+        id: IntentId,
+        group: GroupId,
+        header: Header,
+        action: Action,
+        renewals: Renewals,
+        record: Bytes,
+    ) -> Intent {
         let has_signed_revocation = matches!(&action, Action::Revoke(revocation) if revocation.is_signed());
         let is_carried = header.stream == CARRIERS_REQUEST
             && matches!(&action, Action::Revoke(revocation)
                 if carrier(group, header.epoch, revocation).device() == header.author);
-        Intent { id, group, header, action, record, has_signed_revocation, is_carried }
+        Intent { id, group, header, action, renewals, record, has_signed_revocation, is_carried }
     }
 
     pub fn id(&self) -> IntentId {

@@ -25,6 +25,7 @@ mod names;
 mod observer;
 mod package;
 mod premise;
+mod renewals;
 mod restating;
 mod revocation;
 mod roster;
@@ -48,6 +49,7 @@ pub use names::MAX_NAME_BYTES;
 pub use observer::Observer;
 pub use package::{KeyPackage, Keyring, PackageKind};
 pub use premise::{Assumption, Premise};
+pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,

@@ -6,13 +6,16 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Heads, LogId};
+use tessellate_group::Renewals;
+use tessellate_wire::log::{Heads, LogId, records_under};
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::retired::is_mark;
-use tessellate_wire::{BlobId, Hash};
+use tessellate_wire::{BlobId, BoardId, GroupId, Hash};
 
 use super::timers::COPY_WITHIN;
+use crate::Store;
 use crate::reading::cursor::{Cursor, Place};
+use crate::rows::{Rows, Table};
 
 /// As many as a relay lists, proposed or standing.
 const MAX_SNAPSHOTS: usize = 24;
@@ -27,6 +30,8 @@ pub(super) struct Coverage {
     pub deletions: Places,
     /// Those that no other confirmed one includes, oldest first.
     snapshots: Vec<Known>,
+    /// The most records under any confirmed snapshot.
+    records: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -37,6 +42,7 @@ pub(super) struct Known {
     /// It covers at least `reach`, and at most `extent`. They differ if its notice has a mark in place of logs.
     reach: Places,
     extent: Places,
+    records: u64,
     is_confirmed: bool,
     noticed_s: u64,
 }
@@ -47,6 +53,14 @@ pub(super) enum Stage {
     /// This one only lacks its confirmation.
     Proposed(BlobId),
     Hidden,
+}
+
+/// The first board and the index come first, in case there is no room for all.
+pub(crate) fn latest_renewals<S: Store>(rows: &Rows<S>, group: GroupId) -> Renewals {
+    let records = |id: BoardId| Some((id.key, rows.get::<Coverage>(&Table::Coverage.of_board(id))?.records));
+    let boards =
+        [group.first_board(), group.index()].into_iter().chain(rows.boards_in(Table::Coverage, group));
+    boards.filter_map(records).collect()
 }
 
 impl Places {
@@ -115,7 +129,8 @@ impl Coverage {
             reach.extend(base.reach.iter().filter(|(log, _)| named.position(*log) == 0));
         }
         extent.extend(Places::of(&read.unwrap_or_default()).iter());
-        Known { digest, blob: notice.blob, bases, reach, extent, is_confirmed: false, noticed_s }
+        let records = records_under(&notice.covers);
+        Known { digest, blob: notice.blob, bases, reach, extent, records, is_confirmed: false, noticed_s }
     }
 
     pub fn note(&mut self, known: Known) {
@@ -127,6 +142,7 @@ impl Coverage {
 
     /// Takes over the deletions that it covers.
     pub fn note_confirmed(&mut self, known: Known, uncovered: &mut Places) {
+        self.records = self.records.max(known.records);
         self.deletions.extend(uncovered.within(&known.reach));
         uncovered.keep_beyond(&known.reach);
         self.snapshots.retain(|old| !known.includes(old));

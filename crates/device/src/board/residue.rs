@@ -97,7 +97,7 @@ pub(super) fn leaves_residue(update: &[u8], keeps_history: bool) -> bool {
 }
 
 /// Whether every device that may write signs each confirmed snapshot, and so has heard of it.
-fn all_writers_sign<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
+pub(super) fn all_writers_sign<S: Store>(core: &mut Core<S>, board: BoardId) -> bool {
     let mut writers = core.membership.members(&mut core.context, board.group);
     writers.retain(|member| member.role != Role::Viewer);
     writers.len() <= 2 && writers.iter().all(|writer| writer.devices.len() <= 1)
@@ -238,6 +238,7 @@ impl Residue {
 
     /// Returns whether a majority holds the notices that have been read, and asks if not. A share waits for this, and so
     /// does a confirmation. Majorities overlap, so the sharer hears of a stale snapshot or its confirmer of the renewal.
+    /// So does a newcomer's relay that hears two peers.
     pub fn witness_notices<S: Store>(
         &self,
         core: &mut Core<S>,
@@ -245,13 +246,12 @@ impl Residue {
         witnesses: &mut Witnesses,
     ) -> bool {
         let are_held = self.notices.iter().all(|place| cursor.is_confirmed(place) || !cursor.has_read(place));
-        let must_wait = !are_held && !all_writers_sign(core, self.board);
-        if must_wait && !witnesses.is_asking() {
+        if !are_held && !witnesses.is_asking() {
             let soon = core.context.now() + SOON / 10;
             witnesses.ask_by(soon);
             core.context.agenda.wake(Topic::Board(self.board), soon);
         }
-        !must_wait
+        are_held
     }
 
     /// `reach` is what the snapshot covers, with the retired logs if they are known.

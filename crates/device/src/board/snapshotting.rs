@@ -16,6 +16,7 @@ use super::fold::Fold;
 use super::folding::{Folding, Progress};
 use super::notices::Notices;
 use super::offers::Offers;
+use super::residue::all_writers_sign;
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
@@ -255,8 +256,9 @@ impl Snapshotting {
         if would_expose(content, feed, folding) {
             return Outcome::Stale;
         }
-        let is_informed =
-            folding.notice.is_none() || content.residue.witness_notices(core, &feed.cursor, witnesses);
+        let is_informed = folding.notice.is_none()
+            || all_writers_sign(core, content.board)
+            || content.residue.witness_notices(core, &feed.cursor, witnesses);
         if let Some(notice) = folding.notice.as_ref().filter(|_| self.proposed.is_none()) {
             if notice.inputs.is_none() {
                 return Outcome::Overtaken;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tessellate_group::Renewals;
 use tessellate_wire::device::Request;
 use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Time, Topic};
 
@@ -58,6 +59,8 @@ pub trait Host {
     /// Whether all has been done to keep deleted content from whoever this wish lets in. If not,
     /// [`super::Membership::resume_wishes`] follows.
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
+    /// The latest confirmed snapshots that the device knows of, for an add or a link to name.
+    fn renewals(&self, group: GroupId) -> Renewals;
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.

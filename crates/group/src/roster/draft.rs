@@ -193,6 +193,9 @@ impl<'a> Draft<'a> {
         if applied.is_ok() && matches!(intent.action(), Action::Revoke(_) | Action::RemoveDevice(_)) {
             self.assumptions.extend(self.before.premises(intent).into_iter().map(|premise| (premise, true)));
         }
+        if let Some(fourth) = self.roster.standing.fourth.as_mut().filter(|_| applied.is_ok()) {
+            fourth.renewals.merge(&intent.renewals);
+        }
         let outcome = match applied {
             Ok(left_out) => Outcome::Committed { left_out },
             Err(reason) => Outcome::Refused(reason),

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::{Spare, Subject, Unseen};
-use crate::LinkTerms;
 use crate::chapter::Bookmark;
+use crate::{LinkTerms, Renewals};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -37,6 +37,8 @@ pub(crate) struct Fourth {
     pub formerly_unseen: BTreeMap<DeviceId, (u64, Unseen)>,
     /// Of the open links that have any. Their uses count down.
     pub link_terms: BTreeMap<DeviceId, LinkTerms>,
+    /// The latest that any admin has named.
+    pub renewals: Renewals,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

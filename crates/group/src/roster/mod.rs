@@ -25,7 +25,7 @@ pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, StreamId, UserId};
+use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash, Map, StreamId, UserId};
 
 pub use unseen::Unseen;
 
@@ -200,6 +200,11 @@ impl Roster {
     /// The newest epoch that took the right to read or write from any device, or zero.
     pub fn last_revocation(&self) -> u64 {
         self.last_revocation
+    }
+
+    /// How many records lie under the board's latest snapshot that an add or a link has followed, if that is known.
+    pub fn renewed_records(&self, board: BoardKey) -> Option<u64> {
+        self.fourth().map_or(Some(0), |fourth| fourth.renewals.records_of(board))
     }
 
     pub fn revoked_devices(&self, user: UserId) -> Vec<DeviceId> {

@@ -1,6 +1,6 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
-use tessellate_group::{Action, Identity, Intent, Reason, Role};
+use tessellate_group::{Action, Identity, Intent, Reason, Renewals, Role};
 use tessellate_wire::{Set, Time, UserId};
 
 use super::nudge::Nudge;
@@ -49,7 +49,7 @@ impl Group {
                 && context.host.is_sending(self.id());
             let mut awaits_snapshot = || {
                 let mut later = removals.iter().filter(|(removal, _)| *removal > id);
-                matches!(wish.goal, Goal::Add { .. } | Goal::Invite { .. })
+                wish.goal.shares()
                     && !later
                         .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()))
                     && !context.host.may_share(self.id(), *id)
@@ -80,12 +80,14 @@ impl Group {
         }
         ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
         let mut has_ended = self.wishes.len() < wishes;
+        let is_shared = ready.iter().any(|id| self.wishes[id].goal.shares());
+        let renewals = if is_shared { context.host.renewals(self.id()) } else { Renewals::default() };
         for id in ready {
             if self.is_already_met(id) {
                 self.end_wish(context, id, Part::Done);
             } else {
                 match self.action_for(context, id) {
-                    Ok(Some(action)) => self.sign(context, id, action),
+                    Ok(Some(action)) => self.sign(context, id, action, &renewals),
                     Ok(None) => {}
                     Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
                 }
@@ -190,7 +192,7 @@ impl Group {
         rotations.map(|(later, _)| *later).filter(|_| is_shared).collect()
     }
 
-    fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
+    fn sign(&mut self, context: &mut Context, id: u64, action: Action, renewals: &Renewals) {
         let (group, epoch) = (self.id(), self.info().epoch);
         let also_serves = self.rotations_following(id, context.host.clock().now);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
@@ -199,8 +201,10 @@ impl Group {
         let looked_up = wish.goal.looks_up().and_then(|user| self.directories.remove(&user));
         let looked_up_unix_s =
             looked_up.map(|(_, at)| clock.unix_s.saturating_sub((clock.now - at).as_secs()));
+        let renewals = if wish.goal.shares() { renewals.clone() } else { Renewals::default() };
         let identity = context.account.identity();
-        let intent = Intent::sign_as(identity, group, epoch, action, wish.request(), looked_up_unix_s);
+        let intent =
+            Intent::sign_as(identity, group, epoch, action, wish.request(), looked_up_unix_s, renewals);
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
         wish.note_digest(group);
         context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
@@ -213,6 +217,11 @@ impl Goal {
     /// Whether it changes the user's devices, as like wishes do in all its other groups.
     pub(super) fn is_in_every_group(&self) -> bool {
         matches!(self, Goal::Act(Action::Revoke(_) | Action::AddDevice(_)))
+    }
+
+    /// Whether it lets a newcomer in.
+    fn shares(&self) -> bool {
+        matches!(self, Goal::Add { .. } | Goal::Invite { .. })
     }
 
     fn ends_writing(&self, own_user: UserId) -> bool {

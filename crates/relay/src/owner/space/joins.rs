@@ -2,6 +2,8 @@
 //!
 //! An epoch can overtake the renewal that was made for it. Repair would bring that in time, but the newcomer could read
 //! the records under it until then. A node that is behind and hears no peer only serves a reading that has begun.
+//! One that lacks a [renewal which the roster names](tessellate_group::Renewals) serves nothing old until it has heard
+//! two peers.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::log::{Head, Heads, LogId, head_of};
+use tessellate_wire::log::{Head, Heads, LogId, head_of, records_under};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
@@ -110,38 +112,63 @@ impl<S: Store> Owner<S> {
         cursor: &Heads,
     ) -> Result<(), Refusal> {
         self.check_newcomer(device, topic)?;
-        let joined = topic.board().and_then(|board| self.joined_while_behind(device, board));
-        let is_held = joined.is_some_and(|joined| self.shared.begins_before(joined, topic, cursor));
+        let Some(board) = topic.board() else { return Ok(()) };
+        let Some(joins) = self.stored_joins(board.group) else { return Ok(()) };
+        let seated = self.shared.with_epochs(|epochs, host| epochs.seated_in(host, board.group, device));
+        if seated < Some(*joins.epochs.start()) {
+            return Ok(());
+        }
+        let lacks_renewal = self.may_lack_renewal(board, &joins);
+        if !lacks_renewal && !self.may_be_behind(board, &joins) {
+            return Ok(());
+        }
+        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group));
+        let joined = roster.and_then(|roster| roster.joined(roster.user_of(device)?));
+        let is_held = (joined.filter(|joined| joins.epochs.contains(joined)))
+            .is_some_and(|joined| self.shared.reads_before(joined, topic, cursor, !lacks_renewal));
         if is_held { Err(BEHIND) } else { Ok(()) }
     }
 
-    /// When the device's user joined, if this node may have missed records and no peer has since said what it holds.
-    fn joined_while_behind(&mut self, device: DeviceId, board: BoardId) -> Option<u64> {
-        let Joins { epochs, learned_at, was_in_step, .. } = self.stored_joins(board.group)?;
+    /// Whether this node may have missed records, and no peer has since said what it holds.
+    fn may_be_behind(&mut self, board: BoardId, joins: &Joins) -> bool {
+        let has_waited =
+            self.shared.topic(&Topic::Board(board)).survey.as_ref().is_some_and(|it| it.has_waited);
+        (has_waited || !joins.was_in_step || self.follower.lacks_missed_batches())
+            && !self.has_heard(1, board, joins)
+    }
+
+    /// A majority held the renewal before the add. So if two peers do not have it, it was made up or is lost.
+    fn may_lack_renewal(&mut self, board: BoardId, joins: &Joins) -> bool {
+        if self.has_heard(MAJORITY - 1, board, joins) {
+            return false;
+        }
+        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group));
+        let named = roster.and_then(|roster| roster.renewed_records(board.key));
+        named.is_none_or(|records| records > 0 && !self.shared.has_snapshot_of(board, records))
+    }
+
+    /// Whether so many peers' snapshots have been taken in since the joins.
+    fn has_heard(&mut self, peers: usize, board: BoardId, joins: &Joins) -> bool {
         let survey = self.shared.topic(&Topic::Board(board)).survey.as_ref();
-        if survey.is_some_and(|survey| survey.is_answered())
-            || self.follower.caught_up_with(1) >= Some(learned_at)
-            || was_in_step
-                && survey.is_none_or(|survey| !survey.has_waited)
-                && !self.follower.lacks_missed_batches()
-        {
-            return None;
-        }
-        let seated = self.shared.with_epochs(|epochs, host| epochs.seated_in(host, board.group, device));
-        if seated < Some(*epochs.start()) {
-            return None;
-        }
-        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, board.group))?;
-        roster.joined(roster.user_of(device)?).filter(|it| epochs.contains(it))
+        survey.is_some_and(|survey| survey.settled().count() >= peers)
+            || self.follower.caught_up_with(peers) >= Some(joins.learned_at)
     }
 
     /// Call it before an edit of an earlier epoch is delivered. Newcomers that were let in without a peer's
-    /// answer subscribe again, and so must fetch it.
+    /// answer, or without the renewal, subscribe again, and so must fetch it.
     pub(super) fn note_late_edit(&mut self, board: BoardId, epoch: u64) {
         let topic = Topic::Board(board);
         // A subscription outlasts the board's entry in the cache.
         let is_put_off = match self.shared.topic(&topic).survey.as_ref() {
-            Some(survey) => epoch < survey.put_off_in || epoch < survey.epoch && !survey.is_answered(),
+            Some(survey) if epoch < survey.put_off_in || epoch < survey.epoch && !survey.is_answered() => {
+                true
+            }
+            Some(survey) => {
+                epoch < survey.epoch
+                    && self
+                        .stored_joins(board.group)
+                        .is_some_and(|joins| self.may_lack_renewal(board, &joins))
+            }
             None => !self.shared.audiences.listeners(&topic).is_empty(),
         };
         if !is_put_off {
@@ -200,8 +227,16 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
-    /// Whether the fetch would start a reading with a snapshot or with records from before that epoch.
-    fn begins_before(&mut self, joined: u64, topic: Topic, cursor: &Heads) -> bool {
+    /// Whether a confirmed snapshot covers so many records, and they are all here. Others would be delivered live.
+    fn has_snapshot_of(&mut self, board: BoardId, records: u64) -> bool {
+        let snapshots = self.snapshots_of(board);
+        snapshots.standing().any(|one| records_under(&one.notice.covers) >= records)
+            && !self.lacks_hidden_records(board)
+    }
+
+    /// Whether the fetch is for a snapshot or for records from before that epoch. `may_go_on` excuses a reading that has
+    /// passed some of those records.
+    fn reads_before(&mut self, joined: u64, topic: Topic, cursor: &Heads, may_go_on: bool) -> bool {
         let board = match topic {
             Topic::Board(board) => board,
             Topic::Blob(board, blob) => {
@@ -211,13 +246,16 @@ impl<S: Store> Shared<S> {
             _ => return false,
         };
         let (starts, logs) = (self.trimmed_since(joined, board), self.topic(&topic).heads());
-        let is_early = |log: &LogId| {
-            let run = self.store.read(&topic, *log, head_of(&starts, *log).position, 1);
+        let is_early = |log: LogId, position: u64| {
+            let run = self.store.read(&topic, log, position, 1);
             run.and_then(|run| Header::of(run.records.iter().next()?)).is_some_and(|it| it.epoch < joined)
         };
-        let early: Vec<LogId> = logs.iter().map(|(log, _)| *log).filter(is_early).collect();
-        !early.is_empty()
-            && early.iter().all(|log| head_of(cursor, *log).position <= head_of(&starts, *log).position)
+        let places = || {
+            logs.iter()
+                .map(|(log, _)| (*log, head_of(&starts, *log).position, head_of(cursor, *log).position))
+        };
+        places().any(|(log, start, read)| is_early(log, start.max(read)))
+            && !(may_go_on && places().any(|(log, start, read)| read > start && is_early(log, start)))
     }
 
     fn put_off_survey_if_empty(&mut self, board: BoardId, epoch: u64) {
@@ -250,7 +288,7 @@ impl Survey {
         let is_complete = self.settled().count() >= MAJORITY
             || awaited <= usize::from(now - self.began >= ONE_PEER_AWAITED_FOR);
         self.has_waited |= !is_complete;
-        let wants_more = !is_complete || !self.is_answered();
+        let wants_more = !is_complete || self.settled().count() < MAJORITY - 1;
         if wants_more && self.asked_at.is_none_or(|at| now - at >= OFFERS_WITHIN) {
             self.ask(shared, board);
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Enrolment, Role};
-use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, NamesBoard, Setup, World, ms, nth_board, relay};
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
@@ -509,8 +509,8 @@ fn a_value_that_has_lost_to_a_simultaneous_one_reaches_no_guest() {
     assert!(!values.iter().all(|value| world.has_ever_stored(guest, value)), "the guest reads it");
 }
 
-fn withhold_records(world: &mut World, group: GroupId, relays: Vec<tessellate_wire::RelayId>) {
-    let board = Topic::Board(group.first_board());
+fn withhold_records(world: &mut World, board: impl NamesBoard, relays: Vec<tessellate_wire::RelayId>) {
+    let board = Topic::Board(board.id());
     world.tamper(move |packet| {
         let has_records = match &packet.message {
             Message::Peer(PeerMessage::Batch(batch)) => {
@@ -619,7 +619,6 @@ fn a_relay_that_is_cut_off_with_the_add_and_without_the_renewal_gives_no_deleted
 }
 
 #[test]
-#[should_panic(expected = "the guest reads it")]
 fn two_relays_that_are_cut_off_without_the_renewal_give_no_deleted_text() {
     let mut world = world(1);
     let (([ann], group), [guest]) = (team(&mut world), world.add_users());
@@ -642,6 +641,48 @@ fn two_relays_that_are_cut_off_without_the_renewal_give_no_deleted_text() {
     world.stop_tampering();
     world.run_for(ms(60_000));
     assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it");
+}
+
+/// They have both edits and neither notice, and nothing tells them that they have missed those.
+#[test]
+fn nor_do_relays_that_know_of_no_gap_after_an_add_or_a_link_on_any_board() {
+    for (cut_off, number, is_link) in [(3..5, 0, true), (3..5, 1, false), (4..5, 0, false), (4..5, 1, true)] {
+        let mut world = world(1);
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        let board = nth_board(group, number);
+        world.open(ann, board);
+        for value in [SECRET, "for everyone"] {
+            world.set(ann, board, "note", value);
+            world.run_for(ms(15_000));
+        }
+        withhold_records(&mut world, board, cut_off.clone().map(relay).collect());
+        if is_link {
+            let made = world.act(ann, |core| {
+                core.with_membership(|groups, host| groups.create_invite(host, group, Role::Viewer, MINUTE))
+            });
+            let (link, change) = made.unwrap();
+            world.await_outcome(ann, change).unwrap();
+            world
+                .act(guest, |core| core.with_membership(|groups, host| groups.accept_invite(host, &link)))
+                .unwrap();
+        } else {
+            world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+        }
+        world.run_until("it has joined", |world| world.is_member(guest, group));
+        crate::move_to(&mut world, guest, relay(4));
+        crate::pin(&mut world, guest, relay(4));
+        for behind in cut_off.clone() {
+            (0..cut_off.start).for_each(|other| world.cut(relay(behind), relay(other)));
+        }
+        world.run_for(ms(5_000));
+        world.stop_tampering();
+        world.open(guest, board);
+        world.run_for(ms(30_000));
+        assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it at {cut_off:?}");
+        world.heal();
+        await_key(&mut world, guest, board, "note");
+        assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it in the end");
+    }
 }
 
 /// Relay 4 is left alone with Ann and a guest who has just joined.
