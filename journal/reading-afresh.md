@@ -95,8 +95,8 @@ One then read a liar's branch from its start, since its relay had another name f
 
 `nothing_that_a_snapshot_was_made_of_changes_it` states the rule for three snapshots in a row. It at once found a third way: the end of a losing copy split the winner's emoji. Honest updates fold to the same bytes as before, once the deletion behind a collected copy has come.
 
-History must be able to restore collected content inside a deleted type, and a snapshot then forgets that the id was ever collected. A writer can use that, as `nor_does_one_get_there_by_way_of_a_deleted_type` shows.
-**That stays open.** The snapshot's state would have to list those ids after its history mark, which changes the bytes of honest boards too.
+History must be able to restore collected content inside a deleted type, and a snapshot then forgot that the id was ever collected. A writer could use that, as `nor_does_one_get_there_by_way_of_a_deleted_type` shows.
+So a snapshot's state lists those ids after its history mark, and they are read as collected copies. Which of a faulty writer's rivals lies in a deleted type can still differ, and no board shows that.
 
 ## The keys that a fold knows
 

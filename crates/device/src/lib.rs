@@ -44,6 +44,8 @@ pub use device::versions::{Version, VersionError};
 pub use device::{Device, prepare_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
+#[doc(hidden)]
+pub use document::fold as fold_updates;
 pub use document::{
     Added, BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, Showing, VersionId, merge_updates,
 };

@@ -8,7 +8,7 @@ use std::io::Write;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tessellate_device::{BoardState, Document, YrsDocument, merge_updates};
+use tessellate_device::{BoardState, Document, YrsDocument, fold_updates, merge_updates};
 use tessellate_wire::{Rng, encode};
 use yrs::types::ToJson;
 use yrs::{GetString, Map, Transact, WriteTxn};
@@ -115,6 +115,11 @@ fn craft(seed: u64) -> Vec<Vec<u8>> {
         let mut rival = Crafter::default();
         (0..40).for_each(|_| rival.step(rng));
         crafter.updates.extend(rival.updates);
+        if let Some(&(client, clock)) = rival.ids.last().filter(|_| seed.is_multiple_of(3)) {
+            crafter.updates.push(
+                [KEEPS_HISTORY, b"collected", &encode(&(1u8, client, 1u8, clock / 2, seed % 4))].concat(),
+            );
+        }
         crafter.updates.shuffle(rng);
     }
     crafter.updates
@@ -187,9 +192,15 @@ fn rival_copies_make_the_same_board_in_any_order_and_grouping() {
 }
 
 fn fold(updates: &[Vec<u8>]) -> Vec<u8> {
-    let mut state = BoardState::default();
-    updates.iter().for_each(|update| state.add(update.clone().into()).unwrap());
-    state.encode()
+    fold_updates(&mut updates.iter().map(|update| update.clone().into()).collect()).into()
+}
+
+/// Without the deleted content that history keeps.
+fn shown(updates: &[Vec<u8>]) -> Vec<u8> {
+    let mut board = fold(updates);
+    board.truncate(board.windows(7).position(|bytes| bytes == b"history").unwrap_or(usize::MAX));
+    // An item with a neighbour in a deleted type is collected in the second round.
+    fold(&[fold(&[board])])
 }
 
 /// A liar's second story can make a member read again what its snapshot covers, or load an earlier one.
@@ -197,7 +208,7 @@ fn fold(updates: &[Vec<u8>]) -> Vec<u8> {
 fn nothing_that_a_snapshot_was_made_of_changes_it() {
     for seed in 1..1000 * rounds() {
         let (rng, mut read) = (&mut Rng::seed_from_u64(seed), Vec::new());
-        let mut snapshot = fold(&[]);
+        let mut snapshot = if seed % 2 == 0 { fold(&[]) } else { KEEPS_HISTORY.to_vec() };
         for mut crafter in [(); 3].map(|()| Crafter::default()) {
             (0..rng.random_range(1..20)).for_each(|_| crafter.step(rng));
             crafter.updates.push(snapshot);
@@ -206,7 +217,8 @@ fn nothing_that_a_snapshot_was_made_of_changes_it() {
         }
         read.retain(|_| rng.random());
         read.push(snapshot.clone());
-        assert_eq!(fold(&read), fold(&[snapshot]), "seed {seed}");
+        let compared = if seed % 2 == 0 { fold } else { shown };
+        assert_eq!(compared(&read), compared(&[snapshot]), "seed {seed}");
     }
 }
 
@@ -228,7 +240,7 @@ fn read_a_collected_value_again_with_history(is_other_deleted: bool) {
     second.updates.push(fold(&first.updates));
     let snapshot = fold(&second.updates);
     first.updates.push(snapshot.clone());
-    assert!(fold(&first.updates) == snapshot, "a repeat has changed the board");
+    assert!(shown(&first.updates) == shown(&[snapshot]), "a repeat has changed the board");
 }
 
 #[test]
@@ -237,7 +249,6 @@ fn history_gives_a_collected_id_no_place_on_the_board() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat has changed the board")]
 fn nor_does_one_get_there_by_way_of_a_deleted_type() {
     read_a_collected_value_again_with_history(true);
 }

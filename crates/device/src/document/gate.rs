@@ -154,11 +154,15 @@ fn sort_out<'a>(
     new: &mut Positions,
     is_forgone: impl Fn(Id) -> bool,
 ) -> Sorted<'a> {
-    let (mut sorted, mut due) = (Sorted::default(), Vec::new());
+    let (mut sorted, mut due, mut is_past_mark) = (Sorted::default(), Vec::new(), false);
     _ = Reader::new(update).update(|piece| match piece {
-        Piece::Block(block) => due.push(block),
+        Piece::Block(block) => {
+            sorted.is_altered |= is_past_mark;
+            due.push(block)
+        }
         Piece::Deletion(ids) => sorted.deleted.push(ids),
-        Piece::History(_) | Piece::Catalogue(_) => {}
+        Piece::History(_) => is_past_mark = true,
+        Piece::Catalogue(_) => {}
     });
     due.reverse();
     let mut parked = BTreeMap::<Id, Vec<Block>>::new();

@@ -98,12 +98,17 @@ pub fn merge_updates<'a>(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<
 
 /// The board that these updates make up, as a snapshot holds it. They have been checked. The bytes depend only on
 /// the set of updates, on every platform and in every release, since writers compare them.
-pub(crate) fn fold(updates: &mut Vec<Bytes>) -> Bytes {
+pub fn fold(updates: &mut Vec<Bytes>) -> Bytes {
     // Of two copies that differ only in spelling, the first is taken.
     updates.sort_unstable();
     updates.dedup();
-    let union = union::Union::of(updates.iter().map(|update| &update[..]));
-    union.expect("they have been read before").pruned().encode().into()
+    let union =
+        union::Union::of(updates.iter().map(|update| &update[..])).expect("they have been read before");
+    let (collected, mut state) = (union.collected.clone(), union.pruned());
+    if !collected.is_empty() {
+        state.collected = collected.intersection(&state.ids(block::Detail::Place));
+    }
+    state.encode().into()
 }
 
 /// An update that has been read before, with this catalogue in place of its own.

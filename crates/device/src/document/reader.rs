@@ -19,6 +19,8 @@ pub(super) const TEXT_TYPE: u8 = 2;
 pub(super) const XML_ELEMENT: u8 = 3;
 pub(super) const XML_HOOK: u8 = 5;
 pub(super) const XML_TEXT: u8 = 6;
+/// In a snapshot with history, it leads the ids that were collected and have come back inside a deleted type.
+pub(super) const COLLECTED_MARK: &[u8] = b"collected";
 
 /// `yrs` subtracts clocks as signed 32-bit numbers.
 const MAX_CLOCK: u64 = i32::MAX as u64;
@@ -32,6 +34,7 @@ pub(super) enum Piece<'a> {
     Block(Block<'a>),
     Deletion(Ids),
     /// The board keeps history, but for these ids, which were deleted before it began to.
+    /// Collected copies of the update's own blocks may follow, which no document reads.
     History(Vec<Ids>),
     Catalogue(Catalogue),
 }
@@ -64,6 +67,14 @@ impl<'a> Reader<'a> {
             self.rest = rest;
             self.id_set(|ids| forgotten.push(ids))?;
             visit(Piece::History(forgotten));
+            if let Some(rest) = self.rest.strip_prefix(COLLECTED_MARK) {
+                self.rest = rest;
+                self.id_set(|ids| {
+                    if ids.len() > 0 {
+                        visit(Piece::Block(Block::collected(ids)))
+                    }
+                })?;
+            }
         }
         if let Some(Ok((catalogue, rest))) = self.rest.strip_prefix(CATALOGUE_MARK).map(decode_first) {
             self.rest = rest;

@@ -2,7 +2,7 @@
 
 use super::block::{Anchor, Block, Content, HAS_KEY, HAS_LEFT, HAS_RIGHT, Parent, kind};
 use super::ids::{Id, IdSet, Ids};
-use super::reader::{CATALOGUE_MARK, HISTORY_MARK};
+use super::reader::{CATALOGUE_MARK, COLLECTED_MARK, HISTORY_MARK};
 use super::union::Union;
 
 /// What Yjs and `yrs` make of half a surrogate pair.
@@ -46,6 +46,10 @@ impl Union<'_> {
         if let Some(forgotten) = &self.forgotten {
             writer.0.extend(HISTORY_MARK);
             writer.id_set(forgotten);
+            if !self.collected.is_empty() {
+                writer.0.extend(COLLECTED_MARK);
+                writer.id_set(&self.collected);
+            }
         }
         if !self.catalogue.is_empty() {
             writer.0.extend(CATALOGUE_MARK);
