@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_group::Renewals;
+use tessellate_wire::charter::SignedMap;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
@@ -149,6 +150,12 @@ impl<S: Store> Context<S> {
             learned_charter::store(&mut self.rows, &merged);
             self.config.federation = Arc::new(merged.federation.clone());
             self.config.charter = Some(Arc::new(merged));
+        }
+    }
+
+    pub(crate) fn follow_map(&mut self, map: SignedMap) {
+        if let Some(theirs) = self.config.charter.as_ref().map(|own| own.with_map(map)) {
+            self.follow_charter(&theirs);
         }
     }
 

@@ -267,7 +267,7 @@ impl<S: Store> Node<S> {
         self.gateway.uplinks.handle_new_maps(cx, &earlier);
         self.gateway.restart_unlinked(cx);
         self.gateway.dismiss_unadmitted(cx);
-        self.gateway.share_charter_with_all(cx);
+        self.gateway.handle_new_charter(cx, earlier.edition());
         self.owner.handle_federation_changed();
     }
 

@@ -60,6 +60,14 @@ impl Signable for ShardMap<'_> {
     const PURPOSE: &'static str = "tessellate shard map";
 }
 
+/// One seat's part of a charter.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedMap {
+    pub seat: RelayId,
+    pub operator: Operator,
+    pub signature: Signature,
+}
+
 /// Gives a seat a new key, whether its operator stays or is replaced.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -192,6 +200,22 @@ impl Charter {
         Ok(())
     }
 
+    pub fn signed_map(&self, seat: RelayId) -> SignedMap {
+        SignedMap {
+            seat,
+            operator: self.federation.operator(seat).clone(),
+            signature: self.map_signatures[seat.index()],
+        }
+    }
+
+    /// Unchecked, and so only fit for [`Charter::merge`].
+    pub fn with_map(&self, SignedMap { seat, operator, signature }: SignedMap) -> Charter {
+        let mut charter = self.clone();
+        (charter.federation.relays[seat.index()], charter.map_signatures[seat.index()]) =
+            (operator, signature);
+        charter
+    }
+
     pub fn sign_map(&mut self, seat: RelayId, key: &SecretKey) {
         self.map_signatures[seat.index()] = key.sign(&self.federation.operator(seat).map());
     }
@@ -213,6 +237,10 @@ impl Edition {
             || has_newer_map
             || self.token_keys > other.token_keys
             || !other.features.contains(self.features)
+    }
+
+    pub fn differs_only_in_maps(&self, other: &Edition) -> bool {
+        *other == Edition { map_versions: other.map_versions, ..*self }
     }
 
     /// Whether the holder of `other` certainly lacks something. A new operator's maps are numbered afresh.

@@ -7,7 +7,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::admission::AdmissionToken;
-use crate::charter::{Charter, Edition};
+use crate::charter::{Charter, Edition, SignedMap};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::fenced::Fenced;
 use crate::identity::Credential;
@@ -367,6 +367,8 @@ pub enum ToDevice {
         board: BoardId,
         base: BaseName,
     },
+    /// In place of a `Charter`, for a device that has the same keys and features.
+    Map(Box<SignedMap>),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

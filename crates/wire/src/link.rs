@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_first;
 use crate::device::{Request, ToRelay};
-use crate::{DeviceId, Topic, UserId, framed};
+use crate::{DeviceId, Shards, Topic, UserId, framed};
 
 /// Frames are numbered so that either side notices a loss. The link then ends, and its sessions restart.
 /// A frame without messages keeps the link alive.
@@ -34,6 +34,8 @@ pub enum Up {
     },
     /// A session that reads this owner's live records in bulk is falling behind.
     LateViewer,
+    /// The owner answers with one frame, and neither side keeps the link alive until the gateway's next.
+    Rest,
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -87,12 +89,22 @@ pub enum Down {
     Lagging(bool),
     /// Whether devices that send to this owner in bulk should be slowed. It is sent like `Lagging`.
     Brake(bool),
+    /// It is sent like `Lagging`.
+    Filling(Filling),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
 }
 
 framed!(Down);
+
+/// The shards that have just moved to an owner. It lags for those alone.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filling {
+    pub shards: Shards,
+    /// Of the owner's map, which may be older or newer than the gateway's.
+    pub map_version: u64,
+}
 
 /// How soon a message is worth a socket write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,6 +88,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
+                ToDevice::Map(map) => context.follow_map(*map),
                 ToDevice::Witness(witness)
                     if !context.link.is_session(connection) && witness.relay == node.relay =>
                 {
@@ -276,6 +277,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Release(_)
             | ToDevice::Unknown(_)
             | ToDevice::Charter(_)
+            | ToDevice::Map(_)
             | ToDevice::Congested
             | ToDevice::Goodbye(_)
             | ToDevice::Part(_)

@@ -3,6 +3,7 @@
 mod admission;
 mod backlogs;
 mod brake;
+mod charters;
 mod dates;
 mod fan_out;
 mod line;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
 use brake::Brake;
+use charters::Charters;
 use indexmap::IndexMap;
 use lobby::Lobby;
 use outlook::Outlook;
@@ -36,7 +38,7 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
-use tessellate_wire::link::{Pace, Up};
+use tessellate_wire::link::Up;
 use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time, Topic, UserId, codec};
 use uplinks::Uplinks;
@@ -64,6 +66,7 @@ pub struct Gateway {
     blocked_users: BTreeSet<UserId>,
     outlook: Outlook,
     pub standbys: Standbys,
+    charters: Charters,
     lobby: Lobby,
     brake: Brake,
     pages: Pages,
@@ -188,6 +191,7 @@ impl Gateway {
             self.sum_backlogs(cx);
         }
         self.standbys.tick(cx);
+        self.share_maps(cx);
         self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
@@ -205,27 +209,22 @@ impl Gateway {
         silent.into_iter().for_each(|id| self.close(cx, id));
         self.sessions.forget_idle_parts(now);
         self.count_traffic(cx);
+        self.rest_idle_links(cx);
     }
 
-    pub fn share_charter_with_all(&mut self, cx: &mut Context) {
-        let ready = self.sessions.matching(|session| matches!(session.stage, Stage::Ready { .. }));
-        for id in ready {
-            self.share_charter(cx, id).unwrap_or_else(|refusal| self.dismiss(cx, id, refusal));
+    fn rest_idle_links(&mut self, cx: &Context) {
+        let mut idle = self.uplinks.take_unasked(cx);
+        if idle.is_empty() {
+            return;
         }
-    }
-
-    /// Fails if the device is too old for what the federation has turned on.
-    fn share_charter(&mut self, cx: &mut Context, id: SessionId) -> Result<(), Refusal> {
-        let (edition, Some(session)) = (cx.federation.edition(), self.sessions.get_mut(id)) else {
-            return Ok(());
-        };
-        let lacking = edition.features.shared_with(cx.asked_of_devices).without(session.release.features);
-        if edition.has_news_for(&session.edition) {
-            session.edition = edition;
-            let charter = ToDevice::Charter(Box::new(cx.charter.as_ref().clone()));
-            self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter).into(), usize::MAX);
-        }
-        if lacking.is_empty() { Ok(()) } else { Err(Refusal::Outdated { lacking }) }
+        let open_boards = self.audiences.iter().filter(|(topic, _)| matches!(topic, Topic::Board(_)));
+        open_boards.flat_map(|(_, viewers)| viewers).for_each(|(_, owner)| _ = idle.remove(owner));
+        let mut unused = idle.clone();
+        self.sessions
+            .iter()
+            .flat_map(|(_, session)| &session.owners)
+            .for_each(|used| _ = unused.remove(&used.node));
+        self.uplinks.rest(cx, &idle, &unused);
     }
 
     /// An error ends the connection.

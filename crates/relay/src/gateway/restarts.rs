@@ -64,14 +64,19 @@ pub fn is_void(request: &Request, shards: &Shards) -> bool {
 
 impl Gateway {
     /// Restarts what sessions have at an owner whose link has ended, since they may have missed something, or that
-    /// has lost a route, since they must not use two for one shard.
+    /// has lost the route of one of their shards, since they must not use two for it.
     pub fn restart_unlinked(&mut self, cx: &mut Context) {
         let left = self.uplinks.reroute(cx);
         if left.is_empty() && self.uplinks.broken.is_empty() {
             return;
         }
         let broken = std::mem::take(&mut self.uplinks.broken);
-        let is_lost = |used: &UsedOwner| broken.contains(&used.node) || left.contains(&used.node);
+        let is_lost = |used: &UsedOwner| {
+            broken.contains(&used.node)
+                || left
+                    .get(&used.node)
+                    .is_some_and(|lost| used.shards.iter().any(|shard| lost.contains(shard)))
+        };
         for id in self.sessions.matching(|session| session.owners.iter().any(is_lost)) {
             while let Some(session) = self.sessions.get_mut(id)
                 && let Some(index) = session.owners.iter().position(is_lost)

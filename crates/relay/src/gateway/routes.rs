@@ -1,6 +1,6 @@
 //! Which of a shard's five owners a gateway uses. The [chooser](tessellate_wire::chooser) decides, as for a device.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessellate_wire::chooser::{self, Condition, Standing};
@@ -21,8 +21,8 @@ pub struct Routes(Vec<Option<NodeId>>);
 
 #[derive(Default)]
 pub struct Review {
-    /// Owners that have lost a route.
-    pub left: BTreeSet<NodeId>,
+    /// Owners that have lost routes, with the shards of those.
+    pub left: BTreeMap<NodeId, Vec<u16>>,
     /// Owners whose word could improve a route.
     pub to_probe: BTreeSet<NodeId>,
     /// Whether links to other relays' owners are still of use.
@@ -47,16 +47,17 @@ impl Routes {
     pub fn review(
         &mut self,
         cx: &Context,
-        shown: &impl Conditions,
+        shown: impl Fn(NodeId, Shard) -> Option<Condition>,
         is_quiet: impl Fn(NodeId) -> bool,
     ) -> Review {
         let mut review = Review::default();
         for (shard, route) in (0..).map(Shard).zip(&mut self.0) {
             let Some(owner) = route else { continue };
+            let shown = &|owner| shown(owner, shard);
             let still_owns = cx.federation.owner(owner.relay, shard) == *owner;
             let (best, home) = (choose(cx, shard, still_owns.then_some(*owner), shown), home(cx, shard));
             if best != *owner {
-                review.left.insert(std::mem::replace(owner, best));
+                review.left.entry(std::mem::replace(owner, best)).or_default().push(shard.0);
             }
             let is_lagging = shown(best) == Some(Condition::Impaired);
             // All at once, since trying them in turn would take a timeout for each that is down too.

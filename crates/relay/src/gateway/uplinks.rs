@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tessellate_wire::chooser::{Condition, Penalty, Strikes};
 use tessellate_wire::device::Request;
-use tessellate_wire::link::{Down, LinkFrame, Up};
+use tessellate_wire::link::{Down, Filling, LinkFrame, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard, Topic};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard, Shards, Time, Topic};
 
 use super::routes::{Routes, choose};
 use super::timers::{OWNER_QUIET, OWNER_SILENCE};
@@ -38,6 +38,7 @@ pub struct Uplinks {
 struct Links {
     remote: BTreeMap<NodeId, Uplink>,
     is_local_lagging: bool,
+    local_filling: Shards,
     /// An owner gets one each time that it recovers.
     strikes: BTreeMap<NodeId, Strikes>,
 }
@@ -48,17 +49,50 @@ struct Uplink {
     is_silent: bool,
     /// `None` until the owner has said.
     is_lagging: Option<bool>,
+    filling: Filling,
+    /// Since the last sweep, and for more than the routine checks of closed boards.
+    was_asked: bool,
+    activity: Activity,
+    checked_at: Time,
+}
+
+/// Devices watch all their groups, which links every gateway to every owner. So a link rests while it carries no
+/// requests and no open board, and those that rest are checked in turn, one at each tick.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Activity {
+    Awake,
+    /// The owner has yet to answer an [`Up::Rest`].
+    Checked,
+    Resting,
 }
 
 impl Uplink {
     /// Returns whether that is news.
     fn fall_silent(&mut self, cx: &mut Context) -> bool {
-        self.end = open(cx);
+        self.reopen(cx);
         !std::mem::replace(&mut self.is_silent, true)
     }
 
+    fn reopen(&mut self, cx: &mut Context) {
+        (self.end, self.activity, self.filling) = (open(cx), Activity::Awake, Filling::default());
+    }
+
+    fn set_activity(&mut self, cx: &Context, activity: Activity) {
+        if std::mem::replace(&mut self.activity, activity) == Activity::Resting {
+            self.end.heard_at = cx.now();
+        }
+        if activity == Activity::Checked {
+            self.checked_at = cx.now();
+            self.end.push(Up::Rest, 0);
+        }
+    }
+
+    fn awaited_for(&self, cx: &Context) -> Duration {
+        if self.activity == Activity::Resting { Duration::ZERO } else { cx.now() - self.end.heard_at }
+    }
+
     fn is_quiet(&self, cx: &Context) -> bool {
-        !self.is_silent && cx.now() - self.end.heard_at > OWNER_QUIET
+        !self.is_silent && self.awaited_for(cx) > OWNER_QUIET
     }
 }
 
@@ -76,11 +110,22 @@ impl Links {
         })
     }
 
+    fn condition_for(&self, cx: &Context, owner: NodeId, shard: Shard) -> Option<Condition> {
+        let filling =
+            if owner == cx.id { &self.local_filling } else { &self.remote.get(&owner)?.filling.shards };
+        let at_best = if filling.contains(&shard.0) { Condition::Impaired } else { Condition::Ready };
+        Some(self.condition(cx, owner)?.max(at_best))
+    }
+
     fn open(&mut self, cx: &mut Context, owner: NodeId) -> &mut Uplink {
         self.remote.entry(owner).or_insert_with(|| Uplink {
             end: open(cx),
             is_silent: false,
             is_lagging: None,
+            filling: Filling::default(),
+            was_asked: true,
+            activity: Activity::Awake,
+            checked_at: cx.now(),
         })
     }
 }
@@ -89,27 +134,42 @@ impl Uplinks {
     /// This relay's owner, or while that is down or lags, the nearest other relay's.
     pub fn route(&mut self, cx: &Context, shard: Shard) -> NodeId {
         *self.routes.slot(shard).get_or_insert_with(|| {
-            let owner = choose(cx, shard, None, &|owner| self.links.condition(cx, owner));
-            self.has_news |=
-                owner.relay != cx.id.relay || self.links.condition(cx, owner) == Some(Condition::Impaired);
+            let owner = choose(cx, shard, None, &|owner| self.links.condition_for(cx, owner, shard));
+            self.has_news |= owner.relay != cx.id.relay
+                || self.links.condition_for(cx, owner, shard) == Some(Condition::Impaired);
             owner
         })
     }
 
-    /// Returns the owners that have lost a route.
-    pub fn reroute(&mut self, cx: &mut Context) -> BTreeSet<NodeId> {
+    /// Returns the owners that have lost routes, with the shards of those.
+    pub fn reroute(&mut self, cx: &mut Context) -> BTreeMap<NodeId, Shards> {
         if !std::mem::take(&mut self.has_news) {
-            return BTreeSet::new();
+            return BTreeMap::new();
         }
         let is_quiet = |owner| self.links.remote.get(&owner).is_some_and(|link| link.is_quiet(cx));
-        let mut review = self.routes.review(cx, &|owner| self.links.condition(cx, owner), is_quiet);
+        let mut review =
+            self.routes.review(cx, |owner, shard| self.links.condition_for(cx, owner, shard), is_quiet);
         self.is_put_off = review.is_put_off;
         review.to_probe.remove(&cx.id);
         review.to_probe.into_iter().for_each(|owner| _ = self.links.open(cx, owner));
         if !review.looks_abroad {
             self.end_links(|owner| owner.relay != cx.id.relay);
         }
-        review.left
+        review.left.into_iter().map(|(owner, shards)| (owner, Shards::from_iter(shards))).collect()
+    }
+
+    pub fn handle_filling(&mut self, cx: &Context, from: NodeId, mut filling: Filling) {
+        match self.links.remote.get_mut(&from) {
+            _ if from == cx.id => self.links.local_filling = filling.shards,
+            Some(link) => {
+                if filling.map_version < cx.federation.operator(from.relay).map_version {
+                    filling.shards = &filling.shards | &link.filling.shards;
+                }
+                link.filling = filling;
+            }
+            None => return,
+        }
+        self.has_news = true;
     }
 
     pub fn handle_lagging(&mut self, cx: &Context, from: NodeId, is_lagging: bool) {
@@ -128,12 +188,24 @@ impl Uplinks {
         if owner == cx.id {
             self.local.push(message);
         } else {
-            let end = &mut self.links.open(cx, owner).end;
+            let link = self.links.open(cx, owner);
+            let is_routine = matches!(
+                message,
+                Up::Closed { .. }
+                    | Up::Request {
+                        request: Request::AskWitnesses { is_routine: true, .. } | Request::AskNews { .. },
+                        ..
+                    }
+            );
+            let rests = is_routine && link.activity != Activity::Awake;
+            link.was_asked |= !is_routine;
+            let end = &mut link.end;
             end.is_urgent |= matches!(
                 message,
                 Up::Request { request: Request::Submit { topic: Topic::Board(_), .. }, .. }
             );
             end.push(message, bytes);
+            link.set_activity(cx, if rests { Activity::Checked } else { Activity::Awake });
         }
     }
 
@@ -145,6 +217,9 @@ impl Uplinks {
             self.handle_unlinked(cx, from, frame.link);
             return Vec::new();
         }
+        if link.activity == Activity::Checked {
+            link.activity = Activity::Resting;
+        }
         if std::mem::take(&mut link.is_silent) {
             // It says on each new link whether it lags, and may have restarted.
             (link.is_lagging, self.has_news) = (Some(true), true);
@@ -154,7 +229,8 @@ impl Uplinks {
 
     pub fn handle_unlinked(&mut self, cx: &mut Context, from: NodeId, id: u64) {
         if let Some(link) = self.links.remote.get_mut(&from).filter(|link| link.end.id == id) {
-            link.end = open(cx);
+            self.has_news |= !link.filling.shards.is_empty();
+            link.reopen(cx);
             self.broken.push(from);
         }
     }
@@ -168,22 +244,53 @@ impl Uplinks {
         }
     }
 
-    /// Ends the links to owners whose shards have changed.
+    /// An owner that has yet to speak of the new map is taken to lag for what it gains.
     pub fn handle_new_maps(&mut self, cx: &Context, earlier: &Federation) {
-        let shards =
-            |federation: &Federation, owner: NodeId| federation.node(owner).map(|node| node.shards.clone());
-        self.end_links(|owner| shards(earlier, owner) != shards(&cx.federation, owner));
+        self.end_links(|owner| cx.federation.node(owner).is_none());
+        for (owner, Uplink { filling, .. }) in &mut self.links.remote {
+            if filling.map_version < cx.federation.operator(owner.relay).map_version {
+                filling.shards =
+                    &filling.shards | &(&cx.federation.shards_of(*owner) - &earlier.shards_of(*owner));
+            }
+        }
         self.has_news = true;
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
         self.has_news |= self.is_put_off || self.links.is_local_lagging;
+        let resting = self.links.remote.values_mut().filter(|link| link.activity == Activity::Resting);
+        if let Some(link) = resting.min_by_key(|link| link.checked_at) {
+            link.set_activity(cx, Activity::Checked);
+        }
         for (owner, link) in &mut self.links.remote {
-            link.end.owes_frame = true;
+            link.end.owes_frame |= link.activity == Activity::Awake;
             self.has_news |= link.is_quiet(cx);
-            if cx.now() - link.end.heard_at > OWNER_SILENCE {
+            if link.awaited_for(cx) > OWNER_SILENCE {
                 self.has_news |= link.fall_silent(cx);
                 self.broken.push(*owner);
+            }
+        }
+    }
+
+    /// This relay's healthy owners that have had only routine requests since the last call.
+    pub fn take_unasked(&mut self, cx: &Context) -> BTreeSet<NodeId> {
+        let links = self.links.remote.iter_mut().filter(|(owner, _)| owner.relay == cx.id.relay);
+        let mut unasked: BTreeSet<NodeId> = links
+            .filter_map(|(owner, link)| (!std::mem::take(&mut link.was_asked)).then_some(*owner))
+            .collect();
+        unasked.retain(|owner| {
+            self.links.condition(cx, *owner) == Some(Condition::Ready)
+                && self.links.remote[owner].filling.shards.is_empty()
+        });
+        unasked
+    }
+
+    /// Ends the `unused` links, on which no session has anything, and lets the other `idle` ones rest.
+    pub fn rest(&mut self, cx: &Context, idle: &BTreeSet<NodeId>, unused: &BTreeSet<NodeId>) {
+        self.links.remote.retain(|owner, _| !unused.contains(owner));
+        for (owner, link) in &mut self.links.remote {
+            if idle.contains(owner) && link.activity == Activity::Awake {
+                link.set_activity(cx, Activity::Checked);
             }
         }
     }

@@ -58,6 +58,7 @@ use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
+use tessellate_wire::link;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
@@ -378,7 +379,7 @@ impl<S: Store> Owner<S> {
             // It may have died with a batch half sent.
             self.follower.ask_up_to_now();
         }
-        self.shared.audiences.links.keep_alive(now);
+        self.shared.audiences.links.keep_alive(&self.shared.cx);
         self.shared.audiences.forget_ended_links();
         self.shared.note_last_sent();
         self.origin.tick(&mut self.shared.cx);
@@ -515,6 +516,8 @@ impl<S: Store> Owner<S> {
         self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
+        let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
+        self.shared.audiences.links.set_filling(link::Filling { map_version, ..Default::default() });
     }
 
     fn has_room_for_notes(&self) -> bool {

@@ -10,6 +10,7 @@ mod crowds;
 mod dialling;
 mod evidence;
 mod failing_over;
+mod fleets;
 mod forwarding;
 mod full_disks;
 mod full_downlinks;

@@ -1,11 +1,11 @@
 //! An owner's links to gateways, through which it reaches sessions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
-use tessellate_wire::link::{Down, LinkFrame, Pace, Up};
+use tessellate_wire::link::{Down, Filling, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Refusal, Time, encode};
 
@@ -13,6 +13,7 @@ use crate::beats::Haste;
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 use crate::owner::timers::GATEWAY_SILENCE;
+use crate::timers::TICK;
 
 const NAME_BITS: u32 = 44;
 
@@ -52,6 +53,9 @@ pub struct Downlinks {
     is_lagging: bool,
     has_gaps: bool,
     is_braking: bool,
+    filling: Filling,
+    /// See [`Up::Rest`].
+    resting: BTreeSet<NodeId>,
 }
 
 impl Downlinks {
@@ -63,6 +67,21 @@ impl Downlinks {
         }
         if std::mem::replace(&mut self.has_gaps, has_gaps) != has_gaps {
             self.local.push(Down::Lagging(has_gaps));
+        }
+    }
+
+    pub fn set_filling(&mut self, filling: Filling) {
+        if self.filling != filling {
+            self.filling = filling.clone();
+            self.links.values_mut().for_each(|(_, end)| end.push(Down::Filling(filling.clone()), 0));
+            self.local.push(Down::Filling(filling));
+        }
+    }
+
+    pub fn rest(&mut self, link: LinkNumber) {
+        if let Some((gateway, end)) = self.links.get_mut(&link) {
+            end.owes_frame = true;
+            self.resting.insert(*gateway);
         }
     }
 
@@ -84,6 +103,7 @@ impl Downlinks {
                 return None;
             }
             if end.accept(frame.sequence, cx.now()) {
+                self.resting.remove(&from);
                 return Some(number);
             }
             self.end(from);
@@ -98,9 +118,12 @@ impl Downlinks {
             Down::FanOut { message, for_author, .. } => {
                 message.len() + for_author.as_ref().map_or(0, Bytes::len)
             }
-            Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) | Down::Unknown(_) => {
-                0
-            }
+            Down::Join { .. }
+            | Down::Leave { .. }
+            | Down::Lagging(_)
+            | Down::Brake(_)
+            | Down::Filling(_)
+            | Down::Unknown(_) => 0,
         };
         if bytes > MAX_MESSAGE_BYTES {
             tracing::debug!("dropping a message that a peer has made too large to pass on");
@@ -137,9 +160,14 @@ impl Downlinks {
         }
     }
 
-    pub fn keep_alive(&mut self, now: Time) {
-        self.links.values_mut().for_each(|(_, end)| end.owes_frame = true);
-        let silent = self.links.values().filter(|(_, end)| now - end.heard_at > GATEWAY_SILENCE);
+    pub fn keep_alive(&mut self, cx: &Context) {
+        // A gateway checks one resting link at each tick.
+        let (now, longest_rest) =
+            (cx.now(), 2 * TICK * cx.federation.operator(cx.id.relay).nodes.len() as u32);
+        let resting = &self.resting;
+        self.links.values_mut().for_each(|(gateway, end)| end.owes_frame |= !resting.contains(gateway));
+        let patience = |gateway| GATEWAY_SILENCE + longest_rest * resting.contains(gateway).into();
+        let silent = self.links.values().filter(|(gateway, end)| now - end.heard_at > patience(gateway));
         let gateways: Vec<NodeId> = silent.map(|(gateway, _)| *gateway).collect();
         gateways.into_iter().for_each(|gateway| self.end(gateway));
     }
@@ -168,12 +196,14 @@ impl Downlinks {
         self.numbers.insert(gateway, number);
         self.send(number, Down::Lagging(self.is_lagging));
         self.send(number, Down::Brake(self.is_braking));
+        self.send(number, Down::Filling(self.filling.clone()));
         number
     }
 
     fn end(&mut self, gateway: NodeId) {
         if let Some(number) = self.numbers.remove(&gateway) {
             self.links.remove(&number);
+            self.resting.remove(&gateway);
             self.ended.push(number);
         }
     }

@@ -66,6 +66,7 @@ impl<S: Store> Owner<S> {
                     self.shared.audiences.links.reply(link.session(session), Pace::Now, &answer);
                 }
             }
+            Up::Rest => self.shared.audiences.links.rest(link),
             Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
