@@ -82,7 +82,11 @@ pub fn open_store(
         has_failed: false,
     }));
     let data = home.dir.join(&home.config.disk.data);
-    let options = Options { distrusts_page_cache: has_failed || proof.is_none(), ..Options::default() };
+    let options = Options {
+        distrusts_page_cache: has_failed || proof.is_none(),
+        cache_bytes: home.config.disk.cache_mib.saturating_mul(1 << 20),
+        ..Options::default()
+    };
     let at_events = prover.clone();
     let opened = DiskStore::open(&data, options, move |event| {
         let mut prover = at_events.lock().expect("nothing panics under this lock");

@@ -9,6 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tessellate_relay::Limits;
 use tessellate_trust::{FileError, toml_file};
 
+pub use crate::bucket::settings::Blobs;
+
 const VERSION: u32 = 1;
 /// Of each kind. The main thread is full before it can keep more busy.
 const MOST_THREADS: usize = 4;
@@ -29,6 +31,9 @@ pub struct NodeFile {
     pub browsers: Option<Browsers>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub disk: Disk,
+    /// Without it, attachments and versions stay on the disk.
+    #[serde(default, deserialize_with = "Blobs::checked")]
+    pub blobs: Option<Blobs>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub tuning: Tuning,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -86,6 +91,8 @@ pub struct Disk {
     pub memory: PathBuf,
     /// With less free space than this the node takes no records, and keeps the rest for consensus.
     pub reserve_mib: u64,
+    /// Memory for the blocks of the store's index that were last read.
+    pub cache_mib: u64,
     /// For drills: a file that the node watches for [`DiskFaults`].
     pub faults_file: Option<PathBuf>,
 }
@@ -124,6 +131,7 @@ impl NodeFile {
             listen,
             browsers: None,
             disk: Disk::default(),
+            blobs: None,
             tuning: Tuning::default(),
             limits: Limits::default(),
             routes: BTreeMap::new(),
@@ -141,7 +149,13 @@ impl NodeFile {
 
 impl Default for Disk {
     fn default() -> Disk {
-        Disk { data: "data".into(), memory: "/dev/shm".into(), reserve_mib: 256, faults_file: None }
+        Disk {
+            data: "data".into(),
+            memory: "/dev/shm".into(),
+            reserve_mib: 256,
+            cache_mib: 32,
+            faults_file: None,
+        }
     }
 }
 

@@ -87,6 +87,7 @@ impl Driver {
             seed: files::random(),
         };
         let mut core = Node::new(config, store, clock(started, started));
+        parts.jobs.bucket_settings().into_iter().for_each(|settings| core.use_bucket(settings));
         if let Some(shards) = vouched {
             tracing::warn!(?shards, "taking the operator's word that this disk has the relay's last votes");
             core.vouch(&shards);
@@ -230,6 +231,7 @@ impl Driver {
             match output {
                 Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
                 Output::Job(job) => self.parts.jobs.submit(job),
+                Output::Bucket(job) => self.parts.jobs.submit_to_bucket(job),
                 Output::Device { session, frame } => self.parts.devices.send(session, frame),
                 Output::Close { session } => self.parts.devices.close(session),
             }
@@ -251,6 +253,7 @@ impl Driver {
                 self.core.handle_synced(ticket)
             }
             Input::JobDone(done) => self.core.handle_job_done(*done),
+            Input::BucketDone(done) => self.core.handle_bucket_done(*done),
             Input::DiskSpace(space) => {
                 if space.is_nearly_full != self.space.is_nearly_full {
                     tracing::warn!(space.is_nearly_full, space.free_bytes, "free space crossed the reserve");

@@ -3,13 +3,15 @@
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
-use tessellate_relay::{Job, Pool};
+use tessellate_relay::{BucketJob, BucketSettings, Job, Pool};
 
+use crate::bucket::BucketJobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
 
 /// The threads end when this is dropped. The core bounds how many jobs it has under way.
 pub struct Jobs {
+    bucket: Option<BucketJobs>,
     greetings: mpsc::Sender<Job>,
     epochs: mpsc::Sender<Job>,
     lookups: mpsc::Sender<Job>,
@@ -17,13 +19,22 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn start(threads: usize, mailbox: &Mailbox) -> io::Result<Jobs> {
+    pub fn start(threads: usize, bucket: Option<BucketJobs>, mailbox: &Mailbox) -> io::Result<Jobs> {
         Ok(Jobs {
+            bucket,
             greetings: start_pool("greeting", threads, yield_to_live_work, mailbox)?,
             epochs: start_pool("epoch", threads, || (), mailbox)?,
             lookups: start_pool("lookup", threads, || (), mailbox)?,
             large_lookups: start_pool("large lookup", threads, yield_to_live_work, mailbox)?,
         })
+    }
+
+    pub fn bucket_settings(&self) -> Option<BucketSettings> {
+        self.bucket.as_ref().map(|bucket| bucket.settings)
+    }
+
+    pub fn submit_to_bucket(&self, job: BucketJob) {
+        self.bucket.as_ref().expect("the core has been told of a bucket").submit(job)
     }
 
     pub fn submit(&self, job: Job) {

@@ -6,6 +6,7 @@
 mod admin;
 mod blocklist;
 mod boot;
+mod bucket;
 pub mod cluster;
 pub mod config;
 mod devices;

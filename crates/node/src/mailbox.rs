@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use anyhow::Context;
 use bytes::Bytes;
 use mio::{Registry, Token, Waker};
-use tessellate_relay::{Heaviest, JobDone};
+use tessellate_relay::{BucketDone, Heaviest, JobDone};
 use tessellate_storage::Ticket;
 use tessellate_wire::{Charter, UserId};
 use tokio::sync::oneshot;
@@ -23,6 +23,7 @@ pub enum Input {
     DevicesRead,
     Synced(Ticket),
     JobDone(Box<JobDone>),
+    BucketDone(Box<BucketDone>),
     DiskSpace(DiskSpace),
     /// Not verified.
     Charter(Box<Charter>),

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use tessellate_relay::{Flow, Histogram};
+use tessellate_relay::{BucketStatus, Flow, Histogram};
 
 use crate::Report;
 
@@ -11,6 +11,7 @@ pub fn render(report: &Report) -> String {
     describe_node(&mut page, report);
     describe_traffic(&mut page, report);
     describe_peers(&mut page, report);
+    report.core.bucket.iter().for_each(|bucket| describe_bucket(&mut page, bucket));
     page.0
 }
 
@@ -103,6 +104,28 @@ fn describe_node(page: &mut Page, report: &Report) {
         "Time until an epoch decided a membership change.",
         &core.time_to_commit,
     );
+}
+
+fn describe_bucket(page: &mut Page, bucket: &BucketStatus) {
+    let counts = [
+        ("bucket_failing", "The last call to the bucket has failed.", bucket.is_failing.into()),
+        ("bucket_failures_total", "Calls that have failed.", bucket.failures),
+        ("bucket_waiting_blobs", "Blobs to be uploaded, repaired or deleted.", bucket.waiting_blobs as u64),
+        (
+            "bucket_uploaded_bytes_total",
+            "Bytes that have left the disk for the bucket.",
+            bucket.uploaded_bytes,
+        ),
+        (
+            "bucket_downloaded_bytes_total",
+            "Bytes read from it, or from peers in its place.",
+            bucket.downloaded_bytes,
+        ),
+        ("bucket_lost_objects_total", "Reads that found an object absent or damaged.", bucket.lost_objects),
+        ("bucket_repaired_objects_total", "Objects written again.", bucket.repaired_objects),
+        ("bucket_inventories_total", "Comparisons of the whole bucket with the disk.", bucket.inventories),
+    ];
+    counts.into_iter().for_each(|(name, help, value)| page.single(name, help, value as f64));
 }
 
 fn describe_traffic(page: &mut Page, report: &Report) {

@@ -16,6 +16,7 @@ use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
 
 use crate::blocklist::{Blocklist, Keeper};
+use crate::bucket::BucketJobs;
 use crate::config::LogFormat;
 use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
@@ -58,6 +59,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         // The driver tries again.
         _ = home.store_charter();
     }
+    let bucket = BucketJobs::start(&home, &store, &mailbox)?;
     let vouched = home.take_vouched_shards()?;
     if !home.is_spare && home.dir.join(files::SPARE).exists() {
         files::remove(&home.dir.join(files::SPARE))?;
@@ -72,7 +74,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
     let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), mailbox.clone())?;
-    let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
+    let jobs = Jobs::start(home.config.tuning.worker_threads(), bucket, &mailbox)?;
     let orders = Orders::new(config, mailbox.clone(), blocklist.clone());
     blocklist.clone().keep_comparing()?;
     watcher.start(mailbox)?;

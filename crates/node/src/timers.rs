@@ -35,3 +35,6 @@ pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
 /// It is decided afresh whether helpers take every socket.
 pub const DEMAND_EVERY: Duration = Duration::from_millis(50);
+/// A request to the bucket fails, if it has no connection by then, or has not ended.
+pub const BUCKET_CONNECTS: Duration = Duration::from_secs(5);
+pub const BUCKET_CALL: Duration = Duration::from_secs(30);

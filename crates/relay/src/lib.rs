@@ -30,5 +30,6 @@ pub use heavy_hitters::Heaviest;
 pub use histogram::Histogram;
 pub use job::{Job, JobDone, Pool};
 pub use node::{Node, Output, SessionId};
-pub use status::{PeerStatus, Status};
+pub use owner::bucket::{BucketDone, BucketJob, BucketSettings, objects};
+pub use status::{BucketStatus, PeerStatus, Status};
 pub use traffic::{Flow, Flows};

@@ -22,7 +22,7 @@ use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
 use crate::timers::{STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
-use crate::{Heaviest, Job, JobDone, NodeConfig, Status};
+use crate::{BucketDone, BucketJob, BucketSettings, Heaviest, Job, JobDone, NodeConfig, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
 const LOCAL_AT_ONCE: usize = 128;
@@ -58,6 +58,8 @@ pub enum Output {
     Peer { to: NodeId, lane: Lane, frame: Bytes },
     /// Run this off the main thread, then call [`Node::handle_job_done`].
     Job(Job),
+    /// The same, with [`Node::handle_bucket_done`]. It must end, if only by a timeout.
+    Bucket(BucketJob),
 }
 
 impl<S: Store> Node<S> {
@@ -232,6 +234,15 @@ impl<S: Store> Node<S> {
             Outcome::Lookup(found) => self.owner.handle_found(found),
             Outcome::Epoch(done) => self.owner.run_epochs(|epochs, host| epochs.handle_job_done(host, *done)),
         }
+    }
+
+    /// Has attachments and versions kept in object storage. Call it before the first turn.
+    pub fn use_bucket(&mut self, settings: BucketSettings) {
+        self.owner.use_bucket(settings);
+    }
+
+    pub fn handle_bucket_done(&mut self, done: BucketDone) {
+        self.owner.handle_bucket_done(done);
     }
 
     /// While set, new records are refused and the remaining room is kept for consensus.

@@ -105,6 +105,10 @@ pub enum Table {
     Proposed = b'4',
     /// A board, to what is known of the removed attachments that its versions hold.
     Holds = b'7',
+    /// A blob, a log and a position, to the object in the bucket that ends there.
+    Objects = b'8',
+    /// A blob that has yet to be uploaded, repaired or deleted there, to its objects that are in doubt.
+    Unmatched = b'9',
 }
 
 /// What becomes of a table's rows when their shard moves to another node.
@@ -136,6 +140,8 @@ impl Table {
             Cuts | Trims | Retained | Usage | Samples | Carrying | Boards | Edited | Proposed | Holds => {
                 InAMove::Rebuilt
             }
+            // It pulls the rows or the records, and then compares them with the bucket.
+            Objects | Unmatched => InAMove::Rebuilt,
             // The note of each board says which fence it owes.
             Authors | Removals => InAMove::Rebuilt,
             Forks | Intents | Snapshots | Released | Uploads | LastSent => InAMove::Noted,

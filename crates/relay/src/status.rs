@@ -68,6 +68,8 @@ pub struct Status {
     pub to_devices: Flows,
     #[serde(default)]
     pub to_nodes: Flows,
+    /// `None` if all blobs stay on the disk.
+    pub bucket: Option<BucketStatus>,
     pub peers: Vec<PeerStatus>,
 }
 
@@ -76,6 +78,24 @@ impl Status {
         self.refusals += 1;
         *self.refusals_by_reason.entry(Cow::Borrowed(refusal.into())).or_default() += 1;
     }
+}
+
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct BucketStatus {
+    /// The last call has failed.
+    pub is_failing: bool,
+    pub failures: u64,
+    /// To be uploaded, repaired or deleted.
+    pub waiting_blobs: usize,
+    pub uploaded_bytes: u64,
+    /// From the bucket, or from peers in its place.
+    pub downloaded_bytes: u64,
+    /// Reads that found an object absent or damaged.
+    pub lost_objects: u64,
+    pub repaired_objects: u64,
+    /// How often all objects have been compared with the disk.
+    pub inventories: u64,
 }
 
 #[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]

@@ -3,12 +3,14 @@
 //! [`Store`] is what the relay core sees. [`Engine`] implements it, free of threads and files, over a
 //! backend: real ones for [`DiskStore`], and a disk that can lose power for [`SimStore`].
 
+mod bucket;
 mod disk;
 mod engine;
 mod memory;
 mod simulated;
 mod store;
 
+pub use bucket::{Bucket, BucketError, Listed};
 pub use disk::{Condition, DiskStore, Event, OpenError, Opened, Options, WriteGauge, WriteLoad};
 pub use engine::{Engine, Failure};
 pub use memory::MemoryStore;

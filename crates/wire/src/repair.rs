@@ -5,9 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Heads, Records, Run};
+use crate::log::{Head, Heads, LogId, Records, Run};
 use crate::peer::RemovalMark;
-use crate::{GroupId, Shards, Topic};
+use crate::{GroupId, Hash, Shards, Topic};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
@@ -17,6 +17,7 @@ pub enum RepairMessage {
         id: u64,
         is_urgent: bool,
         cursors: Vec<(Topic, Heads)>,
+        in_bucket: Option<InBucket>,
     },
     /// Topics that did not fit are left out.
     Pulled {
@@ -126,4 +127,33 @@ pub struct TopicPage {
     pub runs: Vec<Run>,
     /// See [`crate::peer::BatchEntry::revoked`].
     pub revoked: RemovalMark,
+    /// In place of `runs`, if the pull [allows it](InBucket). Each has the bytes that count against its group's quota.
+    pub objects: Vec<(Object, u64)>,
+}
+
+/// From an heir to its keeper: "If we share this bucket, name the objects of these blobs and keep their records."
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InBucket {
+    pub bucket: Hash,
+    pub topics: Vec<Topic>,
+}
+
+/// A run of a blob's records that lies in a relay's object storage.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    pub log: LogId,
+    pub after: Head,
+    pub digests: Vec<Hash>,
+    pub bytes: u32,
+}
+
+impl Object {
+    pub fn end(&self) -> Head {
+        self.after.followed_by(&self.digests)
+    }
+
+    /// `position` must lie within it.
+    pub fn head_at(&self, position: u64) -> Head {
+        self.after.followed_by(&self.digests[..(position - self.after.position) as usize])
+    }
 }

@@ -1,6 +1,6 @@
 //! Making logs grow, and telling the parts that act on what is appended.
 
-use tessellate_storage::{LogSpan, Store};
+use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind, Record};
@@ -73,10 +73,7 @@ impl<S: Store> Owner<S> {
         self.settle_fences(topic);
         let state = self.shared.topic(topic);
         assert!(state.head(run.log) == run.after, "a run must continue its log");
-        match state.logs.iter_mut().find(|span| span.log == run.log) {
-            Some(span) => span.head = head,
-            None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
-        }
+        state.advance(run.log, head);
         state.recent.note(run, digests);
         let likely_audience = state.likely_audience;
         self.feed.note_change(&mut self.shared, topic);
@@ -105,6 +102,7 @@ impl<S: Store> Owner<S> {
                     _ => {}
                 },
                 Topic::Blob(board, blob) => {
+                    self.shared.pin(*topic, bytes);
                     Header::of(bytes).inspect(|header| {
                         if header.kind == Kind::Retired {
                             let state = self.shared.topic(&Topic::Board(board));

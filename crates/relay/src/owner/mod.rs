@@ -3,6 +3,7 @@
 mod appending;
 mod backpressure;
 mod board_list;
+pub mod bucket;
 mod directories;
 mod durable;
 mod fences;
@@ -405,6 +406,7 @@ impl<S: Store> Owner<S> {
         self.tend_cuts();
         self.erasing.step(&mut self.shared);
         self.shedding.tick(&mut self.shared.store);
+        self.tend_bucket();
         self.note_deferred_snapshots();
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(&self.shared.sweep, now) {
@@ -477,6 +479,7 @@ impl<S: Store> Owner<S> {
             epochs_dropped: self.shared.epochs.epochs_dropped(),
             retained_bytes: self.shared.erasures.bytes,
             topics_to_repair: self.pulls.total_backlog(),
+            bucket: self.shared.bucket.status(),
             peers: peers.collect(),
             ..self.shared.cx.counters.clone()
         }
@@ -535,8 +538,8 @@ impl<S: Store> Owner<S> {
                 let fill = self.follower.filling.of(&ask.shards);
                 self.peer_reads.queue_changes(from, ask, fill)
             }
-            RepairMessage::Pull { id, is_urgent, cursors } => {
-                self.peer_reads.queue_pull(from, id, is_urgent, cursors);
+            RepairMessage::Pull { id, is_urgent, cursors, in_bucket } => {
+                self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket);
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));

@@ -13,6 +13,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
 use tessellate_wire::{BoardId, GroupId, Refusal, Topic};
 
+use super::bucket::BucketState;
 use super::durable::WhenSynced;
 use super::fences::Sweep;
 use super::heavy_reads::HeavyReads;
@@ -41,6 +42,7 @@ pub struct Shared<S> {
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
     pub(super) erasures: Erasures,
+    pub(super) bucket: BucketState,
     pub(super) retired_lists: RetiredLists,
 }
 
@@ -69,6 +71,7 @@ impl<S: Store> Shared<S> {
             heavy_reads,
             rewrites,
             erasures,
+            bucket: BucketState::default(),
             retired_lists,
         }
     }

@@ -7,6 +7,7 @@ use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{BoardId, Hash, Set, Time, Topic};
 
+use super::bucket::objects;
 use super::fences::Authors;
 use super::groups::GroupState;
 use super::replication::parked::Parked;
@@ -36,6 +37,8 @@ pub struct TopicState {
     pub uncounted: Usage,
     /// A blob that was freed, or a topic that has no records. Neither may come from a peer.
     pub is_released: bool,
+    /// A blob whose keeper has named objects that do not continue its logs here.
+    pub needs_records: bool,
     pub snapshots: SnapshotWatch,
     /// The digests that witnesses name, until the board's snapshots change.
     pub confirmed_snapshots: Option<Vec<Hash>>,
@@ -68,6 +71,13 @@ impl TopicState {
 
     pub fn heads(&self) -> Heads {
         self.logs.iter().filter(|span| span.head.position > 0).map(|span| (span.log, span.head)).collect()
+    }
+
+    pub fn advance(&mut self, log: LogId, head: Head) {
+        match self.logs.iter_mut().find(|span| span.log == log) {
+            Some(span) => span.head = head,
+            None => self.logs.push(LogSpan { log, base: Head::START, head }),
+        }
     }
 
     /// Rises whenever a log grows.
@@ -185,8 +195,13 @@ impl<S: Store> Shared<S> {
     fn load_topic(&mut self, topic: &Topic) -> TopicState {
         let standing =
             topic.group().and_then(|group| self.with_epochs(|epochs, host| epochs.standing(host, group)));
+        let mut logs = self.store.logs(topic);
+        if matches!(topic, Topic::Blob(..)) {
+            // What the store has dropped of them is in the bucket.
+            logs.iter_mut().for_each(|span| span.base = Head::START);
+        }
         TopicState {
-            logs: self.store.logs(topic).into(),
+            logs: logs.into(),
             group: GroupState { standing, ..GroupState::default() },
             is_released: self.is_released(topic) || matches!(topic, Topic::Group(_)),
             ..TopicState::default()
@@ -204,7 +219,8 @@ pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64)
     if let Some(end) = [span.head, span.base].into_iter().find(|end| end.position == position) {
         return Some(end.hash);
     }
-    store.read(topic, span.log, position, 1).map(|run| run.after.hash)
+    let in_bucket = || Some(objects::holding(store, topic, span.log, position)?.head_at(position));
+    store.read(topic, span.log, position, 1).map(|run| run.after).or_else(in_bucket).map(|head| head.hash)
 }
 
 pub fn further_board(topic: &Topic) -> Option<BoardId> {

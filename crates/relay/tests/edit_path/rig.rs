@@ -310,6 +310,7 @@ impl<S: Disk> Rig<S> {
         while let Some(output) = node.poll_output() {
             let mut clients = self.clients.iter_mut().filter(|client| client.node == id && !client.is_closed);
             match output {
+                Output::Bucket(_) => unreachable!("no node here has a bucket"),
                 Output::Job(job) if self.are_jobs_endless || self.taken_pools.contains(&job.pool()) => {
                     self.taken_pools.push(job.pool())
                 }

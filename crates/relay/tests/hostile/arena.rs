@@ -355,7 +355,14 @@ pub fn page(topic: Topic, trimmed: Heads, runs: Vec<Run>) -> TopicPage {
         |run: &Run| run.after.followed_by(&Record::digests(run.records.iter().map(|one| (&topic, one))));
     let heads = runs.iter().map(|run| (run.log, end(run))).chain(trimmed.clone()).collect();
     let holding = Holding { topic, epoch: None, heads };
-    TopicPage { holding, trimmed, snapshots: Records::default(), runs, revoked: Default::default() }
+    TopicPage {
+        holding,
+        trimmed,
+        snapshots: Records::default(),
+        runs,
+        revoked: Default::default(),
+        objects: Vec::new(),
+    }
 }
 
 pub fn entry(topic: Topic, run: Run) -> BatchEntry {

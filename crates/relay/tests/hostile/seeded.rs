@@ -331,7 +331,7 @@ impl Attacker {
             }
             1 => {
                 let cursors = vec![(topic, self.heads(topic, 1_000)); self.count(100)];
-                PeerMessage::Repair(RepairMessage::Pull { id, is_urgent: true, cursors })
+                PeerMessage::Repair(RepairMessage::Pull { id, is_urgent: true, cursors, in_bucket: None })
             }
             2 => {
                 let since = Some(Mark { boot: self.number(), sequence: id, listing_from: Some(self.body()) });

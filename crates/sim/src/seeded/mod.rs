@@ -2,6 +2,7 @@
 
 mod blocking;
 mod boards;
+mod buckets;
 mod erasing;
 mod faults;
 mod forgery;
@@ -21,6 +22,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
+use self::buckets::Buckets;
 use self::faults::Faults;
 use self::forgery::Forgery;
 use self::mischief::Mischief;
@@ -53,6 +55,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
+    let mut buckets = Buckets::begin(seed, work.founder, work.groups[0], &mut world);
     let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
@@ -67,6 +70,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         }
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
+        buckets.step(&mut world);
         mischief.step(&mut world);
         upgrading.iter_mut().for_each(|upgrading| upgrading.step(&mut world));
         thief.iter_mut().for_each(|thief| thief.step(&mut world));
@@ -91,6 +95,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
 
 fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
     let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::seeded(seed) };
+    setup.buckets = Buckets::of(seed).relays;
     setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
     setup.limits.keep_trimmed_s = plan.keep_trimmed_s;

@@ -7,7 +7,7 @@ use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
 use super::faults::{Fault, Faults};
 use super::work::Work;
-use super::{Plan, STEPS, build_world, pick, some};
+use super::{Buckets, Plan, STEPS, build_world, pick, some};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, Fate, Message, World, ms};
 
@@ -37,6 +37,7 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     let plan = Plan { faults, liar: None, ..Plan::of(seed) };
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
+    let mut buckets = Buckets::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let (mut operators, wipe_at) =
         (Operators { moves, skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
@@ -49,6 +50,7 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     }
     for step in 0..STEPS {
         faults.step(&mut world, rng);
+        buckets.step(&mut world);
         operators.step(&mut world, rng, &work);
         if step == wipe_at {
             let node = pick(rng, &world.nodes());

@@ -193,6 +193,7 @@ impl World {
     pub fn end_faults(&mut self) {
         self.heal();
         self.weather = Default::default();
+        self.buckets.values_mut().for_each(|bucket| bucket.mend());
         for place in self.places() {
             self.host(place).fuse = None;
             self.resume(place);

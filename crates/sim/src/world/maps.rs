@@ -45,6 +45,7 @@ impl World {
     /// The others become gateways, and a number that is new makes a new machine. No running node knows until
     /// [`World::tell_map`].
     pub fn move_shards(&mut self, relay: RelayId, owners: &[u16]) {
+        self.moved_at[relay.index()] = self.now;
         self.note(format_args!("FAULT the shards of {:?} move to {owners:?}", Place::from(relay)));
         let charter = Arc::make_mut(&mut self.charter);
         let operator = &mut charter.federation.relays[relay.index()];

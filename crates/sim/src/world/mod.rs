@@ -2,6 +2,7 @@
 
 mod app;
 mod brief;
+mod buckets;
 mod device_disk;
 mod devices;
 mod faults;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Boot, Job, Limits};
+use tessellate_relay::{Boot, BucketJob, Job, Limits};
 use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
@@ -70,6 +71,9 @@ pub struct World {
     signers: [RelaySigner; RELAYS],
     retired_signers: Vec<RelaySigner>,
     machines: BTreeMap<NodeId, Machine>,
+    buckets: BTreeMap<RelayId, buckets::SimBucket>,
+    /// When each operator last moved shards.
+    moved_at: [Time; RELAYS],
     handsets: Vec<Handset>,
     sockets: Vec<Socket>,
     network: Network,
@@ -85,6 +89,8 @@ pub struct Setup {
     pub owners: [usize; RELAYS],
     /// For each relay, how many more nodes are only gateways.
     pub gateways: [usize; RELAYS],
+    /// The relays that keep attachments in object storage.
+    pub buckets: Vec<RelayId>,
     pub limits: Limits,
     pub is_tracing: bool,
     /// Whether `group_of` calls `create_group`, and not `create_group_with`. Scripts are run both ways.
@@ -100,6 +106,7 @@ enum Step {
     Log { node: NodeId, life: u64 },
     Flush { node: NodeId, life: u64 },
     Job { node: NodeId, life: u64, job: Box<Job> },
+    Bucket { node: NodeId, life: u64, job: Box<BucketJob> },
     DeviceSync { device: Dev, life: u64 },
     DeviceLoad { device: Dev, life: u64 },
 }
@@ -147,6 +154,7 @@ impl Setup {
             seed,
             owners: [1; RELAYS],
             gateways: [0; RELAYS],
+            buckets: Vec::new(),
             // Few scripts last a day.
             limits: Limits { keep_trimmed_s: 0, ..Limits::default() },
             is_tracing,
@@ -212,6 +220,8 @@ impl World {
             charter,
             signers,
             retired_signers: Vec::new(),
+            buckets: setup.buckets.iter().map(|relay| (*relay, Default::default())).collect(),
+            moved_at: Default::default(),
             handsets: Vec::new(),
             sockets: Vec::new(),
             network: Network::default(),
@@ -300,6 +310,7 @@ impl World {
             | Step::TurnEnds { node, .. }
             | Step::Log { node, .. }
             | Step::Flush { node, .. }
+            | Step::Bucket { node, .. }
             | Step::Job { node, .. } => Place::Node(*node),
             Step::Socket { socket, direction } => self.sockets[*socket].ends(*direction).1,
             Step::DeviceSync { device, .. } | Step::DeviceLoad { device, .. } => Place::Device(*device),
@@ -328,6 +339,7 @@ impl World {
                 self.machine(node).processor.charge(processor::JOB_NS);
                 self.feed_node(node, |core| core.handle_job_done(job.run()));
             }
+            Step::Bucket { node, life, job } => self.end_bucket_call(node, life == current, *job),
             Step::DeviceSync { device, life } if life == current => self.finish_sync(device),
             Step::DeviceLoad { device, life } if life == current => self.finish_load(device),
             _ => {}

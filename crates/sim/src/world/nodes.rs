@@ -115,7 +115,9 @@ impl World {
             seed: self.rng.random(),
         };
         let clock = self.clock(node.into());
-        self.machine(node).core = Some(Box::new(Node::new(config, store, clock)));
+        let mut core = Box::new(Node::new(config, store, clock));
+        self.bucket_settings(node.relay).into_iter().for_each(|settings| core.use_bucket(settings));
+        self.machine(node).core = Some(core);
         self.wake(node.into(), Duration::ZERO);
         self.flush_later(node);
     }
@@ -147,6 +149,7 @@ impl World {
                 Output::Device { session, frame } => self.send_down(node, session, Some(&frame)),
                 Output::Close { session } => self.send_down(node, session, None),
                 Output::Peer { to, lane, frame } => self.send_to_peer(node, to, lane, &frame),
+                Output::Bucket(job) => self.call_bucket(node, life, job),
                 Output::Job(job) => {
                     self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) })
                 }

@@ -63,7 +63,7 @@ impl World {
             Output::Device { frame, .. } | Output::Peer { frame, .. } => {
                 OUTPUT_NS + BYTE_NS * frame.len() as u64
             }
-            Output::Close { .. } | Output::Job(_) => OUTPUT_NS,
+            Output::Close { .. } | Output::Job(_) | Output::Bucket(_) => OUTPUT_NS,
         });
         let length = Duration::from_nanos(cost_ns + sending_ns.sum::<u64>()).div_f64(share);
         machine.processor.turn = Some((outputs, Vec::new()));

@@ -41,7 +41,10 @@ impl World {
             // A store may have failed just before the faults ended.
             self.devices().into_iter().for_each(|device| self.start(device));
             match self.unmet() {
-                Ok(()) => return self.probe_secrecy(),
+                Ok(()) => {
+                    self.check_buckets();
+                    return self.probe_secrecy();
+                }
                 Err(unmet) if self.network.frames - frames > self.storm_frames() => {
                     panic!("no progress: a storm of traffic after the last fault, and {unmet}")
                 }

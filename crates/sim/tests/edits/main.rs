@@ -4,6 +4,7 @@ mod alarms;
 mod at_scale;
 mod at_the_limits;
 mod blobs;
+mod buckets;
 mod claims;
 mod connection;
 mod crowds;

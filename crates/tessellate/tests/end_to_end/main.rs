@@ -7,6 +7,7 @@ mod applying;
 mod availability;
 mod bad_input;
 mod boards;
+mod buckets;
 mod catching_up;
 mod commands;
 mod damaged_stores;

@@ -6,13 +6,14 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{AskChanges, Fill, RepairMessage, TopicPage};
+use tessellate_wire::repair::{AskChanges, Fill, InBucket, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::{Feed, Listing};
 use super::notes;
 use crate::owner::Shared;
-use crate::owner::serving::backfill::read_page;
+use crate::owner::bucket::{READER_WAITS, Reader};
+use crate::owner::serving::backfill::{Page, read_page};
 use crate::owner::topics::hash_at;
 use crate::scheduler::{Class, LOOKUP_BYTES};
 
@@ -25,6 +26,8 @@ const MAX_OFFERS_PER_LOG: usize = 64;
 pub struct PeerReads {
     /// Urgent pulls, other pulls, listings and notes.
     queues: [VecDeque<(NodeId, Read)>; 4],
+    /// Pulls that have nothing to answer with until the bucket supplies it.
+    cold: Vec<(NodeId, Pull)>,
     budget: Budget,
 }
 
@@ -39,6 +42,10 @@ struct Pull {
     id: u64,
     is_urgent: bool,
     cursors: std::vec::IntoIter<(Topic, Heads)>,
+    in_bucket: Option<InBucket>,
+    /// Left out, since their records have yet to come from the bucket.
+    cold: Vec<(Topic, Heads)>,
+    waits_until: Option<Time>,
     pages: Vec<TopicPage>,
     bytes: usize,
 }
@@ -48,12 +55,52 @@ impl PeerReads {
         self.queues.iter().any(|queue| !queue.is_empty()).then(|| now + self.budget.wait(now, BURST))
     }
 
-    pub fn queue_pull(&mut self, from: NodeId, id: u64, is_urgent: bool, cursors: Vec<(Topic, Heads)>) {
+    pub fn queue_pull(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        is_urgent: bool,
+        cursors: Vec<(Topic, Heads)>,
+        in_bucket: Option<InBucket>,
+    ) {
         let queue = &mut self.queues[usize::from(!is_urgent)];
         if queue.iter().filter(|(peer, _)| *peer == from).count() < MAX_QUEUED_PER_PEER {
-            let pull = Pull { id, is_urgent, cursors: cursors.into_iter(), pages: Vec::new(), bytes: 0 };
+            let pull = Pull {
+                id,
+                is_urgent,
+                cursors: cursors.into_iter(),
+                in_bucket,
+                cold: Vec::new(),
+                waits_until: None,
+                pages: Vec::new(),
+                bytes: 0,
+            };
             queue.push_back((from, Read::Pull(pull)));
         }
+    }
+
+    pub fn resume(&mut self, arrived: Topic) {
+        self.resume_if(|pull| pull.cold.iter().any(|(topic, _)| *topic == arrived));
+    }
+
+    pub fn resume_overdue(&mut self, now: Time) {
+        self.resume_if(|pull| pull.waits_until <= Some(now));
+    }
+
+    fn resume_if(&mut self, is_due: impl Fn(&Pull) -> bool) {
+        for (peer, mut pull) in self.cold.extract_if(.., |(_, pull)| is_due(pull)) {
+            pull.cursors = std::mem::take(&mut pull.cold).into_iter();
+            self.queues[1].push_back((peer, Read::Pull(pull)));
+        }
+    }
+
+    /// An empty answer would bring the same pull again at once. But edits may be waiting behind an urgent one.
+    fn must_wait(&self, peer: NodeId, pull: &Pull, now: Time) -> bool {
+        let is_all_cold = pull.cursors.len() == 0 && pull.pages.is_empty() && !pull.cold.is_empty();
+        is_all_cold
+            && !pull.is_urgent
+            && pull.waits_until.is_none_or(|until| now < until)
+            && self.cold.iter().filter(|(other, _)| *other == peer).count() < MAX_QUEUED_PER_PEER
     }
 
     /// A peer waits only for the answer to its last question.
@@ -78,6 +125,11 @@ impl PeerReads {
             for queue in 0..self.queues.len() {
                 let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
                 let rest = match read {
+                    Read::Pull(mut pull) if self.must_wait(peer, &pull, now) => {
+                        pull.waits_until.get_or_insert(now + READER_WAITS);
+                        self.cold.push((peer, pull));
+                        None
+                    }
                     Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
                     Read::Changes { ask, fill } => {
                         Some(Read::Listing(Box::new(feed.begin_listing(shared, peer, ask, fill))))
@@ -112,15 +164,26 @@ fn pull_next(
         shared.cx.send(peer, lane, &PeerMessage::Repair(pulled));
         return None;
     };
-    let (holding, trimmed, page) = shared.peek(&topic, |state, store| {
-        let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
-        (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
-    });
+    let (holding, trimmed, logs) =
+        shared.peek(&topic, |state, _| (state.holding(topic), state.trimmed(), state.logs.clone()));
+    let from = on_own_stories(&shared.store, &topic, &logs, &cursor);
+    let objects = shared.objects_for_heir(peer, pull.in_bucket.as_ref(), topic, &from);
+    let page = if objects.is_empty() {
+        shared.read_or_download(topic, Reader::Peer, |source| read_page(source, &topic, &logs, &from, room))
+    } else {
+        let bytes = objects.iter().map(|(object, _)| size_of_val(&object.digests[..])).sum();
+        Some(Page { runs: Vec::new(), bytes, more: true })
+    };
+    let Some(page) = page else {
+        *spent += LOOKUP_BYTES;
+        pull.cold.push((topic, from));
+        return Some(pull);
+    };
     let snapshots = shared.notices_for_peer(&topic, &cursor);
     pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
     *spent += page.bytes + snapshots.0.len() + LOOKUP_BYTES;
     let revoked = shared.removal_mark(&topic);
-    pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
+    pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked, objects });
     Some(pull)
 }
 

@@ -50,7 +50,7 @@ pub struct Pulls {
 #[derive(Default)]
 struct Backlog {
     ready: VecDeque<Holding>,
-    /// Held back until the group's epochs and Welcomes are here. With when they were last asked for.
+    /// Held back until the group's epochs and Welcomes are here, or a blob's keeper is done. With when they were last asked for.
     awaiting_epochs: Vec<(Holding, Time)>,
     /// Held back until another pull of the same topic ends.
     deferred: usize,
@@ -290,7 +290,10 @@ impl Pulls {
                 // page is thrown away for want of one.
                 self.backlog_of(peer).awaiting_epochs.push((holding, now));
                 has_asked = true;
-            } else if !is_urgent && self.unwelcomed.asks(shared, peer, topic) {
+            } else if !is_urgent
+                && (self.unwelcomed.asks(shared, peer, topic)
+                    || plan.is_some() && shared.awaits_keeper(peer, topic))
+            {
                 self.backlog_of(peer).awaiting_epochs.push((holding, now));
             } else if plan.is_some() && self.busy.contains_key(&topic) {
                 self.defer(Claim { peer: claimant, is_urgent, holding });
@@ -309,7 +312,9 @@ impl Pulls {
         if !cursors.is_empty() {
             let id = shared.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
-            shared.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pull { id, is_urgent, cursors }));
+            let in_bucket = shared.in_bucket(peer, &cursors);
+            let request = RepairMessage::Pull { id, is_urgent, cursors, in_bucket };
+            shared.cx.send(peer, lane, &PeerMessage::Repair(request));
             self.in_flight.insert(id, pull);
         }
         has_asked

@@ -86,6 +86,8 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
         let Some(mut answer) = self.pulls.open_answer(&self.shared.cx, from, id) else {
+            self.shared.handle_supplied(from, id, &pages);
+            self.resume_reads();
             return self.note_surveyed(from, id, &pages);
         };
         pages.into_iter().for_each(|page| self.take_page(from, &mut answer, page));
@@ -222,6 +224,7 @@ impl<S: Store> Owner<S> {
         let (length, copied) = (self.shared.topic(&topic).length(), self.shared.cx.counters.records_copied);
         let refusals = self.new_logs.refusals;
         self.adopt_snapshots(topic, from.relay, &page);
+        self.inherit_objects(from, &page);
         let unreachable = page.runs.iter().filter(|run| !self.absorb_pulled(from.relay, &page, run, &had));
         out_of_reach.extend(unreachable.map(|run| run.log));
         self.shared.cx.counters.records_repaired += self.shared.cx.counters.records_copied - copied;

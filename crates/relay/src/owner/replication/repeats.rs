@@ -14,6 +14,7 @@ use tessellate_wire::{Hash, Topic};
 
 use crate::epochs::Caller;
 use crate::owner::Owner;
+use crate::owner::bucket::ReadLogs;
 use crate::scheduler::LOOKUP_BYTES;
 
 /// Of each log. An older record is appended once more.
@@ -112,8 +113,11 @@ impl<S: Store> Owner<S> {
             |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
         let (log, position) = state.recent.find(stub).filter(|(log, _)| is_plain(log))?;
         self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
-        let run =
-            self.shared.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
+        let run = self
+            .shared
+            .at_hand()
+            .read_log(topic, log, position, 1)
+            .filter(|run| run.after.position == position)?;
         let records = run.records.split_at(1).0;
         let is_same = records.iter().next().is_some_and(|record| stub_of(topic, record) == stub);
         is_same.then_some(Run { records, ..run })

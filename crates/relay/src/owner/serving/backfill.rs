@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::limits::max_page_bytes;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Heads, Run, head_of};
@@ -19,6 +19,7 @@ use super::fetches::{Fetch, Fetches};
 use crate::context::Context;
 use crate::epochs::Caller;
 use crate::owner::Shared;
+use crate::owner::bucket::{READER_WAITS, ReadLogs, Reader};
 use crate::scheduler::{Class, LOOKUP_BYTES};
 
 /// A reader this close to the head skips the gateways' queues.
@@ -37,6 +38,8 @@ pub struct Backfill {
     gaps: Fetches,
     urgent: Fetches,
     gateways: BTreeMap<LinkNumber, Gateway>,
+    /// Fetches whose records have yet to come from the bucket, by topic and session, with how long each may wait.
+    cold: BTreeMap<(Topic, u64), (Caller, Fetch, Time)>,
     last_served: Option<LinkNumber>,
     budget: Budget,
     /// What is spent from this counts against `budget` too.
@@ -98,6 +101,7 @@ impl Backfill {
         max_bytes: u32,
     ) -> Result<(), Refusal> {
         shared.shorten(&topic, &mut cursor);
+        self.cold.remove(&(topic, caller.session));
         match topic {
             Topic::Board(board) => shared.skip_hidden(caller.device, board, &mut cursor),
             Topic::Blob(board, blob)
@@ -131,6 +135,23 @@ impl Backfill {
         Ok(())
     }
 
+    pub fn resume(&mut self, shared: &mut Shared<impl Store>, topic: Topic) {
+        let waiting: Vec<_> = self.cold.extract_if((topic, 0)..=(topic, u64::MAX), |_, _| true).collect();
+        for (_, (caller, Fetch { cursor, max_bytes, .. }, _)) in waiting {
+            if let Err(refusal) = self.queue(shared, caller, topic, cursor, max_bytes as u32) {
+                shared.refuse(caller.session, topic, Operation::Fetch, refusal);
+            }
+        }
+    }
+
+    /// With a refusal that devices do not hold against the relay, which is asking the other relays itself.
+    pub fn refuse_overdue(&mut self, shared: &mut Shared<impl Store>) {
+        let now = shared.cx.now();
+        for ((topic, session), _) in self.cold.extract_if(.., |_, (.., until)| *until <= now) {
+            shared.refuse(session, topic, Operation::Fetch, Refusal::TooFast { retry_ms: 100 });
+        }
+    }
+
     /// Forgets the gateways that have gone or are owed nothing.
     pub fn tidy(&mut self, shared: &mut Shared<impl Store>) {
         self.gateways.retain(|link, gateway| {
@@ -162,10 +183,19 @@ impl Backfill {
         let Due { fetch: Fetch { topic, cursor, max_bytes }, callers, link, is_overdrawn } = due;
         let (mut work, mut sent) = (LOOKUP_BYTES, 0);
         if !callers.is_empty() {
-            let page = shared.peek(&topic, |state, store| match topic {
-                Topic::Blob(..) => read_chunks(store, &topic, &state.logs, &cursor, max_bytes),
-                _ => read_page(store, &topic, &state.logs, &cursor, max_bytes),
+            let logs = shared.peek(&topic, |state, _| state.logs.clone());
+            let page = shared.read_or_download(topic, Reader::Device, |source| match topic {
+                Topic::Blob(..) => read_chunks(source, &topic, &logs, &cursor, max_bytes),
+                _ => read_page(source, &topic, &logs, &cursor, max_bytes),
             });
+            let Some(page) = page else {
+                for caller in callers {
+                    let fetch = Fetch { topic, cursor: cursor.clone(), max_bytes };
+                    self.cold
+                        .insert((topic, caller.session), (caller, fetch, shared.cx.now() + READER_WAITS));
+                }
+                return shared.cx.scheduler.charge(Class::Backfill, work);
+            };
             shared.cx.counters.backfill_bytes += (page.bytes * callers.len()) as u64;
             shared.cx.heavy_groups.count_topic(&topic, page.bytes * callers.len());
             let message = Bytes::from(encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }));
@@ -201,7 +231,7 @@ pub struct Page {
 /// a reader stops once it has each. But a liar's log may be the longest and never end. So once a reader has had well
 /// more than some unread log holds, the logs take turns.
 pub(super) fn read_chunks(
-    store: &impl Store,
+    store: &impl ReadLogs,
     topic: &Topic,
     logs: &[LogSpan],
     cursor: &Heads,
@@ -221,7 +251,7 @@ pub(super) fn read_chunks(
 
 /// Shares the page among the logs, so that a reader sees them advance together.
 pub fn read_page(
-    store: &impl Store,
+    store: &impl ReadLogs,
     topic: &Topic,
     logs: &[LogSpan],
     cursor: &Heads,
@@ -236,7 +266,8 @@ pub fn read_page(
         let share = (room as u128 * u128::from(unread(span)) / u128::from(unread_total)) as usize;
         unread_total -= unread(span);
         let has_room = room > 0 || page.runs.is_empty();
-        let run = has_room.then(|| store.read(topic, span.log, start(span), share.max(room / 8))).flatten();
+        let run =
+            has_room.then(|| store.read_log(topic, span.log, start(span), share.max(room / 8))).flatten();
         page.more |= run.as_ref().map_or(0, |run| run.records.iter().count() as u64) < unread(span);
         page.bytes += run.as_ref().map_or(0, |run| run.records.0.len());
         page.runs.extend(run);

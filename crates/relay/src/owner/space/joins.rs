@@ -299,7 +299,12 @@ impl Survey {
     fn ask(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
         let (topic, end) = (Topic::Board(board), Head { position: u64::MAX, ..Head::START });
         let cursors = vec![(topic, shared.topic(&topic).logs.iter().map(|span| (span.log, end)).collect())];
-        let pull = PeerMessage::Repair(RepairMessage::Pull { id: self.id, is_urgent: true, cursors });
+        let pull = PeerMessage::Repair(RepairMessage::Pull {
+            id: self.id,
+            is_urgent: true,
+            cursors,
+            in_bucket: None,
+        });
         for relay in shared.cx.id.relay.others().filter(|relay| !self.answered.contains(*relay)) {
             shared.cx.send(shared.cx.federation.owner(relay, board.shard()), Lane::Live, &pull);
         }

@@ -39,7 +39,7 @@ pub struct UncountedTopics {
 }
 
 impl Usage {
-    pub(super) fn plus(self, more: Usage) -> Usage {
+    pub fn plus(self, more: Usage) -> Usage {
         Usage { stored: self.stored + more.stored, charged: self.charged + more.charged }
     }
 
@@ -139,6 +139,10 @@ impl<S: Store> Shared<S> {
         Table::Usage.put(&mut self.store, &passing_key(board, blob), &(blob, snapshot_of));
     }
 
+    pub(in crate::owner) fn is_passing(&self, board: BoardId, blob: BlobId) -> bool {
+        self.store.get(&Table::Usage.key(&passing_key(board, blob))).is_some()
+    }
+
     pub(super) fn passing_blobs(&self, board: BoardId) -> Vec<(BlobId, Option<DeviceId>)> {
         let [[first, _], [_, last]] =
             BlobId::SPANS.map(|span| span.map(|blob| Table::Usage.key(&passing_key(board, blob))));
@@ -226,6 +230,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn erase(&mut self, topic: Topic) {
+        self.erase_objects(topic);
         self.store.remove(&topic);
         self.forget_samples(topic);
         self.topics.swap_remove(&topic);

@@ -1,6 +1,7 @@
 //! A board's versions.
 
 mod automatic;
+mod buckets;
 mod named;
 mod seeded;
 

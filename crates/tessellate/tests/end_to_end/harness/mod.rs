@@ -1,5 +1,6 @@
 //! Relays to break, and devices to watch them with.
 
+mod bucket;
 mod downlink;
 mod home;
 pub mod line;
@@ -14,6 +15,7 @@ pub mod transfers;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+pub use bucket::Bucket;
 pub use downlink::Downlink;
 pub use home::{Home, Outcome, tessellate};
 pub use operator::{operator, status_once_safe};

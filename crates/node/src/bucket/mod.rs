@@ -1,0 +1,210 @@
+//! The operator's object storage, and the threads that run the core's jobs on it.
+
+mod credentials;
+pub mod settings;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use tessellate_relay::{BucketJob, BucketSettings, objects};
+use tessellate_storage::{Bucket, BucketError, Listed, Store};
+use tessellate_wire::Hash;
+use tokio::runtime::{Builder, Runtime};
+
+use self::credentials::CredentialsFile;
+use self::settings::{Blobs, Location};
+use crate::Home;
+use crate::mailbox::{Input, Mailbox};
+use crate::services::yield_to_live_work;
+use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS};
+
+/// The core tries again by itself. These only spare it a passing fault, such as a connection that had been closed.
+const RETRIES: usize = 2;
+
+pub struct BucketJobs {
+    pub settings: BucketSettings,
+    bucket: Arc<ObjectStorage>,
+    /// `None` only while this is dropped.
+    runtime: Option<Runtime>,
+    mailbox: Mailbox,
+}
+
+struct ObjectStorage {
+    store: Box<dyn ObjectStore>,
+    /// Of a `file://` URL. The library would make it again, in the place of a volume that is away.
+    folder: Option<PathBuf>,
+}
+
+/// Goes to the endpoint and nowhere else. The library's own client follows redirects and the environment's proxies.
+#[derive(Debug)]
+struct DirectConnector(reqwest::Client);
+
+impl BucketJobs {
+    /// It makes no call, so a node starts while its bucket is down.
+    pub fn start(home: &Home, store: &impl Store, mailbox: &Mailbox) -> anyhow::Result<Option<BucketJobs>> {
+        let Some(blobs) = &home.config.blobs else {
+            anyhow::ensure!(
+                !objects::are_any(store),
+                "this node has attachments in a bucket, so node.toml needs its `[blobs]`"
+            );
+            return Ok(None);
+        };
+        // Relays that are given one URL must not delete each other's objects.
+        let seat = Hash::of("tessellate seat", &home.charter.federation.operator(home.id.relay).keys[0]);
+        let bucket = ObjectStorage::open(blobs, &home.dir, &format!("{:.16}", seat.to_string()))?;
+        let is_unused = !objects::are_any(store) && !objects::are_any_due(store);
+        if let Some(folder) = bucket.folder.as_ref().filter(|_| is_unused) {
+            std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        }
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(home.config.tuning.worker_threads())
+            .thread_name("bucket")
+            .on_thread_start(yield_to_live_work)
+            .enable_all()
+            .build()?;
+        let settings = BucketSettings {
+            id: Hash::of("tessellate bucket", &blobs.url.trim_end_matches('/')),
+            cache_bytes: blobs.cache_mib.saturating_mul(1 << 20),
+        };
+        Ok(Some(BucketJobs {
+            settings,
+            bucket: Arc::new(bucket),
+            runtime: Some(runtime),
+            mailbox: mailbox.clone(),
+        }))
+    }
+
+    pub fn submit(&self, job: BucketJob) {
+        let (bucket, mailbox) = (self.bucket.clone(), self.mailbox.clone());
+        self.runtime.as_ref().expect("it is running").spawn(async move {
+            // The core would wait for this job for ever. The panic has been logged.
+            let done = std::panic::AssertUnwindSafe(job.run(&*bucket)).catch_unwind().await;
+            mailbox.post(Input::BucketDone(Box::new(done.unwrap_or_else(|_| std::process::exit(1)))));
+        });
+    }
+}
+
+impl Drop for BucketJobs {
+    /// A volume that hangs must not keep the node from stopping.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl ObjectStorage {
+    fn open(blobs: &Blobs, dir: &std::path::Path, seat: &str) -> anyhow::Result<ObjectStorage> {
+        Ok(match blobs.location().map_err(anyhow::Error::msg)? {
+            Location::Folder(folder) => {
+                let prefix = Path::from_absolute_path(folder.join(seat))?;
+                let files = LocalFileSystem::new().with_fsync(true);
+                ObjectStorage {
+                    store: Box::new(PrefixStore::new(files, prefix)),
+                    folder: Some(folder.join(seat)),
+                }
+            }
+            Location::S3 { bucket, prefix, credentials_file } => {
+                let credentials = CredentialsFile::open(dir.join(credentials_file))?;
+                let mut client = reqwest::Client::builder();
+                if blobs.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:")) {
+                    // A machine without trusted roots could otherwise make no client.
+                    client = client.tls_certs_only([]);
+                }
+                let client = client
+                    .no_proxy()
+                    .redirect(reqwest::redirect::Policy::none())
+                    .http1_only()
+                    .connect_timeout(BUCKET_CONNECTS)
+                    .timeout(BUCKET_CALL)
+                    .build()?;
+                // Only `from_env` reads the environment. With a provider given, the builder makes none of its own,
+                // the last of which would ask the machine's metadata service.
+                let mut s3 = AmazonS3Builder::new()
+                    .with_credentials(Arc::new(credentials))
+                    .with_http_connector(DirectConnector(client))
+                    .with_retry(RetryConfig {
+                        max_retries: RETRIES,
+                        retry_timeout: BUCKET_CALL,
+                        ..Default::default()
+                    })
+                    .with_bucket_name(bucket);
+                s3 = blobs.endpoint.iter().fold(s3, AmazonS3Builder::with_endpoint);
+                s3 = blobs.region.iter().fold(s3, AmazonS3Builder::with_region);
+                let store = PrefixStore::new(s3.build()?, format!("{prefix}/{seat}"));
+                ObjectStorage { store: Box::new(store), folder: None }
+            }
+        })
+    }
+
+    async fn reach(&self) -> Result<&dyn ObjectStore, BucketError> {
+        if let Some(folder) = &self.folder
+            && let Err(error) = tokio::fs::metadata(folder).await
+        {
+            return Err(BucketError(format!("{}: {error}", folder.display())));
+        }
+        Ok(&*self.store)
+    }
+}
+
+impl Bucket for ObjectStorage {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), BucketError> {
+        self.reach().await?.put(&name.into(), content.into()).await.map(drop).map_err(failure)
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, BucketError> {
+        match self.reach().await?.get(&name.into()).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map_err(failure)?.bytes().await.map(Some).map_err(failure),
+        }
+    }
+
+    async fn delete(&self, names: Vec<String>) -> Result<(), BucketError> {
+        let paths: Vec<_> = names.iter().map(|name| Ok(Path::from(name.as_str()))).collect();
+        let mut deleted = self.reach().await?.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = deleted.next().await {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(failure(error)),
+            }
+        }
+        if let Some(folder) = &self.folder {
+            for name in &names {
+                // This fails unless the blob's folder is now empty.
+                _ = tokio::fs::remove_dir(crate::files::folder_of(&folder.join(name))).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+        let listed = self.reach().await?.list(Some(&folder.into())).map_ok(|object| Listed {
+            name: object.location.into(),
+            bytes: object.size,
+            written_unix_s: object.last_modified.timestamp().max(0) as u64,
+        });
+        listed.try_collect().await.map_err(failure)
+    }
+
+    async fn folders(&self) -> Result<Vec<String>, BucketError> {
+        let listed = self.reach().await?.list_with_delimiter(None).await.map_err(failure)?;
+        Ok(listed.common_prefixes.into_iter().map(String::from).collect())
+    }
+}
+
+impl HttpConnector for DirectConnector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
+    }
+}
+
+fn failure(error: Error) -> BucketError {
+    BucketError(error.to_string())
+}

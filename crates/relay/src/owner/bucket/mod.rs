@@ -1,0 +1,144 @@
+//! Keeping attachments and versions in the operator's object storage.
+//!
+//! A blob arrives, is synced and is signed for on the node's disk like any other log, so no receipt waits for the
+//! bucket. Its records are *pinned* there until the bucket has confirmed them. Then a [row](objects) takes their
+//! place. The rest of the owner still sees a whole log, and only [reading](downloads) it may have to wait.
+
+mod cache;
+mod downloads;
+mod inheriting;
+mod inventory;
+mod job;
+pub mod objects;
+mod timers;
+mod uploads;
+
+use tessellate_storage::{BucketError, Store};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::repair::Fill;
+use tessellate_wire::{Hash, Time};
+
+use self::cache::Cache;
+pub use self::cache::ReadLogs;
+use self::downloads::Downloads;
+pub use self::downloads::Reader;
+use self::inventory::Inventory;
+pub use self::job::{BucketDone, BucketJob};
+use self::job::{Outcome, Work};
+pub use self::timers::READER_WAITS;
+use self::uploads::Uploads;
+use super::{Owner, Shared};
+use crate::{BucketStatus, Output};
+
+#[derive(Debug, Clone, Copy)]
+pub struct BucketSettings {
+    /// The same at the nodes of a relay that share their objects.
+    pub id: Hash,
+    pub cache_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct BucketState {
+    /// `None` at a node that keeps all blobs on its disk.
+    id: Option<Hash>,
+    cache: Cache,
+    uploads: Uploads,
+    downloads: Downloads,
+    inventory: Inventory,
+    /// When a majority last took this node for the owner of its shards. A newer map may have been signed since.
+    confirmed_at: Option<Time>,
+    map_version: u64,
+    keepers_awaited_until: Time,
+    status: BucketStatus,
+}
+
+impl BucketState {
+    pub fn status(&self) -> Option<BucketStatus> {
+        self.id.map(|_| BucketStatus { waiting_blobs: self.uploads.len(), ..self.status.clone() })
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub fn use_bucket(&mut self, settings: BucketSettings) {
+        let shared = &mut self.shared;
+        shared.bucket = BucketState {
+            id: Some(settings.id),
+            cache: Cache::new(settings.cache_bytes),
+            uploads: Uploads::open(&shared.store, shared.cx.now()),
+            map_version: shared.cx.federation.operator(shared.cx.id.relay).map_version,
+            ..BucketState::default()
+        };
+        if self.follower.filling.of(&shared.cx.shards) == Fill::Unfilled {
+            shared.await_keepers();
+        }
+    }
+
+    pub(super) fn tend_bucket(&mut self) {
+        if self.shared.bucket.id.is_none() {
+            return;
+        }
+        self.shared.bucket.confirmed_at = self.follower.caught_up_with(MAJORITY - 1);
+        self.shared.start_uploads();
+        self.shared.tend_downloads();
+        let has_all_rows = !self.shared.is_inheriting() && self.is_repaired();
+        self.shared.bucket.inventory.set_has_all_rows(has_all_rows);
+        self.shared.take_inventory();
+        if has_all_rows && self.is_level() {
+            self.shared.delete_strays();
+        }
+        self.resume_reads();
+        self.backfill.refuse_overdue(&mut self.shared);
+        self.peer_reads.resume_overdue(self.shared.cx.now());
+    }
+
+    pub fn handle_bucket_done(&mut self, BucketDone(outcome): BucketDone) {
+        let shared = &mut self.shared;
+        match outcome {
+            Outcome::Put { topic, object, records, is_repair, result } => {
+                let is_confirmed = shared.note_result(result).is_some();
+                shared.handle_put(topic, object, records, is_repair, is_confirmed)
+            }
+            Outcome::Got { topic, object, result } => {
+                let content = shared.note_result(result);
+                shared.handle_got(topic, object, content)
+            }
+            Outcome::Erased { topic, result } => {
+                let is_confirmed = shared.note_result(result).is_some();
+                shared.handle_erased(topic, is_confirmed)
+            }
+            Outcome::Deleted(result) => {
+                shared.note_result(result);
+                shared.bucket.inventory.is_deleting = false;
+            }
+            Outcome::Listed { round, result } => {
+                let found = shared.note_result(result);
+                shared.bucket.inventory.handle_found(round, found, shared.cx.now())
+            }
+        }
+        self.resume_reads();
+    }
+
+    pub(super) fn resume_reads(&mut self) {
+        for topic in std::mem::take(&mut self.shared.bucket.downloads.arrived) {
+            self.backfill.resume(&mut self.shared, topic);
+            self.peer_reads.resume(topic);
+        }
+    }
+}
+
+impl<S: Store> Shared<S> {
+    fn ask_bucket(&mut self, work: Work) {
+        self.cx.outputs.push_back(Output::Bucket(BucketJob(work)));
+    }
+
+    fn note_result<T>(&mut self, result: Result<T, BucketError>) -> Option<T> {
+        let status = &mut self.bucket.status;
+        match (&result, std::mem::replace(&mut status.is_failing, result.is_err())) {
+            (Err(error), false) => tracing::warn!(%error, "the bucket fails; new blobs stay on the disk"),
+            (Ok(_), true) => tracing::info!("the bucket answers again"),
+            _ => {}
+        }
+        status.failures += u64::from(result.is_err());
+        result.ok()
+    }
+}

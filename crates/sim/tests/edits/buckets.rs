@@ -1,0 +1,254 @@
+//! Attachments in object storage.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{BlobId, GroupId, NodeId, RelayId, Topic};
+
+use crate::{add_member, meter, pin, team};
+
+/// Three objects.
+const SIZE: usize = 5 << 20;
+
+fn content() -> Vec<u8> {
+    (0..SIZE).map(|index| (index % 251) as u8).collect()
+}
+
+fn with_buckets(seed: u64) -> World {
+    World::with(Setup { buckets: RelayId::ALL.into(), ..Setup::new(seed) })
+}
+
+fn attach(world: &mut World, author: Dev, group: GroupId) -> BlobId {
+    let blob = world.act(author, |core| core.add_attachment(group.first_board(), &content())).unwrap();
+    world.run_until("it is saved", |world| {
+        world.device(author).board_status(group.first_board()).unsaved_attachments == 0
+    });
+    world.run_for(Duration::from_secs(2));
+    blob
+}
+
+fn pinned_records(world: &mut World, relay: RelayId, group: GroupId, blob: BlobId) -> u64 {
+    let owner = world.federation().owner(relay, group.shard());
+    let logs = world.store(owner).logs(&Topic::Blob(group.first_board(), blob));
+    assert!(!logs.is_empty(), "{owner:?} lacks the blob");
+    logs.iter().map(|span| span.head.position - span.base.position).sum()
+}
+
+fn await_upload(world: &mut World, group: GroupId, blob: BlobId) {
+    world.run_until("no disk has its records", |world| {
+        RelayId::ALL.into_iter().all(|relay| pinned_records(world, relay, group, blob) == 0)
+    });
+}
+
+fn empty_caches(world: &mut World) {
+    world.run_for(Duration::from_secs(1));
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    world.settle();
+}
+
+fn stored(seed: u64) -> (World, Dev, GroupId, BlobId) {
+    let mut world = with_buckets(seed);
+    let ([ann], group) = team(&mut world);
+    let blob = attach(&mut world, ann, group);
+    await_upload(&mut world, group, blob);
+    empty_caches(&mut world);
+    (world, ann, group, blob)
+}
+
+fn has_it(world: &mut World, reader: Dev, group: GroupId, blob: BlobId) -> bool {
+    let found = world.act(reader, |core| core.attachment(group.first_board(), blob)).unwrap();
+    found.inspect(|found| assert!(*found == content(), "the attachment has changed")).is_some()
+}
+
+/// A new member reads it through that relay alone.
+fn read_at(world: &mut World, seat: usize, admin: Dev, group: GroupId, blob: BlobId) {
+    let reader = add_member(world, admin, group, seat, Role::Viewer);
+    pin(world, reader, relay(seat));
+    let mut tries = (0..200).map(|_| {
+        world.run_for(ms(100));
+        has_it(world, reader, group, blob)
+    });
+    assert!(tries.any(|has_come| has_come), "relay {seat} does not supply it");
+}
+
+fn move_to_node_1(world: &mut World, relay: RelayId) {
+    world.move_shards(relay, &[1]);
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_until("the move ends", |world| world.has_handed_over(relay));
+}
+
+#[test]
+fn an_attachment_leaves_the_disks_and_is_read_from_the_bucket() {
+    let (mut world, ann, group, blob) = stored(1);
+    for relay in RelayId::ALL {
+        assert!((SIZE..SIZE + SIZE / 50).contains(&world.bucket(relay).bytes()));
+    }
+    read_at(&mut world, 2, ann, group, blob);
+    assert_eq!(RelayId::ALL.map(|relay| world.bucket(relay).gets), [0, 0, 3, 0, 0]);
+}
+
+#[test]
+fn records_stay_pinned_until_the_bucket_confirms_them() {
+    let mut world = with_buckets(2);
+    let ([ann], group) = team(&mut world);
+    RelayId::ALL.into_iter().for_each(|relay| world.bucket(relay).failing_share = 1.0);
+    let blob = attach(&mut world, ann, group);
+    world.run_for(Duration::from_secs(20));
+    world.nodes().into_iter().for_each(|node| world.restart(node));
+    read_at(&mut world, 1, ann, group, blob);
+    world.settle();
+    await_upload(&mut world, group, blob);
+}
+
+#[test]
+fn edits_are_as_quick_while_every_bucket_hangs_and_a_reader_waits_for_one() {
+    let (mut world, ann, group, blob) = stored(3);
+    let bob = add_member(&mut world, ann, group, 1, Role::Editor);
+    world.open(bob, group);
+    world.settle();
+    for relay in RelayId::ALL {
+        (world.bucket(relay).delay, world.bucket(relay).failing_share) = (Duration::from_secs(30), 1.0);
+    }
+    for key in (0..120).map(|number| number.to_string()) {
+        assert!(!has_it(&mut world, bob, group, blob));
+        let edit = world.set(bob, group, &key, "1");
+        let is_done = |world: &mut World| world.is_saved(edit) && world.board(ann, group).contains_key(&key);
+        assert!(world.run_within(ms(200), is_done), "edit {key} was late");
+        world.run_for(ms(400));
+    }
+    world.end_faults();
+    world.run_for(Duration::from_secs(40));
+    assert!(has_it(&mut world, bob, group, blob));
+}
+
+#[test]
+fn a_relay_whose_bucket_fails_or_hangs_serves_from_its_peers() {
+    let (mut world, ann, group, blob) = stored(4);
+    world.bucket(relay(1)).failing_share = 1.0;
+    world.bucket(relay(2)).delay = Duration::from_secs(100);
+    [1, 2].into_iter().for_each(|seat| read_at(&mut world, seat, ann, group, blob));
+}
+
+#[test]
+fn a_reader_gets_lost_and_damaged_objects_repaired_from_the_last_honest_copy() {
+    let (mut world, ann, group, blob) = stored(5);
+    [0, 1].into_iter().for_each(|seat| world.bucket(relay(seat)).lose_all());
+    world.bucket(relay(2)).damage_all();
+    world.distrust(relay(3));
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message
+            && packet.from.relay() == Some(relay(3))
+        {
+            for run in pages.iter_mut().flat_map(|page| &mut page.runs) {
+                run.records =
+                    run.records.iter().map(|record| [&record[..record.len() - 2], b"no"].concat()).collect();
+            }
+        }
+        Fate::Deliver
+    });
+    for seat in [1, 2] {
+        read_at(&mut world, seat, ann, group, blob);
+        world.run_until("its bucket is whole", |world| world.bucket(relay(seat)).is_repaired());
+    }
+}
+
+#[test]
+fn lost_objects_that_nobody_reads_are_repaired_once_a_peer_can_supply_them() {
+    let (mut world, ..) = stored(6);
+    world.bucket(relay(1)).lose_all();
+    relay(1).others().for_each(|other| world.bucket(other).failing_share = 1.0);
+    world.restart(relay(1));
+    world.run_for(Duration::from_secs(30));
+    world.end_faults();
+    world.run_until("the bucket is whole", |world| world.bucket(relay(1)).is_repaired());
+}
+
+#[test]
+fn a_move_copies_no_object_and_hands_over_what_is_pinned() {
+    let (mut world, ann, group, old) = stored(7);
+    world.bucket(relay(1)).failing_share = 1.0;
+    let pinned = attach(&mut world, ann, group);
+    let copied = meter(&mut world, move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+            let of_old =
+                pages.iter().filter(|page| page.holding.topic == Topic::Blob(group.first_board(), old));
+            of_old.map(|page| page.runs.len()).sum()
+        }
+        _ => 0,
+    });
+    move_to_node_1(&mut world, relay(1));
+    assert!(pinned_records(&mut world, relay(1), group, pinned) > 80);
+    world.settle();
+    await_upload(&mut world, group, pinned);
+    world.run_for(Duration::from_secs(40));
+    assert_eq!((copied.get(), world.bucket(relay(1)).gets, world.bucket(relay(1)).puts), (0, 0, 6));
+    relay(1).others().for_each(|other| world.bucket(other).failing_share = 1.0);
+    [old, pinned].into_iter().for_each(|blob| read_at(&mut world, 1, ann, group, blob));
+}
+
+#[test]
+fn an_empty_node_refills_from_its_peers_buckets() {
+    let (mut world, ann, group, blob) = stored(8);
+    world.wipe(relay(1));
+    world.settle();
+    await_upload(&mut world, group, blob);
+    assert_eq!(world.bucket(relay(1)).objects.len(), 3);
+    read_at(&mut world, 1, ann, group, blob);
+}
+
+#[test]
+fn a_deleted_group_leaves_the_bucket_despite_an_outage_a_crash_a_move_or_a_lost_disk() {
+    let (mut world, ann, group, _) = stored(9);
+    RelayId::ALL.into_iter().skip(1).for_each(|relay| world.bucket(relay).failing_share = 1.0);
+    world.commit(ann, group, Change::Delete);
+    world.run_until("the sound bucket is empty", |world| world.bucket(relay(0)).objects.is_empty());
+    world.restart(relay(2));
+    move_to_node_1(&mut world, relay(3));
+    world.wipe(relay(4));
+    world.end_faults();
+    for relay in RelayId::ALL {
+        world.run_until(&format!("{relay:?} has no object"), |world| world.bucket(relay).objects.is_empty());
+    }
+}
+
+#[test]
+fn a_node_that_gets_a_bucket_moves_its_attachments_there() {
+    let mut world = World::new(10);
+    let ([ann], group) = team(&mut world);
+    let blob = attach(&mut world, ann, group);
+    RelayId::ALL.into_iter().for_each(|relay| _ = world.bucket(relay));
+    empty_caches(&mut world);
+    await_upload(&mut world, group, blob);
+    read_at(&mut world, 1, ann, group, blob);
+}
+
+/// To the old owner, its heir's objects are strays.
+#[test]
+fn only_the_present_owner_deletes_strays() {
+    let (mut world, ann, group, _) = stored(11);
+    let [old, heir] = [0, 1].map(|number| NodeId { relay: relay(1), number });
+    world.kill(old);
+    world.move_shards(relay(1), &[1]);
+    let others: Vec<NodeId> = world.nodes().into_iter().filter(|node| *node != old).collect();
+    others.iter().for_each(|node| world.tell_map(*node));
+    world.run_for(Duration::from_secs(20));
+    let blob = attach(&mut world, ann, group);
+    await_upload(&mut world, group, blob);
+    let objects = &mut world.bucket(relay(1)).objects;
+    let stray = format!("{}0", objects.keys().next().unwrap());
+    objects
+        .extend([stray.clone(), format!("{}/notes.txt", &stray[..4])].map(|name| (name, Default::default())));
+    objects.values_mut().for_each(|(_, written_unix_s)| *written_unix_s = 0);
+
+    others.iter().for_each(|node| world.cut(old, *node));
+    world.start(old);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.bucket(relay(1)).objects.len(), 8);
+    world.restart(heir);
+    world.run_until("the stray is gone", |world| !world.bucket(relay(1)).objects.contains_key(&stray));
+    assert_eq!(world.bucket(relay(1)).objects.len(), 7);
+    world.settle();
+}

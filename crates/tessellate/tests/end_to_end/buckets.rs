@@ -1,0 +1,114 @@
+//! Attachments in object storage. `scripts/test` runs these with a folder, and again with an S3 server.
+
+use tessellate_node::Report;
+use tessellate_relay::BucketStatus;
+
+use crate::federation::{free_address, seat};
+use crate::harness::{Bucket, Home, Outcome, Relays, eventually, noise, operator, tessellate};
+
+/// Two objects.
+const SIZE: usize = 3 << 20;
+
+fn status(report: &Report) -> &BucketStatus {
+    report.core.bucket.as_ref().unwrap()
+}
+
+fn start() -> (Bucket, Relays, Home, String) {
+    let bucket = Bucket::new();
+    let relays = Relays::start_with(1, |config| config.blobs = Some(bucket.settings.clone()));
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    (bucket, relays, alice, group)
+}
+
+fn attach(relays: &Relays, author: &Home, group: &str) -> String {
+    std::fs::write(relays.path("picture"), noise(SIZE)).unwrap();
+    author.ok(&["attachment", "add", group, relays.path("picture").to_str().unwrap()])
+}
+
+fn await_upload(relays: &mut Relays) {
+    relays.wait_until(|report| {
+        status(report).uploaded_bytes > SIZE as u64 && status(report).waiting_blobs == 0
+    });
+}
+
+fn restart_all(relays: &mut Relays) {
+    relays.kill(0..5);
+    relays.restart(0..5);
+    relays.wait_until_ready();
+}
+
+fn read_as_newcomer(relays: &Relays, admin: &Home, group: &str, id: &str, name: &str) {
+    let (reader, copy) = (relays.user(name), relays.path(&format!("{name}'s copy")));
+    admin.ok(&["group", "add", group, &reader.user]);
+    reader.ok(&["attachment", "get", group, id, "--output", copy.to_str().unwrap()]);
+    assert!(std::fs::read(copy).unwrap() == noise(SIZE));
+}
+
+#[test]
+fn an_attachment_waits_out_an_outage_is_read_from_the_bucket_and_is_erased_there() {
+    let (bucket, mut relays, alice, group) = start();
+    let id = bucket.while_away(|| {
+        let id = attach(&relays, &alice, &group);
+        restart_all(&mut relays);
+        relays.wait_until(|report| status(report).is_failing && status(report).waiting_blobs == 1);
+        alice.set(&group, "title", "saved meanwhile");
+        id
+    });
+    await_upload(&mut relays);
+    restart_all(&mut relays);
+    read_as_newcomer(&relays, &alice, &group, &id, "bob");
+
+    assert!(bucket.names().len() >= 10);
+    alice.ok(&["group", "delete", &group]);
+    eventually(|| bucket.names().is_empty());
+}
+
+#[test]
+fn a_lost_object_and_a_damaged_one_are_repaired() {
+    let (bucket, mut relays, alice, group) = start();
+    attach(&relays, &alice, &group);
+    await_upload(&mut relays);
+    let names = bucket.names();
+    let contents = || [0, 1].map(|index| bucket.get(&names[index]));
+    let sound = contents();
+    bucket.delete(&names[0]);
+    bucket.put(&names[1], sound[1][1..].into());
+    restart_all(&mut relays);
+    eventually(|| bucket.names().contains(&names[0]) && contents() == sound);
+}
+
+#[test]
+fn a_node_that_takes_over_a_shard_copies_no_object() {
+    let (bucket, mut relays, alice, group) = start();
+    attach(&relays, &alice, &group);
+    await_upload(&mut relays);
+    // With no other source, it does not matter how long the old node takes to call.
+    relays.kill(1..5);
+    let line =
+        format!("replace-node {} --unchecked --number 0 --node {}", seat("washington"), free_address());
+    operator(&relays.cluster.dir, &line).expect(0);
+    let (line, dir) =
+        (format!("init-node {} --number 1 --dir heir", seat("washington")), relays.cluster.dir.join("heir"));
+    operator(&relays.cluster.dir, &line).expect(0);
+    let (path, without) =
+        (dir.join("node.toml"), tessellate_node::NodeFile::load(&dir.join("node.toml")).unwrap());
+    tessellate_node::NodeFile { blobs: Some(bucket.settings.clone()), ..without.clone() }
+        .save(&path)
+        .unwrap();
+    let heir = relays.adopt(dir);
+    relays.wait_until(|report| report.id.number == 0 || report.core.records_copied > 0);
+    relays.restart(1..5);
+    assert_eq!(relays.exit_code(0), Some(0));
+    relays.wait_until(|report| {
+        let BucketStatus { uploaded_bytes, downloaded_bytes, waiting_blobs, .. } = *status(report);
+        // The others may have been killed before their rows were synced, and then upload again.
+        assert!(report.id.number == 0 || uploaded_bytes == 0, "the heir has written objects");
+        assert_eq!(downloaded_bytes, 0, "{} has read objects", report.name);
+        report.core.is_repaired && waiting_blobs == 0
+    });
+
+    relays.kill([heir]);
+    without.save(&path).unwrap();
+    Outcome::of(tessellate().args(["node", "--config"]).arg(path)).expect_failure("needs its `[blobs]`");
+}
