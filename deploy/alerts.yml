@@ -117,3 +117,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node keeps refusing with {{ $labels.reason }}. Look at operator top.
+
+      - alert: TessellateBucketFailing
+        expr: tessellate_bucket_failing == 1 and rate(tessellate_bucket_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: New attachments are piling up on the disk. The node's log has the bucket's error.
+
+      - alert: TessellateBucketLosesObjects
+        expr: increase(tessellate_bucket_lost_objects_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Objects are being repaired from other relays. Find out what deletes or changes them.

@@ -10,6 +10,7 @@ use tessellate_relay::Limits;
 use tessellate_trust::{FileError, toml_file};
 
 pub use crate::bucket::settings::Blobs;
+pub use crate::devices::proxies::Networks;
 
 const VERSION: u32 = 1;
 /// Of each kind. The main thread is full before it can keep more busy.
@@ -65,14 +66,20 @@ pub struct Listen {
     /// Readiness and metrics alone, for a scraper on another machine.
     #[serde(default, deserialize_with = "private_only")]
     pub metrics: Option<SocketAddr>,
+    /// Those whose connections to the listeners for devices and browsers begin with a PROXY header.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub balancers: Networks,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "UncheckedBrowsers")]
 pub struct Browsers {
     pub listen: SocketAddr,
-    /// May be left out on a loopback address.
+    /// May be left out on a loopback address, or behind ingresses.
     pub tls: Option<CertificateFiles>,
+    /// Proxies at which browsers' TLS ends. If there are any, nobody else is served.
+    #[serde(skip_serializing_if = "is_default")]
+    pub ingresses: Networks,
 }
 
 /// PEM files, read again whenever they change.
@@ -185,15 +192,21 @@ fn spare_processors() -> usize {
 struct UncheckedBrowsers {
     listen: SocketAddr,
     tls: Option<CertificateFiles>,
+    #[serde(default)]
+    ingresses: Networks,
 }
 
 impl TryFrom<UncheckedBrowsers> for Browsers {
     type Error = &'static str;
-    fn try_from(UncheckedBrowsers { listen, tls }: UncheckedBrowsers) -> Result<Browsers, Self::Error> {
-        if tls.is_none() && !listen.ip().is_loopback() {
-            return Err("browsers need `tls = { chain, key }` unless they connect to a loopback address");
+    fn try_from(
+        UncheckedBrowsers { listen, tls, ingresses }: UncheckedBrowsers,
+    ) -> Result<Browsers, Self::Error> {
+        if tls.is_none() && ingresses.is_empty() && !listen.ip().is_loopback() {
+            return Err(
+                "browsers need `tls = { chain, key }` unless they connect to a loopback address, or through listed `ingresses`",
+            );
         }
-        Ok(Browsers { listen, tls })
+        Ok(Browsers { listen, tls, ingresses })
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::admin::Reach;
 use crate::devices::listener::{self, Tls};
+use crate::devices::proxies::{Networks, Proxies};
 use crate::mailbox::{Input, Mailbox};
 use crate::timers::CLOSED_WHEN_EMPTY;
 use crate::{Home, admin};
@@ -41,11 +42,20 @@ pub fn start(
 
     let identity = tessellate_trust::tls::Identity::new(&home.signer.secret, &home.charter.amendments);
     let (_, pinned) = watch::channel(Arc::new(tessellate_trust::tls::server_config(identity, None)));
-    let devices = config.listen.devices.map(|address| (address, Some(pinned)));
-    let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
+    let devices = config.listen.devices.map(|address| (address, Some(pinned), Networks::default()));
+    let browsers =
+        config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls, browsers.ingresses.clone()));
     let opens_at = Instant::now() + CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();
-    for (address, tls) in devices.into_iter().chain(browsers) {
-        runtime.spawn(listener::serve(bind(address)?, opens_at, tls, descriptors.clone(), mailbox.clone()));
+    for (address, tls, ingresses) in devices.into_iter().chain(browsers) {
+        let proxies = Arc::new(Proxies { balancers: config.listen.balancers.clone(), ingresses });
+        runtime.spawn(listener::serve(
+            bind(address)?,
+            opens_at,
+            tls,
+            proxies,
+            descriptors.clone(),
+            mailbox.clone(),
+        ));
     }
     runtime.spawn(admin::serve(bind(config.listen.admin)?, Reach::ThisMachine, mailbox.clone()));
     if let Some(address) = config.listen.metrics {

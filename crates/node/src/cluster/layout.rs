@@ -166,14 +166,23 @@ impl Place {
             tessellate_trust::addresses::everywhere()
         };
         let address = SocketAddr::from((ip, self.port));
-        let listen =
-            Listen { devices: Some(address), trunks: address, admin: loopback(self.port + 1), metrics: None };
+        let listen = Listen {
+            devices: Some(address),
+            trunks: address,
+            admin: loopback(self.port + 1),
+            metrics: None,
+            balancers: Default::default(),
+        };
         let federation = Path::new("../..").join(files::FEDERATION);
         NodeFile { browsers: self.browsers(), ..NodeFile::new(number, federation, listen) }
     }
 
     fn browsers(&self) -> Option<Browsers> {
-        self.is_local().then(|| Browsers { listen: loopback(self.port + 2), tls: None })
+        self.is_local().then(|| Browsers {
+            listen: loopback(self.port + 2),
+            tls: None,
+            ingresses: Default::default(),
+        })
     }
 
     fn is_local(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_tungstenite::tungstenite::handshake::machine::TryParse;
@@ -16,6 +16,7 @@ const READ_BYTES: usize = 2 << 10;
 const UPGRADE_REQUIRED: &[u8] =
     b"HTTP/1.1 426 Upgrade Required\r\nConnection: Upgrade, close\r\nUpgrade: websocket\r\n\
     Sec-WebSocket-Version: 13\r\nContent-Length: 0\r\n\r\n";
+const TLS_REQUIRED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\nThis port speaks TLS.\n";
 
 pub async fn shake_hands(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -23,12 +24,14 @@ pub async fn shake_hands(
 ) -> Result<Option<Tls>> {
     let mut tls = config.map(Tls::new).transpose()?;
     let (mut received, mut request) = (Vec::with_capacity(READ_BYTES), Vec::new());
-    let mut searched = 0;
+    let (mut searched, mut is_plain) = (0, None);
     while !ends_head(&request[searched..]) {
         searched = request.len().saturating_sub(2);
         ensure!(request.len() < MAX_REQUEST_BYTES, "the request is too long");
         ensure!(socket.read_buf(&mut received).await? > 0, "the device hung up");
-        match &mut tls {
+        // A method begins with a capital letter, and no TLS record does.
+        let is_plain = *is_plain.get_or_insert(received[0].is_ascii_uppercase());
+        match tls.as_mut().filter(|_| !is_plain) {
             None => request.extend_from_slice(&received),
             Some(tls) => {
                 let mut answer = Vec::new();
@@ -38,6 +41,10 @@ pub async fn shake_hands(
             }
         }
         received.clear();
+    }
+    if tls.is_some() && is_plain == Some(true) {
+        socket.write_all(TLS_REQUIRED).await?;
+        bail!("the request came without TLS");
     }
     let upgraded = upgrade(&request);
     let mut answer = upgraded.as_deref().unwrap_or(UPGRADE_REQUIRED).to_vec();

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
+use super::proxies::Proxies;
 use super::{handshake, tls};
 use crate::mailbox::{Input, Mailbox};
 use crate::timers::{ACCEPT_RETRY, HANDSHAKE_TIMEOUT};
@@ -65,6 +67,7 @@ pub async fn serve(
     listener: TcpListener,
     opens_at: Instant,
     tls: Option<Tls>,
+    proxies: Arc<Proxies>,
     descriptors: Arc<Semaphore>,
     mailbox: Mailbox,
 ) {
@@ -79,11 +82,13 @@ pub async fn serve(
             continue;
         }
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
+        let proxies = proxies.clone();
         tokio::spawn(async move {
-            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, descriptor)).await;
+            let outcome =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, &proxies, descriptor)).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
                 Ok(accepted) => mailbox.post(Input::Device(accepted)),
-                Err(error) => tracing::debug!(%error, "a device's handshake failed"),
+                Err(error) => tracing::debug!("a device's handshake failed: {error:#}"),
             }
             drop(turn);
         });
@@ -103,12 +108,16 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
 async fn set_up(
     mut socket: TcpStream,
     tls: Option<Arc<ServerConfig>>,
+    proxies: &Proxies,
     descriptor: OwnedSemaphorePermit,
 ) -> anyhow::Result<Accepted> {
     socket.set_nodelay(true)?;
     // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10)?;
-    let tls = handshake::shake_hands(&mut socket, tls).await?;
+    let caller = socket.peer_addr()?;
+    let address = proxies.admit(&mut socket, caller).await.context(caller)?;
+    let tls = handshake::shake_hands(&mut socket, tls).await.context(address)?;
+    tracing::debug!(%address, "a device has connected");
     Ok(Accepted { socket: socket.into_std()?, tls, descriptor })
 }

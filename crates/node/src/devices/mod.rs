@@ -11,6 +11,7 @@ mod desk;
 mod handshake;
 mod helpers;
 pub mod listener;
+pub mod proxies;
 mod tls;
 mod websocket;
 

@@ -243,6 +243,7 @@ fn init_node(
         trunks,
         admin: (Ipv4Addr::LOCALHOST, trunks.port().wrapping_add(1)).into(),
         metrics: None,
+        balancers: Default::default(),
     };
     if is_spare {
         files::replace(&dir.join(files::SPARE), b"")?;

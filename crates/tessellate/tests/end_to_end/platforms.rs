@@ -1,7 +1,7 @@
 //! A node among package managers, supervisors, balancers and proxies.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::Duration;
 
@@ -56,16 +56,42 @@ fn a_node_outlives_a_hangup_while_it_starts_over() {
     });
 }
 
+/// Empty if the node hangs up.
+fn status_of(listener: SocketAddr, request: &str) -> String {
+    let (mut socket, mut status) = (TcpStream::connect(listener).unwrap(), [0; 12]);
+    let outcome = socket.write_all(request.as_bytes()).and_then(|()| socket.read_exact(&mut status));
+    outcome.map_or(String::new(), |()| String::from_utf8(status[9..].to_vec()).unwrap())
+}
+
+#[test]
+fn listed_balancers_and_ingresses_are_served() {
+    let mut relays = Relays::start();
+    let networks = |entry: &str| vec![entry.to_owned()].try_into().unwrap();
+    let [here, elsewhere] = ["127.0.0.0/8", "192.0.2.1"];
+    let lists = [(here, here), (elsewhere, here), (elsewhere, elsewhere)];
+    relays.kill(0..3);
+    for (node, (balancers, ingresses)) in lists.into_iter().enumerate() {
+        let mut config = relays.node(node).config.clone();
+        config.listen.balancers = networks(balancers);
+        config.browsers.as_mut().unwrap().ingresses = networks(ingresses);
+        config.save(&relays.node(node).dir.join("node.toml")).unwrap();
+    }
+    relays.restart(0..3);
+    relays.wait_until_ready();
+    let upgrade = "GET / HTTP/1.1\r\nHost: relay\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    let statuses = [0, 1, 2].map(|node| {
+        let listener = relays.node(node).config.browsers.as_ref().unwrap().listen;
+        ["PROXY TCP4 192.0.2.7 192.0.2.1 5 443\r\n", ""]
+            .map(|header| status_of(listener, &format!("{header}{upgrade}")))
+    });
+    assert_eq!(statuses, [["101", ""], ["426", "101"], ["", ""]]);
+}
+
 #[test]
 fn every_http_request_gets_an_answer() {
     let relays = Relays::start();
-    let answer = |request: &str| {
-        let mut socket = TcpStream::connect(relays.node(0).config.browsers.as_ref().unwrap().listen).unwrap();
-        socket.write_all(request.as_bytes()).unwrap();
-        let mut status = [0; 12];
-        socket.read_exact(&mut status).unwrap();
-        String::from_utf8(status[9..].to_vec()).unwrap()
-    };
+    let answer = |request: &str| status_of(relays.node(0).config.browsers.as_ref().unwrap().listen, request);
     let upgrade = |connection: &str, version: u8| {
         let key = "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
         let rest = format!("Upgrade: websocket\r\nSec-WebSocket-Version: {version}\r\n{key}\r\n\r\n");
@@ -77,6 +103,7 @@ fn every_http_request_gets_an_answer() {
     assert_eq!(upgrade("Connection: close", 13), "426");
     for plain in ["GET / HTTP/1.1\r\nHost: relay\r\n\r\n", "HEAD / HTTP/1.0\r\n\r\n"] {
         assert_eq!(answer(plain), "426");
+        assert_eq!(status_of(relays.node(0).config.listen.devices.unwrap(), plain), "400");
     }
     assert_eq!(answer("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"), "426");
 }
