@@ -1,4 +1,4 @@
-//! Attachments, oversized edits and snapshots: sealed chunks in a topic of their own, read on demand.
+//! Attachments, snapshots and older releases' large edits: sealed chunks in a topic of their own, read on demand.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,9 @@ use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
+use tessellate_wire::{BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
+use crate::Store;
 use crate::blob_name::{Name, proved_data};
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
@@ -21,7 +22,6 @@ use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::timers::ABSENT_FOR;
-use crate::{Store, signed_chunks};
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -80,23 +80,6 @@ pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, holds: &Holds) -> bool {
         let held = head_of(&holds.heads, *log);
         held == *source || held.position > source.position
     })
-}
-
-/// Keeps a large edit that has been merged, until a majority of relays hold it.
-pub(crate) fn keep_while_scarce<S: Store>(context: &mut Context<S>, topic: Topic) {
-    context.rows.put(Table::Scarce.of_topic(topic), &());
-    context.errands.push_back(Errand::Trace(topic));
-}
-
-/// A confirmed snapshot stands in for these. Relays may free them, and then bear no witness.
-pub(crate) fn drop_if_scarce<S: Store>(context: &mut Context<S>, board: BoardId, blobs: &[BlobId]) {
-    let kept = context.rows.keys(&Table::Scarce.key());
-    for topic in kept.iter().filter_map(|key| Topic::from_key(&key[1..])) {
-        if matches!(topic, Topic::Blob(of, blob) if of == board && blobs.contains(&blob)) {
-            delete(&mut context.rows, topic);
-            context.agenda.touch(topic);
-        }
-    }
 }
 
 /// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
@@ -187,10 +170,16 @@ pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, name: Name, cont
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete_all(&Table::Chunk.of_topic(topic));
-    rows.delete_all(&Table::Kept.of_topic(topic));
     rows.delete(Table::Cursor.of_topic(topic));
     rows.delete(Table::Cached.of_topic(topic));
-    rows.delete(Table::Scarce.of_topic(topic));
+}
+
+/// Release 0.5 kept the blobs of large edits for a while after it had merged them.
+pub(crate) fn delete_merged_edits<S: Store>(rows: &mut Rows<S>) {
+    for key in rows.keys(&Table::Scarce.key()) {
+        Topic::from_key(&key[1..]).into_iter().for_each(|topic| delete(rows, topic));
+        rows.delete(key);
+    }
 }
 
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
@@ -451,12 +440,6 @@ impl Download {
         let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
             true => {
                 let (name, data) = proved_data(blob, &header, count, &plaintext)?;
-                signed_chunks::keep(
-                    &mut core.context.rows,
-                    topic,
-                    bytes,
-                    &plaintext[..plaintext.len() - data.len()],
-                );
                 Some((Some(name), data.to_vec()))
             }
             false => Some((None, plaintext)),

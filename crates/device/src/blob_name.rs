@@ -62,6 +62,6 @@ pub(crate) fn proved_data<'a>(
     prove((header.author, plaintext)).or_else(|| prove(decode_first(plaintext).ok()?))
 }
 
-fn leaf(data: &[u8]) -> Hash {
+pub(crate) fn leaf(data: &[u8]) -> Hash {
     Hash::of_parts(&[b"c", data])
 }

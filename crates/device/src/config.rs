@@ -24,6 +24,8 @@ pub struct Config {
     pub merge_backlog: bool,
     /// How long the later edits of a drag wait to share a record. Longer costs relays less; see `journal/gestures.md`.
     pub gesture_span: Duration,
+    /// For large edits and snapshots, from 0, which compresses nothing, to 9. See `journal/compression.md`.
+    pub compression_level: u8,
     /// Whether to take and check snapshots.
     pub takes_snapshots: bool,
     /// Whether this device's edits lead to automatic versions.
@@ -65,6 +67,7 @@ impl Config {
             watch_closed_boards: true,
             merge_backlog: true,
             gesture_span: Config::GESTURE_SPAN,
+            compression_level: 2,
             takes_snapshots: true,
             makes_versions: true,
             retire_after_logs: tessellate_wire::retired::MAX_NAMED_LOGS,

@@ -86,8 +86,6 @@ pub(crate) enum Errand {
     Download(Topic),
     /// Drops a blob that is no longer wanted, however much of it has come.
     Discard(Topic),
-    /// Finds out which relays hold the blob of a large edit that has been merged.
-    Trace(Topic),
     /// The board's document holds edits that were refused.
     Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.

@@ -186,6 +186,10 @@ impl Edits {
         self.sequences().map(move |sequence| EditId { sequence, ..first })
     }
 
+    pub(crate) fn last(&self) -> EditId {
+        EditId { sequence: self.sequences().end.saturating_sub(1), ..self.first }
+    }
+
     /// Without the edits before `sequence`.
     pub(crate) fn starting_at(self, sequence: u64) -> Edits {
         let count = self.sequences().end.saturating_sub(sequence);

@@ -13,6 +13,7 @@ mod board;
 mod calendar;
 mod carrier;
 mod census;
+mod compression;
 mod config;
 mod context;
 mod device;
@@ -20,6 +21,7 @@ mod document;
 mod encrypted;
 mod error;
 mod event;
+mod fragment;
 mod learned_charter;
 mod link;
 pub mod membership;
@@ -30,7 +32,6 @@ mod refusals;
 mod rows;
 mod salvage;
 mod sealing;
-mod signed_chunks;
 mod store;
 mod timers;
 
@@ -52,6 +53,8 @@ pub use document::{
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
+#[cfg(feature = "faults")]
+pub use fragment::fragment_payloads;
 pub use mirror::{Change, KeyRange, Mirror};
 pub use rows::is_content_key;
 pub use salvage::{Salvage, SalvagedBoard};

@@ -64,7 +64,7 @@ pub(crate) enum Table {
     Residue = b'X',
     /// By board: that date, if the deletions are this device's own.
     Renewals = b'\\',
-    /// By topic: marks the blob of a merged large edit, until a majority of relays are known to hold it.
+    /// By topic: release 0.5's mark on the blob of a merged large edit.
     Scarce = b']',
     /// By board: the notice of the own snapshot that is being uploaded.
     Draft = b'_',
@@ -95,7 +95,7 @@ pub(crate) enum Table {
     Extent = b'i',
     /// Marks a board that shows what follows a gap in an author's ids.
     Gaps = b'j',
-    /// Merged records that few relays may hold, by board and number. For a blob, see [`crate::signed_chunks`].
+    /// Merged records that few relays may hold, by board and number.
     Kept = b'k',
     /// By board: the kept records that begin with edits which count without them, and where the rest start.
     Overlaps = b'l',

@@ -112,8 +112,8 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
             Table::Journal => self.row::<JournalRow>(key)?.updates,
             Table::Refused => vec![self.row::<RefusedEdit>(key)?.update],
             Table::Outbox => match self.row(key)? {
-                Cargo::Edits { update, .. } => vec![update],
-                Cargo::Chunk { .. } | Cargo::Record(_) => Vec::new(),
+                Cargo::Edits { update, .. } | Cargo::Fragment { update, .. } => vec![update],
+                Cargo::Chunk { .. } | Cargo::Record(_) | Cargo::Abandon { .. } => Vec::new(),
             },
             _ => vec![self.bytes(key)?],
         })

@@ -8,23 +8,27 @@ use serde::{Deserialize, Serialize};
 use tessellate_group::SealStamp;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::record::{Authored, Header, Record};
-use tessellate_wire::{BlobId, Topic, encode};
+use tessellate_wire::{BlobId, Hash, Topic, encode};
 
 use crate::context::Core;
+use crate::fragment::Fragment;
 use crate::membership::ContentKey;
 use crate::{EditId, Edits, Store};
 
-/// The most plaintext in one record, which leaves room for the header, tag and signature.
-pub(crate) const PLAINTEXT_BYTES: usize = 48 * 1024;
+/// The most plaintext in one record.
+pub(crate) const PLAINTEXT_BYTES: usize = tessellate_wire::limits::FRAGMENT_BYTES;
 
 /// What an edit's ciphertext holds.
 #[derive(Debug, Serialize, Deserialize, strum::EnumCount)]
 pub(crate) enum Payload {
     Update(Bytes),
-    /// An update too large for a record.
+    /// A large update, as releases up to 0.5 sent it.
     Blob(BlobId),
     /// The board no longer uses this attachment.
     Release(BlobId),
+    Fragment(Fragment),
+    /// Stands in for the remaining fragments of the edit with this root, which will never be finished.
+    Abandon(Hash),
 }
 
 /// The plaintext of a sealed record, if `key` opens it.
@@ -35,18 +39,6 @@ pub fn unseal(topic: &Topic, record: &Authored, key: &ContentKey) -> Option<Vec<
 
 pub(crate) fn stamp_of(record: &[u8]) -> Option<SealStamp> {
     SealStamp::of(decode_first::<u64>(parse_authored(record)?.body).ok()?.1)
-}
-
-/// The body that `stamp` is of, if the key and the input are the same.
-pub(crate) fn body_again(
-    topic: &Topic,
-    header: Header,
-    count: u64,
-    plaintext: &[u8],
-    key: &ContentKey,
-    stamp: SealStamp,
-) -> Option<Vec<u8>> {
-    Some([encode(&count), key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?].concat())
 }
 
 pub(crate) fn count_of(record: &Authored) -> Option<u64> {
@@ -88,7 +80,8 @@ impl<S: Store> Core<S> {
         key: &ContentKey,
         stamp: SealStamp,
     ) -> Option<Bytes> {
-        Some(self.sign(topic, header, &body_again(topic, header, count, plaintext, key, stamp)?))
+        let sealed = key.seal_again(&encode(&(topic, &header, count)), plaintext, stamp)?;
+        Some(self.sign(topic, header, &[encode(&count), sealed].concat()))
     }
 
     pub fn sign(&self, topic: &Topic, header: Header, body: &[u8]) -> Bytes {

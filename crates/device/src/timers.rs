@@ -29,8 +29,6 @@ pub const NARROW_TIME_PER_BYTE: Duration = Duration::from_micros(250);
 pub const LOOK_FOR_PONG_EVERY: Duration = Duration::from_millis(100);
 /// A blob that no relay would supply may be asked for again.
 pub const ABSENT_FOR: Duration = Duration::from_secs(30);
-/// Own edits have waited for two relays to show a blob that they may build on: the device uploads it.
-pub const BLOB_SHOWN_WITHIN: Duration = Duration::from_secs(2);
 /// A turn is this late: the rest is a stall, in which the device's timers stand still.
 pub const USUAL_LATENESS: Duration = Duration::from_millis(20);
 /// An app that has not answered is asked for a token again.

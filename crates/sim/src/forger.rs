@@ -4,6 +4,7 @@ use tessellate_device::{Connectivity, unseal};
 use tessellate_storage::LogSpan;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::limits::FRAGMENT_BYTES;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BoardId, GroupId, RelayId, Rng, StreamId, Topic, encode};
@@ -94,9 +95,16 @@ impl World {
         let (author, epoch) =
             (self.device_id(writer), self.group(writer, group).map_or(0, |info| info.epoch));
         let header = Header { kind: Kind::Edit, epoch, author, stream, sequence: 0 };
-        self.note(format_args!("FORGER {writer:?} signs {update:?} as the first edit of {stream:?}"));
-        let edit = Unsealed { header, count: 1, plaintext: encode(&(INLINE, update)) };
-        self.submit_forged(writer, Topic::Board(group.first_board()), &[edit], rng);
+        let shown = &update[..update.len().min(256)];
+        self.note(format_args!("FORGER {writer:?} signs {shown:?} as the first edit of {stream:?}"));
+        let payloads = match update.len() > FRAGMENT_BYTES {
+            true => tessellate_device::fragment_payloads(update),
+            false => vec![encode(&(INLINE, update))],
+        };
+        let record =
+            |(sequence, plaintext)| Unsealed { header: Header { sequence, ..header }, count: 1, plaintext };
+        let records: Vec<Unsealed> = (0..).zip(payloads).map(record).collect();
+        self.submit_forged(writer, Topic::Board(group.first_board()), &records, rng);
     }
 
     /// Uploads each of the writer's blobs that `source` holds again, with other words in it. It does so twice, since

@@ -1,12 +1,14 @@
 //! Sizes that every implementation agrees on.
 
-use crate::{StreamId, Topic};
+use crate::StreamId;
 
 /// Ends of different versions cannot talk. The protocol grows by [features](crate::release) instead.
 pub const PROTOCOL_VERSION: u16 = 6;
 
-/// One encoded record. Larger edits and attachments travel as chunks of a blob.
+/// One encoded record. Larger edits travel as fragments, and attachments as chunks of a blob.
 pub const MAX_RECORD_BYTES: usize = 64 * 1024;
+/// The most content in one of those, which leaves room for the header, tag and signature.
+pub const FRAGMENT_BYTES: usize = 48 * 1024;
 /// One frame on any link. The largest is a commit that adds a whole group at once.
 pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
 /// A message to or from a device, which leaves room in a frame for what a gateway puts around it.
@@ -27,14 +29,14 @@ pub const MAX_NEWS_GROUPS: usize = 1024;
 pub const MAX_CARRIED_EPOCHS: u64 = 256;
 /// One page of backfill, unless a single record is larger.
 pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
-/// One page of a blob. Its few large records cost a reader little time, and each page costs it a round trip.
-pub const MAX_BLOB_PAGE_BYTES: u32 = 1024 * 1024;
+/// One page of chunks or fragments. Its few large records cost a reader little time, and each page costs it a round trip.
+pub const MAX_BULK_PAGE_BYTES: u32 = 1024 * 1024;
 /// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.
 pub const SNAPSHOT_MARK: &[u8] = b"sn";
 /// The whole stream id of a snapshot's chunks since release 0.5. An attachment's may begin with the mark by chance,
 /// so only this lets relays free a blob that no notice names.
 pub const SNAPSHOT_STREAM: StreamId = StreamId(*b"snapshot");
-/// Begins the stream id of an oversized edit's chunks, which count towards a board's next snapshot.
+/// Begins the stream id of the chunks in which releases up to 0.5 sent a large edit.
 pub const EDIT_MARK: &[u8] = b"ed";
 /// Devices in a credential. It may have as many links again for link codes and replaced recovery keys.
 pub const MAX_CREDENTIAL_LINKS: usize = 16;
@@ -45,10 +47,6 @@ pub const SAVED_RELAYS: usize = 2;
 pub const WITH_ONE_SIGNER: usize = crate::ids::RELAYS - SAVED_RELAYS + 1;
 /// Relays that must have synced an edit before its author forgets it.
 pub const SETTLED_RELAYS: usize = 3;
-
-pub fn max_page_bytes(topic: Topic) -> u32 {
-    if matches!(topic, Topic::Blob(..)) { MAX_BLOB_PAGE_BYTES } else { MAX_PAGE_BYTES }
-}
 
 /// On a connection that loses packets, a write that nothing follows for so long gets a *chaser*: an empty WebSocket
 /// message. TCP resends a segment that a later one has overtaken after a round trip, and a lone one after 200 ms or more.

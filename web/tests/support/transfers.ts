@@ -81,7 +81,11 @@ declare global {
 }
 
 function fill({ bytes, editBytes }: { bytes: number; editBytes: number }): Promise<void> {
-  for (let nth = 0; nth < bytes / editBytes; nth++) map.set(String(nth), 'x'.repeat(editBytes));
+  // Random bytes do not compress.
+  for (let nth = 0; nth < bytes / editBytes; nth++) {
+    const value = new Uint8Array(editBytes).map(() => Math.random() * 256);
+    map.set(String(nth), value);
+  }
   return provider.whenSaved();
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{BlobId, BoardId, Set, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Map, Set, Time, Topic};
 
 use super::dispute::Dispute;
 use super::echoes::Echoes;
@@ -17,6 +17,7 @@ use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
 use crate::document::{Added, add_all};
+use crate::fragment::LargeEdit;
 use crate::membership::Authority;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
@@ -106,8 +107,10 @@ impl<D: Document> Content<D> {
     ) -> (Content<D>, Cursor) {
         let left_out = core.context.rows.left_out();
         let is_tainted = interim::is_marked(&core.context.rows, board);
-        let stored = Journal::load(&core.context.rows, board)
-            .map(|stored| (Kept::load(core, board, &stored.1), stored));
+        let stored = Journal::load(&core.context.rows, board).map(|mut stored| {
+            let resumes = stored.2.assemblies.has_unfinished();
+            (Kept::load(core, board, &mut stored.1, resumes), stored)
+        });
         let Some((kept, (journal, cursor, replica, updates))) =
             stored.filter(|_| core.context.rows.left_out() == left_out)
         else {
@@ -165,8 +168,10 @@ impl<D: Document> Content<D> {
                 content.replica.spend_on_echo(edit, blob);
             }
         }
+        let large: Map<EditId, LargeEdit> = outbox.large_edits(board).collect();
         for (edits, update, _) in outbox.own_edits(board) {
             if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
+                content.note_own_fragments(large.get(&edits.first).copied());
                 content.note_own(core, &edits, update.clone(), false);
             }
         }
@@ -228,6 +233,14 @@ impl<D: Document> Content<D> {
             self.residue.add_own(&mut core.context, edits.first);
         }
         self.add_and_store(core, update, is_shown);
+    }
+
+    /// Goes before [`Content::note_own`], for an edit that may be large.
+    pub fn note_own_fragments(&mut self, edit: Option<LargeEdit>) {
+        let Some(LargeEdit { name, numbers }) = edit else { return };
+        self.replica.note_own(&numbers);
+        self.echoes.note_own(&numbers);
+        self.replica.assemblies.end(name);
     }
 
     pub fn add_and_store<S: Store>(&mut self, core: &mut Core<S>, update: Bytes, is_shown: bool) {
@@ -361,7 +374,7 @@ impl<D: Document> Content<D> {
         cursor: &Cursor,
         is_synced: bool,
     ) {
-        self.hand_in_as_viewer(core, outbox);
+        self.hand_in_as_viewer(core);
         let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now(), is_synced);
         let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.board), at));
         self.has_given_up = is_due && is_synced;
@@ -394,6 +407,7 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+        self.replica.review_fragments(core, cursor);
         // An unsaved edit may have to be shed, so it must stay an update of its own.
         let is_unsaved =
             || core.context.sending.get(&self.board.group).is_some_and(|(all, _)| all.contains(&self.board));
@@ -457,8 +471,12 @@ impl<D: Document> Content<D> {
     fn take<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        Accepted { edits, epoch, update, arrival }: Accepted,
+        Accepted { edits, epoch, update, is_partial, arrival }: Accepted,
     ) -> (u64, Arrival) {
+        if is_partial {
+            self.is_checkpoint_due = true;
+            return (edits.first.sequence, arrival);
+        }
         if leaves_residue(&update, self.state.keeps_history()) {
             self.residue.add(&mut core.context, arrival.place, edits.first.author == core.id);
         }
@@ -529,8 +547,8 @@ impl<D: Document> Content<D> {
         let is_needed = |edits: &Edits, update: &[u8]| {
             !self.borrowed.contains(&(edits.first, edits.count)) && self.state.supplies_missing(update)
         };
-        for Accepted { edits, epoch, update, arrival } in self.replica.needed(core, is_needed) {
-            if self.borrowed.insert((edits.first, edits.count)) {
+        for Accepted { edits, epoch, update, is_partial, arrival } in self.replica.needed(core, is_needed) {
+            if !is_partial && self.borrowed.insert((edits.first, edits.count)) {
                 let is_writer = core.standing(self.board.group) == Standing::Writer;
                 if is_writer && !update.is_empty() {
                     self.publish(core, outbox, update.clone());
@@ -619,8 +637,8 @@ impl<D: Document> Content<D> {
     }
 
     pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
-        let (edits, blob) = outbox.push_edit(core, self.board, update.clone());
-        blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
+        let (edits, large) = outbox.push_edit(core, self.board, update.clone());
+        self.note_own_fragments(large);
         self.note_own(core, &edits, update, false);
         self.premises.note_republished(edits.first);
         core.context.emit(Event::Republished { board: self.board, edits });

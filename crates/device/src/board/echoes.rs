@@ -146,8 +146,8 @@ impl Echoes {
     /// Call it before the witnesses of a sync are asked.
     pub fn note_settled(&mut self, outbox: &Outbox, replica: &Replica, board: BoardId) {
         let count = |stream: StreamId| {
-            let unsettled = outbox.own_edits(board).find(|(edits, ..)| edits.first.stream == stream);
-            unsettled.map_or(replica.next(&(self.author, stream)), |(edits, ..)| edits.first.sequence)
+            let unsettled = outbox.own_numbers(board).find(|edits| edits.first.stream == stream);
+            unsettled.map_or(replica.next(&(self.author, stream)), |edits| edits.first.sequence)
         };
         self.settled = self.confirmed.keys().map(|stream| (*stream, count(*stream))).collect();
     }

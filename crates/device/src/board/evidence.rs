@@ -151,6 +151,13 @@ impl Evidence {
         self.fences.iter().filter(move |(_, fence)| fence.epoch >= epoch).map(|(relay, _)| *relay)
     }
 
+    /// Those of them whose fence has nothing under it that is unread or unconfirmed.
+    pub fn exhausted_since(&self, cursor: &Cursor, epoch: u64) -> impl Iterator<Item = RelayId> {
+        let is_read =
+            |fence: &Fence| fence.heads.iter().all(|(log, head)| cursor.is_confirmed((*log, head.position)));
+        self.fences.iter().filter(move |(_, it)| it.epoch >= epoch && is_read(it)).map(|(relay, _)| *relay)
+    }
+
     pub fn has_unconfirmed_heads(&self, cursor: &Cursor) -> bool {
         let mut heads = self.fences.iter().flat_map(|(_, fence)| &fence.heads);
         heads.any(|(_, head)| cursor.logs_with(*head).any(|log| !cursor.is_confirmed((log, head.position))))

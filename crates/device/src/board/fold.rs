@@ -78,6 +78,7 @@ impl Fold {
         self.released.extend(&notice.releases);
         self.has_news |= notice.releases.len() >= MAX_RELEASES || !base.pending.waiting.is_empty();
         self.replica.absorb(&base.streams, base.pending);
+        self.replica.assemblies.absorb(base.fragments);
         self.add_update(base.state);
         self.cursor.skip_to(reach);
         // Fences name them.
@@ -167,6 +168,7 @@ impl Fold {
                 break state;
             }
         };
+        self.replica.review_fragments(core, &self.cursor);
         let unjudged: Vec<_> = self.replica.waiting_places().collect();
         let mut pending = self.replica.pending.clone();
         pending.evidence.prune(&self.cursor, &unjudged);
@@ -188,7 +190,8 @@ impl Fold {
         if named.len() > core.context.config.retire_after_logs {
             retired.add(named);
         }
-        Some(Snapshot { covers: self.covers.clone(), streams, pending, state, retired })
+        let fragments = self.replica.assemblies.all.clone();
+        Some(Snapshot { covers: self.covers.clone(), streams, pending, state, retired, fragments })
     }
 
     /// A repeat that counts is merged like any record, since which copy is the repeat depends on the order of reading.

@@ -242,9 +242,9 @@ impl<D: Document> Full<D> {
         if most > 0
             && let Some(update) = content.state.condense(&backlog).filter(|update| update.len() <= most)
             && let update = Bytes::from(update)
-            && let Some((edits, blob)) = outbox.replace_backlog(core, content.board, update.clone())
+            && let Some((edits, large)) = outbox.replace_backlog(core, content.board, update.clone())
         {
-            blob.into_iter().for_each(|blob| content.replica.spend_on_echo(edits.first, blob));
+            content.note_own_fragments(large);
             content.note_own(core, &edits, update, false);
         }
     }

@@ -2,22 +2,21 @@
 //!
 //! The relay nearly always copies them from a peer first, and a board may have thousands of viewers. So they wait.
 
+use tessellate_wire::Topic;
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
-use tessellate_wire::{Set, Topic};
 
 use super::content::Content;
 use super::timers::HAND_IN_AFTER;
 use crate::agenda::jittered;
 use crate::context::{Core, Standing};
 use crate::membership::Host;
-use crate::outbox::{Outbox, SUBMIT_BYTES};
-use crate::sealing::parse_authored;
+use crate::outbox::SUBMIT_BYTES;
 use crate::{Document, Store};
 
 impl<D: Document> Content<D> {
     /// Call it while the device has read all that its relay holds.
-    pub fn hand_in_as_viewer<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+    pub fn hand_in_as_viewer<S: Store>(&mut self, core: &mut Core<S>) {
         if !self.kept.has_orphans() || core.standing(self.board.group) != Standing::Reader {
             return self.hand_in_at = None;
         }
@@ -27,27 +26,13 @@ impl<D: Document> Content<D> {
         if !context.is_due(topic, at) {
             return;
         }
-        if outbox.is_upload_advancing(self.board) {
-            self.kept.wait_for_orphans();
+        if context.carrier.untaken(topic) > 0 {
+            // A large edit is still on its way.
+            self.hand_in_at = None;
+            context.agenda.touch(topic);
+            return self.kept.wait_for_orphans();
         }
-        // A large edit's record without its content would hold up its stream for everyone.
-        let mut stopped = Set::default();
-        let mut records: Vec<_> = self.kept.orphans_of_writers().collect();
-        records.retain(|bytes| {
-            parse_authored(bytes).is_some_and(|record| {
-                let stream = (record.header.author, record.header.stream);
-                if let Some(blob) = self.replica.blob_of(core, bytes)
-                    && !outbox.hand_in_blob(core, Topic::Blob(self.board, blob))
-                {
-                    stopped.insert(stream);
-                }
-                !stopped.contains(&stream)
-            })
-        });
-        if core.context.awaiting_rows.contains(&topic) {
-            // It stays due, since the store keeps what it loads for only one turn.
-            return;
-        }
+        let records: Vec<_> = self.kept.orphans_of_writers().collect();
         self.hand_in_at = None;
         core.context.agenda.touch(topic);
         let largest = records.iter().map(|record| record.len()).max().unwrap_or(1);

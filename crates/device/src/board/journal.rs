@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::{BoardId, Map, Topic, encode};
 
-use super::replica::{Replica, StreamKey};
+use super::replica::{Fragments, Replica, StreamKey};
 use crate::Store;
 use crate::reading::cursor::Cursor;
-use crate::rows::{Rows, Table};
+use crate::rows::{Rows, Table, or_default};
 
 /// Updates are folded in once they outweigh both this and the state before them.
 const FOLD_BYTES: usize = 64 * 1024;
@@ -39,6 +39,8 @@ struct Extent {
 pub(crate) struct Row {
     pub updates: Vec<Bytes>,
     streams: Vec<(StreamKey, u64)>,
+    #[serde(deserialize_with = "or_default")]
+    fragments: Fragments,
 }
 
 /// How many edits of each stream a closed board has merged.
@@ -67,9 +69,10 @@ impl Journal {
         replica.forget_unread(&cursor);
         let mut updates = Vec::new();
         for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_board(board)) {
-            journal.count(number, row.updates.iter().map(Bytes::len).sum());
+            journal.count(number, row.updates.iter().map(Bytes::len).sum::<usize>() + row.fragments.bytes());
             journal.extent.rows += 1;
             replica.streams.extend(row.streams);
+            replica.assemblies.all.absorb(row.fragments);
             updates.extend(row.updates);
         }
         replica.streams.retain(|_, next| *next > 0);
@@ -114,16 +117,22 @@ impl Journal {
         let topic = Topic::Board(self.board);
         let changed = std::mem::take(&mut replica.changed_streams);
         let updates = std::mem::take(&mut self.unwritten);
+        let fragments = std::mem::take(&mut replica.assemblies.unwritten);
         let row = if let Some(state) = state {
             self.rows.by_ref().for_each(|number| rows.delete(Table::Journal.numbered(topic, number)));
-            Row { updates: vec![state], streams: replica.streams.clone().into_iter().collect() }
+            Row {
+                updates: vec![state],
+                streams: replica.streams.clone().into_iter().collect(),
+                fragments: replica.assemblies.all.clone(),
+            }
         } else {
             Row {
                 updates,
+                fragments,
                 streams: changed.into_iter().map(|stream| (stream, replica.next(&stream))).collect(),
             }
         };
-        if !row.updates.is_empty() || !row.streams.is_empty() {
+        if !row.updates.is_empty() || !row.streams.is_empty() || !row.fragments.is_empty() {
             let (number, row) = (self.rows.end, encode(&row));
             self.count(number, row.len());
             rows.put_bytes(Table::Journal.numbered(topic, number), row);

@@ -51,6 +51,7 @@ use self::presence::Presence;
 pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
 use crate::context::{Context, Core, Standing};
+use crate::fragment::LargeEdit;
 use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
@@ -266,6 +267,11 @@ impl<D: Document> Board<D> {
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
+    }
+
+    /// Goes before [`Board::note_own`], for an edit that may be large.
+    pub fn note_own_fragments(&mut self, edit: Option<LargeEdit>) {
+        self.full.iter_mut().for_each(|full| full.content.note_own_fragments(edit));
     }
 
     pub fn set_presence(&mut self, state: Vec<u8>, now: Time) {

@@ -18,7 +18,7 @@ use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
 use crate::sealing::parse_authored;
-use crate::{Document, Event, Store, blob};
+use crate::{Document, Event, Store};
 
 /// As many as a relay offers.
 const REMEMBERED_LOADS: usize = 8;
@@ -287,7 +287,7 @@ impl Snapshot {
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.add_and_store(core, self.state, false);
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
-        blob::drop_if_scarce(&mut core.context, content.board, &self.pending.spent);
+        content.replica.assemblies.absorb(self.fragments);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         if self.retired.mark().is_some() {

@@ -7,7 +7,7 @@ use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::retired::Retired;
 use tessellate_wire::{BlobId, BoardId, Hash, Set, Topic, decode, encode};
 
-use super::replica::{Pending, StreamKey};
+use super::replica::{Fragments, Pending, StreamKey};
 use crate::blob::{self, Availability};
 use crate::context::{Context, Core, Errand};
 use crate::reading::cursor::Cursor;
@@ -28,6 +28,9 @@ pub(super) struct Snapshot {
     /// Those of `covers` that its notice leaves out.
     #[serde(deserialize_with = "or_default")]
     pub retired: Retired,
+    /// The fragments of large edits whose end it does not cover.
+    #[serde(deserialize_with = "or_default")]
+    pub fragments: Fragments,
 }
 
 pub(super) enum Fetched {
@@ -71,7 +74,7 @@ impl Snapshot {
         pending.spent.sort_unstable();
         Hash::of(
             "tessellate snapshot's content",
-            &(&self.covers, &self.streams, pending, &self.state, &self.retired),
+            &(&self.covers, &self.streams, pending, &self.state, &self.retired, &self.fragments),
         )
     }
 
@@ -199,11 +202,12 @@ mod tests {
             pending,
             state: Bytes::from_static(&[0, 0]),
             retired: Retired::default(),
+            fragments: Fragments::default(),
         };
         let pinned = "0101010200000000000000ac022001010101010101010101010101010101010101010101010101010101010101010120\
             020202020202020202020202020202020202020202020202020202020202020208030303030303030380808080200000\
             000002200505050505050505050505050505050505050505050505050505050505050505100404040404040404040404\
-            04040404040002000000";
+            040404040400020000000000";
         assert_eq!(hex::encode(snapshot.encode()), pinned);
     }
 }

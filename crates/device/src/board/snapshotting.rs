@@ -182,8 +182,15 @@ impl Snapshotting {
             self.is_wanted = false;
             self.cancel();
         }
+        // It would upload again what has been sent of a large edit, and share the line with the rest.
+        let is_untimely = self.is_wanted && !self.is_urgent && outbox.is_amid_large_edit(self.board);
         // A confirmation that is on its way will give the new snapshot a later base.
-        if self.is_wanted && self.folding.is_none() && self.draft.is_none() && self.notices.is_empty() {
+        if self.is_wanted
+            && !is_untimely
+            && self.folding.is_none()
+            && self.draft.is_none()
+            && self.notices.is_empty()
+        {
             (self.is_wanted, self.folding) =
                 (false, Some(Folding::new(self.board, None, core.context.now())));
         }

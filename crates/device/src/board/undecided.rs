@@ -13,6 +13,7 @@ impl<D: Document> Board<D> {
     /// Those that the device can open with what the relays in reach have. `None` while a blob is on its way.
     pub fn undecided_updates<S: Store>(&self, core: &mut Core<S>) -> Option<Vec<Bytes>> {
         let (replica, mut updates) = (&self.full.as_ref()?.content.replica, Vec::new());
+        let mut scratch = replica.assemblies.clone();
         for record in replica.pending.waiting_records().filter_map(|record| parse_authored(record)) {
             if edits_of(&record).is_some_and(|edits| edits.sequences().end > replica.next(&stream_of(&edits)))
                 && matches!(
@@ -20,7 +21,7 @@ impl<D: Document> Board<D> {
                     Authority::Holds | Authority::LostIn(_)
                 )
             {
-                updates.push(replica.peek(core, &record));
+                updates.push(replica.peek(core, &record, &mut scratch));
             }
         }
         updates.into_iter().collect()

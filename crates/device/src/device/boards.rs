@@ -166,10 +166,14 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(self.take_edit(id, update.into(), true))
     }
 
-    /// For the simulator's checks: the blob in which an own edit travels, until the edit is settled.
-    #[doc(hidden)]
-    pub fn blob_of_edit(&self, id: BoardId, edit: EditId) -> Option<BlobId> {
-        self.outbox.spending_edits(id).find_map(|(first, blob)| (first == edit).then_some(blob))
+    /// [Submits](Device::submit_edit) an edit of an open board in a blob, as release 0.5 did with large ones.
+    #[cfg(feature = "faults")]
+    pub fn submit_edit_in_blob(&mut self, id: BoardId, update: Vec<u8>) -> (EditId, BlobId) {
+        let update = Bytes::from(update);
+        let (edits, blob) = self.outbox.push_edit_in_blob(&mut self.core, id, update.clone());
+        let board = self.boards.get_mut(&id).expect("the board is open");
+        board.note_own(&mut self.core, &edits, update, Some(blob), true);
+        (edits.first, blob)
     }
 
     /// Takes an update from a document of the app's own. An open board must have all that it builds on, or
@@ -327,9 +331,12 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(board) = self.boards.get_mut(&id) {
             board.prepare_edit(&mut self.core, &mut self.outbox);
         }
-        let (edits, blob) = self.outbox.push_edit(&mut self.core, id, update.clone());
+        let (edits, large) = self.outbox.push_edit(&mut self.core, id, update.clone());
         match self.boards.get_mut(&id) {
-            Some(board) => board.note_own(&mut self.core, &edits, update, blob, is_shown),
+            Some(board) => {
+                board.note_own_fragments(large);
+                board.note_own(&mut self.core, &edits, update, None, is_shown)
+            }
             None => {
                 self.note_closed_edit(id, &update);
                 self.hold_back_unchecked(id, edits.first)

@@ -158,7 +158,6 @@ impl<S: Store, D: Document> Device<S, D> {
         context.holdings.begin_session();
         self.closed_boards.restart();
         self.news.restart(context, shards);
-        self.scarce_blobs.restart(context, shards);
         let begin =
             if context.link.has_just_swapped(context.clock.now) { Board::resume } else { Board::resync };
         self.boards.iter_mut().filter(|(id, _)| is_void(&Topic::Board(**id))).for_each(|(_, it)| begin(it));

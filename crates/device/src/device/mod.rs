@@ -11,7 +11,6 @@ mod lost_attachments;
 mod recovering;
 mod refused;
 mod renewals;
-mod scarce_blobs;
 pub(crate) mod spaces;
 mod tokens;
 mod turn;
@@ -91,7 +90,6 @@ pub struct Device<S, D> {
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
     checks: lost_attachments::Checks,
-    scarce_blobs: scarce_blobs::ScarceBlobs,
     withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
     /// When a closed board may next be opened for a renewal of its snapshot.
@@ -132,6 +130,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 } else if found == CHECKSUMMED {
                     context.rows.check_keys();
                 }
+                crate::blob::delete_merged_edits(&mut context.rows);
                 context.rows.set_version(STORE_VERSION);
             }
             found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
@@ -277,7 +276,6 @@ impl<S: Store, D: Document> Device<S, D> {
             mailboxes: Map::default(),
             downloads: Map::default(),
             checks: Default::default(),
-            scarce_blobs: Default::default(),
             withheld: BTreeMap::new(),
             renewal: Default::default(),
             renewal_retries: Map::default(),

@@ -76,7 +76,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn set_update_aside(&mut self, id: BoardId, update: Vec<u8>, may_be_saved: bool) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
-        let refused = RefusedEdit { edits, update: update.into(), release: None, may_be_saved };
+        let refused =
+            RefusedEdit { edits, update: update.into(), release: None, may_be_saved, first_record: None };
         self.outbox.set_edit_aside(&mut self.core.context.rows, id, &refused);
         self.core.context.rows.ticket();
     }

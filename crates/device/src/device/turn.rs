@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{BoardId, Clock, Time, Topic};
 
 use super::Device;
@@ -57,10 +56,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let release_at = self.withheld_deadline();
 
         let context = &mut self.core.context;
-        context.holdings.sweep(now, |topic| match topic {
-            Topic::Board(id) => self.boards.contains_key(id),
-            _ => self.scarce_blobs.contains(topic),
-        });
+        context
+            .holdings
+            .sweep(now, |topic| matches!(topic, Topic::Board(id) if self.boards.contains_key(id)));
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
         context.carrier.end_turn(&mut context.link, now);
         let may_dial = !self.renewal.awaits_first;
@@ -226,7 +224,6 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
-            Errand::Trace(topic) => self.scarce_blobs.add(context, topic),
             Errand::Doubt(id) => self.doubt_attachments(id),
             Errand::Relist(id) => self.relist(id),
             Errand::Sent(group) => self.core.membership.sync(context, group),
@@ -238,7 +235,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to(&mut self, topic: Topic) {
-        let mut permit = Permit { may_seal: false, missing: Vec::new(), awaits_blob: false, is_open: false };
+        let mut permit = Permit { may_seal: false, missing: Vec::new(), is_open: false };
         if let Some(id) = topic.board().filter(|id| !id.is_first() && self.outbox.has_entries(topic)) {
             self.make_space(id.group);
         }
@@ -272,7 +269,6 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.subscribe_if_due(topic);
         self.outbox.advance(&mut self.core, topic, permit);
-        self.advance_scarce_blob(topic);
         if let (Topic::Blob(id, blob), true) = (topic, topic.is_version()) {
             self.advance_version(id, blob);
         }
@@ -331,12 +327,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn permit(&mut self, id: BoardId) -> Permit {
         let topic = Topic::Board(id);
         let knows_epoch = self.subscriptions.knows_epoch(Topic::of_group(id.group));
-        let awaits_blob = knows_epoch && self.awaits_scarce_blob(id);
-        // With a single relay edits are not saved anyway, and must still be seen.
-        let can_save = self.core.context.link.storing_relays().len() >= SAVED_RELAYS;
-        let is_ready = knows_epoch && !(awaits_blob && can_save);
         let missing = match self.boards.get(&id) {
-            _ if !is_ready => None,
+            _ if !knows_epoch => None,
             _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
             Some(board) => board.missing_at_relay().map(|mut missing| {
                 // A relay that hears a majority fetches them by itself.
@@ -354,7 +346,6 @@ impl<S: Store, D: Document> Device<S, D> {
         Permit {
             may_seal: missing.is_some(),
             missing: missing.filter(|_| is_writer).unwrap_or_default(),
-            awaits_blob,
             is_open: self.boards.contains_key(&id),
         }
     }

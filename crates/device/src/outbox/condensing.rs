@@ -4,11 +4,13 @@
 //! is called saved only after all its effect is. A copy of one that has got out earlier says nothing else.
 
 use bytes::Bytes;
+use tessellate_wire::codec::size_of;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::making_room::carrier_of;
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core};
+use crate::fragment::LargeEdit;
 use crate::{Edits, Store};
 
 /// About what a record takes besides its update.
@@ -20,14 +22,13 @@ impl Outbox {
         self.own_edits(board).filter(|(.., is_saved)| !is_saved).map(|(_, update, _)| &update[..]).collect()
     }
 
-    /// `update` must have the effect of the whole [backlog](Outbox::backlog), of which nothing may be held back.
-    /// Returns its edit, and the blob that carries it if it needs one.
+    /// `update` must have the effect of the whole [backlog](Outbox::backlog). Returns the same as [`Outbox::push_edit`].
     pub fn replace_backlog<S: Store>(
         &mut self,
         core: &mut Core<S>,
         board: BoardId,
         update: Bytes,
-    ) -> Option<(Edits, Option<BlobId>)> {
+    ) -> Option<(Edits, Option<LargeEdit>)> {
         let topic = Topic::Board(board);
         let queue = self.queues.get_mut(&topic)?;
         let first = queue.entries.get(queue.saved)?.rows.start;
@@ -40,14 +41,25 @@ impl Outbox {
         let replacement = self.push_edit(core, board, update);
         self.end_stream(board);
         self.streams.extend(stream.map(|next| (board, next)));
-        for mut cargo in backlog {
+        let mut first_fragment = None;
+        for cargo in backlog {
             // One that had a blob now releases it.
             carrier_of(&cargo)
                 .into_iter()
                 .for_each(|blob| self.abandon_upload(&mut core.context, board, blob));
-            if let Cargo::Edits { update, .. } = &mut cargo {
-                *update = Bytes::new();
-            }
+            let cargo = match cargo {
+                Cargo::Edits { edits, blob, .. } => Cargo::Edits { edits, update: Bytes::new(), blob },
+                Cargo::Fragment { number, fragment, .. } => {
+                    let first = *first_fragment.get_or_insert(number);
+                    let Some(root) = fragment.is_last().then(|| fragment.root()).flatten() else { continue };
+                    first_fragment = None;
+                    Cargo::Abandon {
+                        numbers: Edits { first, count: number.sequence + 1 - first.sequence },
+                        root,
+                    }
+                }
+                other => other,
+            };
             self.push(&mut core.context, topic, cargo);
         }
         Some(replacement)
@@ -61,7 +73,7 @@ impl Outbox {
         context.agenda.touch(topic);
     }
 
-    /// Of a snapshot or an oversized edit.
+    /// Of a blob that is no attachment.
     pub fn bytes_to_upload(&self, board: BoardId, blob: BlobId) -> usize {
         let bytes = |cargo: &Cargo| if let Cargo::Chunk { data, .. } = cargo { data.len() } else { 0 };
         self.unsaved(Topic::Blob(board, blob)).map(bytes).sum()
@@ -72,6 +84,8 @@ impl Outbox {
         let bytes = |cargo: &Cargo| match (cargo, carrier_of(cargo)) {
             (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(board, blob),
             (Cargo::Edits { update, .. }, None) => RECORD_BYTES + update.len(),
+            (Cargo::Fragment { fragment, .. }, _) => RECORD_BYTES + size_of(fragment),
+            (Cargo::Abandon { .. }, _) => RECORD_BYTES,
             _ => 0,
         };
         self.unsaved(Topic::Board(board)).map(bytes).sum()

@@ -12,17 +12,20 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
 use crate::context::{Context, Core};
+use crate::fragment::Fragment;
 use crate::link::Link;
 use crate::membership::ContentKey;
 use crate::rows::{Table, Ticket, or_default};
 use crate::sealing::{Payload, stamp_of};
 use crate::{EditId, Edits, Store};
 
+static NO_UPDATE: Bytes = Bytes::new();
+
 /// The outbox holds plaintext, so that each attempt can be sealed in the newest epoch.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Cargo {
-    /// With a `blob`, the update travels in that and the record only points to it. A blob without
-    /// an update is an attachment that is released.
+    /// A `blob` without an update is an attachment that is released. With one, it is a large edit that release 0.5
+    /// or earlier has left, whose record only points to the blob.
     Edits { edits: Edits, update: Bytes, blob: Option<BlobId> },
     /// An attachment's has no `data`: that is in the attachment's own row.
     Chunk {
@@ -36,6 +39,45 @@ pub(crate) enum Cargo {
     },
     /// Signed already, and sent as it is.
     Record(Bytes),
+    Fragment {
+        number: EditId,
+        fragment: Fragment,
+        /// The device's epoch when the edit was made.
+        made_in: u64,
+        /// The last fragment has the whole update, since the others leave the outbox before it.
+        update: Bytes,
+    },
+    /// Takes the place of the fragments of a large edit that were left when it was [replaced](super::condensing).
+    Abandon { numbers: Edits, root: Hash },
+}
+
+impl Cargo {
+    /// The numbers that its record takes in an own stream.
+    pub(super) fn numbers(&self) -> Option<Edits> {
+        match *self {
+            Cargo::Edits { edits: numbers, .. } | Cargo::Abandon { numbers, .. } => Some(numbers),
+            Cargo::Fragment { number, .. } => Some(Edits { first: number, count: 1 }),
+            Cargo::Chunk { .. } | Cargo::Record(_) => None,
+        }
+    }
+
+    /// The first edit that it holds, or the one that it is part of.
+    pub(super) fn first_edit(&self) -> Option<EditId> {
+        match self {
+            Cargo::Fragment { number, fragment, .. } => Some(fragment.edit(*number)?.numbers.last()),
+            _ => self.edits().map(|(edits, _)| edits.first),
+        }
+    }
+
+    /// The edits that it holds or completes, and their update.
+    pub(super) fn edits(&self) -> Option<(Edits, &Bytes)> {
+        match self {
+            Cargo::Fragment { fragment, .. } if !fragment.is_last() => None,
+            Cargo::Edits { update, .. } | Cargo::Fragment { update, .. } => Some((self.numbers()?, update)),
+            Cargo::Abandon { numbers, .. } => Some((Edits { first: numbers.last(), count: 1 }, &NO_UPDATE)),
+            Cargo::Chunk { .. } | Cargo::Record(_) => None,
+        }
+    }
 }
 
 pub(super) struct Entry {
@@ -50,8 +92,6 @@ pub(super) struct Entry {
     pub sent_at: Time,
     /// The number of the submission that last carried it.
     pub submission: u64,
-    /// It last left [early](super::one_relay), so receipts for it do not count.
-    pub is_early: bool,
     /// From two relays. It stays set when the entry is sealed anew.
     pub has_receipts: bool,
     /// The relays that have signed for it, however it was sealed. That outlasts a restart once it has its receipts.
@@ -87,7 +127,6 @@ impl Entry {
             parcel: None,
             sent_at: Time(0),
             submission: 0,
-            is_early: false,
             has_receipts: false,
             holders: RelaySet::default(),
             has_holder_rows: false,
@@ -96,11 +135,12 @@ impl Entry {
         }
     }
 
+    pub fn numbers(&self) -> Option<Edits> {
+        self.cargo.numbers()
+    }
+
     pub fn edits(&self) -> Option<Edits> {
-        match self.cargo {
-            Cargo::Edits { edits, .. } => Some(edits),
-            _ => None,
-        }
+        self.cargo.edits().map(|(edits, _)| edits)
     }
 
     pub fn has_edit(&self, edit: EditId) -> bool {
@@ -118,6 +158,11 @@ impl Entry {
 
     pub fn is_chunk(&self) -> bool {
         matches!(self.cargo, Cargo::Chunk { .. })
+    }
+
+    /// Whether it is part of something large, which is worth some trouble not to send twice.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.cargo, Cargo::Chunk { .. } | Cargo::Fragment { .. })
     }
 
     pub fn is_in_attachment(&self) -> bool {
@@ -168,7 +213,7 @@ impl Entry {
 
     /// Relays keep a chunk whose receipts the device does not stay for, and would keep it again if sealed anew.
     pub fn store_stamp<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
-        let chunk = self.parcel.as_ref().filter(|_| self.is_chunk());
+        let chunk = self.parcel.as_ref().filter(|_| self.is_bulk());
         let stamp = chunk.and_then(|parcel| stamp_of(&parcel.record));
         if stamp.is_some() && stamp != self.stamp {
             self.stamp = stamp;
@@ -197,6 +242,12 @@ impl Entry {
         }
         let author = core.id;
         let header = |kind, stream, sequence| Header { kind, epoch, author, stream, sequence };
+        let seal = |core: &mut Core<S>, header: Header, count: u64, plaintext: &[u8]| {
+            let key = &key?.1;
+            let same =
+                self.stamp.and_then(|stamp| core.seal_again(topic, header, count, plaintext, key, stamp));
+            Some(same.unwrap_or_else(|| core.seal(topic, header, count, plaintext, key)))
+        };
         let record = match &self.cargo {
             Cargo::Record(record) => record.clone(),
             Cargo::Edits { edits: Edits { first, count }, update, blob } => {
@@ -205,8 +256,18 @@ impl Entry {
                     Some(blob) if update.is_empty() => Payload::Release(blob),
                     Some(blob) => Payload::Blob(blob),
                 });
-                core.seal(topic, header(Kind::Edit, first.stream, first.sequence), *count, &payload, &key?.1)
+                seal(core, header(Kind::Edit, first.stream, first.sequence), *count, &payload)?
             }
+            Cargo::Fragment { number, fragment, .. } => {
+                let payload = encode(&Payload::Fragment(fragment.clone()));
+                seal(core, header(Kind::Edit, number.stream, number.sequence), 1, &payload)?
+            }
+            Cargo::Abandon { numbers: Edits { first, count }, root } => seal(
+                core,
+                header(Kind::Edit, first.stream, first.sequence),
+                *count,
+                &encode(&Payload::Abandon(*root)),
+            )?,
             Cargo::Chunk { stream, index, count, data, path } => {
                 let rows = &core.context.rows;
                 let stored = || rows.get_bytes(&Table::Chunk.numbered(*topic, *index));
@@ -215,12 +276,7 @@ impl Entry {
                     rows.report_damage();
                     return None;
                 };
-                let plaintext = [&path[..], &data].concat();
-                let (header, key) = (header(Kind::Chunk, *stream, *index), &key?.1);
-                let same = self
-                    .stamp
-                    .and_then(|stamp| core.seal_again(topic, header, *count, &plaintext, key, stamp));
-                same.unwrap_or_else(|| core.seal(topic, header, *count, &plaintext, key))
+                seal(core, header(Kind::Chunk, *stream, *index), *count, &[&path[..], &data].concat())?
             }
         };
         Some(Parcel {

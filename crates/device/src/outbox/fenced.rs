@@ -10,7 +10,9 @@ use tessellate_wire::record::Kind;
 use tessellate_wire::tally::{Key, key_of};
 use tessellate_wire::{BoardId, Map, Set, Shards, StreamId, Time, Topic};
 
+use super::entry::Entry;
 use super::fenced_pages::Pages;
+use super::making_room::carrier_of;
 use super::timers::{ASK_FENCED_AFTER, FENCED_PAGE_WITHIN};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::agenda::doubled;
@@ -18,7 +20,7 @@ use crate::board::stored_kept;
 use crate::context::{Context, Core, Standing};
 use crate::membership::{Authority, Host};
 use crate::rows::Table;
-use crate::sealing::{PLAINTEXT_BYTES, edits_of, parse_authored};
+use crate::sealing::{edits_of, parse_authored};
 use crate::{EditId, Edits, Store};
 
 /// More questions would hold up the session. Other boards are asked about if their edits are refused.
@@ -67,7 +69,7 @@ impl Counted {
         self.tallied_of(edits.first) >= edits.sequences().end
     }
 
-    fn has(&self, edits: Edits, update: &[u8]) -> bool {
+    fn has(&self, edits: Edits) -> bool {
         let fenced = self.fenced.get(&edits.first.stream).map_or(&[][..], Vec::as_slice);
         let mut next = edits.first.sequence.max(self.tallied_of(edits.first));
         let start = fenced.partition_point(|record| record.first.sequence <= next).saturating_sub(1);
@@ -75,8 +77,7 @@ impl Counted {
             next = if record.first.sequence <= next { next.max(record.sequences().end) } else { next };
             next >= edits.sequences().end
         };
-        // A large edit's record may have left before its blob was saved.
-        self.is_tallied(edits) || (update.len() <= PLAINTEXT_BYTES && fenced[start..].iter().any(completes))
+        self.is_tallied(edits) || fenced[start..].iter().any(completes)
     }
 
     fn tallied_of(&self, edit: EditId) -> u64 {
@@ -94,8 +95,8 @@ impl Outbox {
             shards.contains(&board.shard().0) && self.own_edits(*board).any(|(.., is_saved)| !is_saved)
         };
         for board in boards.filter_map(Topic::board).filter(unsaved).take(BOARDS_AHEAD).collect::<Vec<_>>() {
-            let unsaved = self.own_edits(board).filter(|(.., is_saved)| !is_saved);
-            let from = starts(unsaved.map(|(edits, ..)| edits));
+            let queue = &self.queues[&Topic::Board(board)];
+            let from = starts(queue.entries.range(queue.saved..).filter_map(Entry::numbers));
             self.ask_fenced(context, board, from, self.held_back(board).is_some());
         }
         self.boards_with_refused_work().for_each(|board| context.agenda.touch(Topic::Board(board)));
@@ -144,8 +145,9 @@ impl Outbox {
         if self.has_doubts(core, board)
             && let Some(counted) = self.counted(core, board)
         {
-            self.take_back_refusals(&mut core.context, board, |RefusedEdit { edits, update, .. }| {
-                counted.is_tallied(*edits) || (counted.has_premises && counted.has(*edits, update))
+            self.take_back_refusals(&mut core.context, board, |edit| {
+                counted.is_tallied(edit.edits)
+                    || (counted.has_premises && edit.numbers().is_some_and(|it| counted.has(it)))
             });
         }
     }
@@ -189,7 +191,8 @@ impl Outbox {
         } else if inquiry.times_asked < QUESTIONS && context.is_due(Topic::Board(board), at) {
             (inquiry.ask_at, inquiry.times_asked) = (None, inquiry.times_asked + 1);
             let refused = RefusedEdit::all(&context.rows, board).into_iter();
-            let from = starts(refused.filter(|edit| edit.may_be_saved).map(|edit| edit.edits));
+            let from =
+                starts(refused.filter(|edit| edit.may_be_saved).map(|it| it.numbers().unwrap_or(it.edits)));
             self.ask_fenced(context, board, from, true);
             context.agenda.touch(Topic::Board(board));
         }
@@ -201,11 +204,17 @@ impl Outbox {
         let Some(queue) = self.queues.get_mut(&Topic::Board(board)) else { return };
         let (mut gate, mut is_behind_gate) = (queue.gate, false);
         for entry in queue.entries.range_mut(queue.saved..) {
-            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
+            let Some(edits) = entry.numbers() else { continue };
             is_behind_gate |= queue.gate.is_some_and(|gate| edits.contains(gate));
-            gate = if is_behind_gate { Some(edits.first) } else { gate };
-            let has_premises = !is_behind_gate || counted.has_premises || counted.is_tallied(*edits);
-            if !(has_premises && (entry.has_receipts || counted.has(*edits, update))) {
+            gate = if is_behind_gate { entry.cargo.first_edit() } else { gate };
+            let has_premises = !is_behind_gate || counted.has_premises || counted.is_tallied(edits);
+            // Release 0.5 may have sent a record before its blob was saved.
+            let counts = if carrier_of(&entry.cargo).is_some() {
+                counted.is_tallied(edits)
+            } else {
+                counted.has(edits)
+            };
+            if !(has_premises && (entry.has_receipts || counts)) {
                 break;
             }
             (entry.has_receipts, gate) = (true, gate.filter(|_| !is_behind_gate));

@@ -4,7 +4,7 @@
 
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_RELEASES, SNAPSHOT_STREAM};
-use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Set, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Topic};
 
 use super::queue::Queue;
 use super::{Cargo, Outbox};
@@ -40,31 +40,11 @@ impl Outbox {
         let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));
         let earlier = queue.room.offered.replace((relay, waiting));
         queue.room.awaits_board = true;
-        queue.later_blobs.get_or_insert_default();
         context.agenda.touch(edits);
         if waiting > 0 {
             self.offer_room(context, board, &[]);
         }
         waiting > 0 && earlier != Some((relay, waiting))
-    }
-
-    /// Whether a blob carries an edit whose turn has not come. It would use the room that is promised to earlier ones.
-    pub(super) fn waits_its_turn(&self, board: BoardId, blob: BlobId) -> bool {
-        let later = self.queues.get(&Topic::Board(board)).and_then(|queue| queue.later_blobs.as_ref());
-        later.is_some_and(|later| later.contains(&blob))
-    }
-
-    /// Starts the uploads whose turn has come.
-    pub(super) fn advance_at_quota<S: Store>(&mut self, context: &mut Context<S>, board: BoardId) {
-        let edits = Topic::Board(board);
-        let Some(earlier) = self.queues.get_mut(&edits).and_then(|queue| queue.later_blobs.take()) else {
-            return;
-        };
-        let later: Set<BlobId> = self.unsaved(edits).skip(1).filter_map(carrier_of).collect();
-        earlier.difference(&later).for_each(|blob| context.agenda.touch(Topic::Blob(board, *blob)));
-        if self.unsaved(edits).next().is_some() {
-            self.queues.entry(edits).and_modify(|queue| queue.later_blobs = Some(later));
-        }
     }
 
     /// Whether relays have refused the backlog, and it has grown since its last review.
@@ -120,7 +100,8 @@ impl Outbox {
     fn backlog_frees_space(&self, board: BoardId) -> bool {
         self.unsaved(Topic::Board(board)).any(|cargo| {
             removal_in(cargo).is_some()
-                || matches!(cargo, Cargo::Edits { update, .. } if outline::deletes(update))
+                || matches!(cargo, Cargo::Abandon { .. })
+                || cargo.edits().is_some_and(|(_, update)| outline::deletes(update))
         })
     }
 
@@ -140,7 +121,7 @@ impl Outbox {
     }
 }
 
-/// The blob of an oversized edit.
+/// The blob of a large edit from release 0.5 or earlier.
 pub(super) fn carrier_of(cargo: &Cargo) -> Option<BlobId> {
     match cargo {
         Cargo::Edits { update, blob, .. } if !update.is_empty() => *blob,
@@ -148,7 +129,7 @@ pub(super) fn carrier_of(cargo: &Cargo) -> Option<BlobId> {
     }
 }
 
-fn removal_in(cargo: &Cargo) -> Option<BlobId> {
+pub(super) fn removal_in(cargo: &Cargo) -> Option<BlobId> {
     match cargo {
         Cargo::Edits { update, blob, .. } if update.is_empty() => *blob,
         _ => None,

@@ -7,9 +7,9 @@ mod fenced;
 mod fenced_pages;
 mod gate;
 mod gesture;
+mod large_edits;
 mod making_room;
 mod one_relay;
-mod pointers;
 mod queue;
 mod recall;
 mod receipts;
@@ -27,8 +27,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::encode;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_STREAM};
+use tessellate_wire::limits::{SAVED_RELAYS, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
@@ -50,7 +49,7 @@ use self::upload_window::UploadWindow;
 pub(crate) use self::versions::Upload;
 use crate::blob_name::Name;
 use crate::context::{Context, Core, Errand, Standing};
-use crate::link::Link;
+use crate::fragment::LargeEdit;
 use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
@@ -91,8 +90,6 @@ pub(crate) struct Permit {
     pub may_seal: bool,
     /// Those records, if it is their turn.
     pub missing: Vec<Bytes>,
-    /// Edits may build on another writer's blob that two relays have yet to show.
-    pub awaits_blob: bool,
     /// An open board keeps its queue between edits.
     pub is_open: bool,
 }
@@ -131,15 +128,17 @@ impl Outbox {
         self.enqueue(context, topic, row, cargo);
     }
 
-    /// Also returns the blob that carries the update, if it needs one.
+    /// Also says if the edit travels in fragments.
     pub fn push_edit<S: Store>(
         &mut self,
         core: &mut Core<S>,
         board: BoardId,
         update: Bytes,
-    ) -> (Edits, Option<BlobId>) {
-        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_oversized(core, board, &update));
-        (self.push_in_stream(core, board, update, blob), blob)
+    ) -> (Edits, Option<LargeEdit>) {
+        match update.len() > PLAINTEXT_BYTES {
+            true => self.push_fragments(core, board, update),
+            false => (self.push_in_stream(core, board, update, None), None),
+        }
     }
 
     pub fn push_release<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, blob: BlobId) -> Edits {
@@ -153,18 +152,22 @@ impl Outbox {
         update: Bytes,
         blob: Option<BlobId>,
     ) -> Edits {
+        let edits = self.take_numbers(core, board, 1);
+        self.push(&mut core.context, Topic::Board(board), Cargo::Edits { edits, update, blob });
+        edits
+    }
+
+    /// The next numbers of the board's own stream, for an edit that is about to be queued.
+    fn take_numbers<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, count: u64) -> Edits {
         let topic = Topic::Board(board);
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let (stream, sequence) = self.streams.entry(board).or_insert_with(|| (core.context.new_stream(), 0));
         self.groups.entry(board.group).or_default().window.edited_last = Some(board);
-        let edits =
-            Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
-        *sequence += 1;
-        queue.later_blobs.iter_mut().for_each(|later| later.extend(blob));
+        let edits = Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count };
+        *sequence += count;
         if core.context.config.merge_backlog {
             queue.hold_gesture(core.context.now(), core.context.config.gesture_span);
         }
-        self.push(&mut core.context, topic, Cargo::Edits { edits, update, blob });
         core.context.link.note_edit(core.context.clock.now);
         edits
     }
@@ -201,12 +204,6 @@ impl Outbox {
         }
         chunks.for_each(|chunk| self.push(&mut core.context, topic, chunk));
         blob
-    }
-
-    fn push_oversized<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, content: &Bytes) -> BlobId {
-        let mut stream = core.context.new_stream();
-        stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
-        self.push_chunks(core, board, stream, content, ChunkHome::Outbox)
     }
 
     fn push_chunks<S: Store>(
@@ -257,6 +254,11 @@ impl Outbox {
     /// Each unsettled own edit with its update, and whether it is saved.
     pub fn own_edits(&self, board: BoardId) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
         self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
+    }
+
+    /// The numbers of the own unsettled records, with those of fragments.
+    pub fn own_numbers(&self, board: BoardId) -> impl Iterator<Item = Edits> {
+        self.cargo(Topic::Board(board)).filter_map(Cargo::numbers)
     }
 
     /// Later edits start a new stream, which depends on nothing that a loss of rights has put in doubt.
@@ -327,7 +329,7 @@ impl Outbox {
         for queue in self.queues.values_mut().filter(|queue| shards.contains(&queue.topic.shard().0)) {
             queue.assume_delivered(|_, entry| entry.has_receipts && hears_majority);
             queue.rewind();
-            (queue.held, queue.has_sought_confirmation) = Default::default();
+            queue.held = Heads::new();
             (queue.paused_until, queue.failures, queue.put_off) = (context.now(), 0, Default::default());
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
@@ -381,7 +383,7 @@ impl Outbox {
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
         if let Topic::Board(board) = topic {
             self.resume_uploads(core, board);
-            self.advance_at_quota(&mut core.context, board);
+            self.restart_interrupted(core, board);
         }
         if let Topic::Board(board) = topic
             && !self.set_aside.is_empty()
@@ -410,11 +412,7 @@ impl Outbox {
             core.context.carrier.withdraw(topic);
             queue.remove(&mut core.context, &mut self.awaited, |_| true);
         }
-        let (upload_room, barrier) = (self.upload_room(topic), self.barrier(&core.context.link, topic));
-        let is_alone = core.context.link.is_alone();
-        let wider_window = self.window_with_one_relay(topic).filter(|_| is_alone);
-        let early_from = if permit.awaits_blob { 0 } else { barrier };
-        let barrier = if is_alone { self.barrier_with_one_relay(&core.context, topic) } else { barrier };
+        let (upload_room, barrier) = (self.upload_room(topic), self.barrier(topic));
         let can_save = core.context.link.storing_relays().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         let mut apart = Shared::default();
@@ -432,15 +430,14 @@ impl Outbox {
             self.awaiting_disk.insert(topic);
         }
         if core.context.relay().is_some() {
-            if queue.first_early.is_some_and(|row| row < early_from) {
-                queue.rewind();
-            }
             queue.follow_link(&core.context.carrier);
             queue.check_receipts(&mut core.context);
             // Edits that would only wait for the link may as well wait here, where they are merged.
             let is_link_full = !queue.starts_pass()
                 && core.context.carrier.has_waiting(topic)
                 && matches!(topic, Topic::Board(_));
+            let (wider_window, beyond) = queue.limits_with_one_relay(&mut core.context).unzip();
+            let barrier = barrier.min(beyond.unwrap_or(u64::MAX));
             let window =
                 wider_window.or(upload_room).unwrap_or_else(|| queue.window(&core.context).min(room));
             let is_window_full = upload_room.is_none() && queue.in_flight >= window;
@@ -472,16 +469,11 @@ impl Outbox {
                     let stream = topic.board().and_then(|board| self.streams.get(&board)).map(|next| next.0);
                     let barrier =
                         unsealed.into_iter().chain(queue.next_marker(stream)).fold(barrier, u64::min);
-                    queue.send(
-                        core,
-                        Clearance { key, window, barrier, early_from, awaited: &mut self.awaited },
-                    );
+                    queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);
             }
-            if is_alone {
-                queue.confirm_upload(&mut core.context);
-            }
+            queue.wake_for_next_stride(&mut core.context);
             queue.consult_if_unsigned(&mut core.context, &mut shared.opinion);
             if core.context.carrier.untaken(topic) > 0 {
                 self.awaiting_link.insert(topic);
@@ -514,19 +506,14 @@ impl Outbox {
 
     /// What other uploads leave of the window, if the topic is a blob.
     fn upload_room(&self, topic: Topic) -> Option<usize> {
-        let Topic::Blob(board, blob) = topic else { return None };
-        if self.waits_its_turn(board, blob) {
-            return Some(0);
-        }
+        let Topic::Blob(..) = topic else { return None };
         let others = self.uploads.keys().filter(|other| **other != topic);
         let taken = others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum();
         Some(self.upload_window.bytes.saturating_sub(taken))
     }
 
-    /// An edit that points to a blob must not be saved before the blob is.
-    fn barrier(&self, link: &Link, topic: Topic) -> u64 {
-        let Topic::Board(board) = topic else { return u64::MAX };
-        self.first_pointer(topic, |blob| self.awaits_upload(link, Topic::Blob(board, blob)))
+    fn cargo(&self, topic: Topic) -> impl Iterator<Item = &Cargo> {
+        self.queues.get(&topic).into_iter().flat_map(|queue| &queue.entries).map(|entry| &entry.cargo)
     }
 
     /// Reports finished uploads, and frees what an empty queue no longer needs.

@@ -1,22 +1,26 @@
-//! Passing edits on where only the own relay can store. Nothing is saved then, so nothing may wait for a receipt.
-//!
-//! An edit that needs a blob leaves *early*, once that relay holds the blob. Other relays may yet sign for it before
-//! they have the blob, so its receipts count only when it has been sent again in its turn.
+//! Passing edits on where only the own relay can store. Nothing is saved then, so the clock takes the place of receipts.
 
-use tessellate_wire::limits::EDIT_MARK;
-use tessellate_wire::{BlobId, Topic};
+use tessellate_wire::{Time, Topic};
 
+use super::Outbox;
 use super::queue::Queue;
-use super::{Cargo, Outbox};
+use super::timers::STRIDE_EVERY;
 use crate::Store;
 use crate::context::Context;
-use crate::sealing::PLAINTEXT_BYTES;
 
-/// A new session sends it all at once, and a relay's usual rates must allow that.
-const WINDOW_BYTES: usize = 16 << 20;
-const WINDOW_RECORDS: usize = 16_384;
+/// What may leave at once. A relay's usual rates must allow that.
+const STRIDE_BYTES: usize = 16 << 20;
+const STRIDE_RECORDS: usize = 16_384;
 /// More than this is not sent again for want of receipts. The relay might have forgotten it, and store it twice.
 const REPEATED_BYTES: usize = 256 << 10;
+
+/// How far a pass may go for now.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Stride {
+    window: usize,
+    entries: usize,
+    until: Time,
+}
 
 impl Outbox {
     /// Call it when the relay may have said something new of the others.
@@ -26,31 +30,6 @@ impl Outbox {
             self.touch_waiting(context);
         }
     }
-
-    /// `None` unless edits wait for the topic. Part of a blob that is too large would be of no use.
-    pub(super) fn window_with_one_relay(&self, topic: Topic) -> Option<usize> {
-        match (topic, &self.queues.get(&topic)?.entries.front()?.cargo) {
-            (Topic::Board(_), _) => Some(WINDOW_BYTES),
-            (Topic::Blob(board, blob), Cargo::Chunk { stream, count, .. }) => {
-                let fits = *count <= WINDOW_BYTES.div_ceil(PLAINTEXT_BYTES) as u64;
-                (stream.0.starts_with(EDIT_MARK) && fits && !self.waits_its_turn(board, blob))
-                    .then_some(usize::MAX)
-            }
-            _ => None,
-        }
-    }
-
-    /// The first row of a board that must wait even with one relay.
-    pub(super) fn barrier_with_one_relay<S: Store>(&self, context: &Context<S>, topic: Topic) -> u64 {
-        let Topic::Board(board) = topic else { return u64::MAX };
-        let is_missing = |blob: BlobId| {
-            let topic = Topic::Blob(board, blob);
-            self.awaits_upload(&context.link, topic)
-                && !self.queues.get(&topic).is_some_and(Queue::is_recalled)
-        };
-        let beyond = self.queues.get(&topic).and_then(|queue| queue.entries.get(WINDOW_RECORDS));
-        self.first_pointer(topic, is_missing).min(beyond.map_or(u64::MAX, |entry| entry.rows.start))
-    }
 }
 
 impl Queue {
@@ -58,22 +37,25 @@ impl Queue {
         self.in_flight > REPEATED_BYTES && context.link.is_alone()
     }
 
-    /// Once all of a blob has reached the relay, a further pass asks whether it was stored. Its edit waits for that.
-    pub fn confirm_upload<S: Store>(&mut self, context: &mut Context<S>) {
-        let Topic::Blob(board, _) = self.topic else { return };
-        if self.is_recalled() {
-            context.agenda.touch(Topic::Board(board));
-        } else if !self.has_unsent()
-            && context.carrier.untaken(self.topic) == 0
-            && !std::mem::replace(&mut self.has_sought_confirmation, true)
-        {
-            self.rewind();
-            context.agenda.touch(self.topic);
+    /// A board's window and the first row that must wait, if the own relay is alone.
+    pub fn limits_with_one_relay<S: Store>(&mut self, context: &mut Context<S>) -> Option<(usize, u64)> {
+        if !context.link.is_alone() || !matches!(self.topic, Topic::Board(_)) {
+            return None;
+        }
+        if self.has_spent_stride() && self.stride.until <= context.now() {
+            let (window, entries) = (self.in_flight + STRIDE_BYTES, self.sent + STRIDE_RECORDS);
+            self.stride = Stride { window, entries, until: context.now() + STRIDE_EVERY };
+        }
+        Some((self.stride.window, self.entries.get(self.stride.entries).map_or(u64::MAX, |it| it.rows.start)))
+    }
+
+    pub fn wake_for_next_stride<S: Store>(&self, context: &mut Context<S>) {
+        if self.stride.window > 0 && self.has_spent_stride() && context.link.is_alone() {
+            context.agenda.wake(self.topic, self.stride.until);
         }
     }
 
-    /// Whether a whole pass has found nothing to submit, since the relay holds it all.
-    fn is_recalled(&self) -> bool {
-        !self.has_unsent() && self.starts_pass()
+    fn has_spent_stride(&self) -> bool {
+        self.has_unsent() && (self.in_flight >= self.stride.window || self.sent >= self.stride.entries)
     }
 }

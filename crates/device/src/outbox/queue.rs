@@ -6,11 +6,12 @@ use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::{BlobId, Hash, Map, RelaySet, Set, StreamId, Time, Topic};
+use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
 use super::making_room::Room;
+use super::one_relay::Stride;
 use super::recall::Recall;
 use super::second_opinion::Doubt;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
@@ -55,20 +56,17 @@ pub(super) struct Queue {
     pub freed_at: RelaySet,
     pub put_off: PutOff,
     pub room: Room,
-    /// The blobs of edits whose turn has not come, from a refusal for the quota until all edits are saved.
-    pub later_blobs: Option<Set<BlobId>>,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
-    /// In this session, and with [one relay](super::one_relay).
-    pub has_sought_confirmation: bool,
-    /// The first row that has left early in this pass.
-    pub first_early: Option<u64>,
+    /// The epoch up to which the device is known to have kept its right since it made the large edits here.
+    pub entitled_until: u64,
+    pub stride: Stride,
     pub doubt: Doubt,
     /// See [`super::Outbox::held`]. It is of this session.
     pub held: Heads,
     /// Entries before this index have been sent in this pass.
-    sent: usize,
+    pub sent: usize,
     /// Entries before this index are saved.
     pub saved: usize,
     /// The first edit that receipts alone do not save.
@@ -91,8 +89,6 @@ pub(super) struct Clearance<'a> {
     pub window: usize,
     /// Entries from this row on must wait.
     pub barrier: u64,
-    /// Edits from this row on would wait for a blob, if it could be saved.
-    pub early_from: u64,
     pub awaited: &'a mut Awaited,
 }
 
@@ -112,11 +108,10 @@ impl Queue {
             freed_at: RelaySet::default(),
             put_off: PutOff::default(),
             room: Room::default(),
-            later_blobs: None,
             has_backlog: false,
             recall: Recall::default(),
-            has_sought_confirmation: false,
-            first_early: None,
+            entitled_until: 0,
+            stride: Stride::default(),
             doubt: Doubt::default(),
             held: Vec::new(),
             sent: 0,
@@ -171,7 +166,7 @@ impl Queue {
     /// The row at which a stream begins while an earlier one is unsaved. It builds on that one, and readers
     /// cannot tell. So it waits, or a relay could swallow the earlier one and leave every board with a gap.
     pub fn next_stream(&self) -> Option<u64> {
-        let stream = |entry: &Entry| entry.edits().map(|edits| edits.first.stream);
+        let stream = |entry: &Entry| entry.numbers().map(|numbers| numbers.first.stream);
         let signed = self.signed();
         let markers = self.entries.range(signed..).take_while(|entry| entry.is_marker()).count();
         let unsaved = || self.entries.range(signed + markers..);
@@ -186,7 +181,7 @@ impl Queue {
     pub fn next_marker(&self, current: Option<StreamId>) -> Option<u64> {
         let mut unsaved = self.entries.range(self.saved..).skip_while(|entry| entry.is_marker());
         // A marker ends its stream, so most queues need no search.
-        let first = unsaved.clone().find_map(Entry::edits)?.first.stream;
+        let first = unsaved.clone().find_map(Entry::numbers)?.first.stream;
         (current != Some(first))
             .then(|| unsaved.find(|entry| entry.is_marker()))?
             .map(|entry| entry.rows.start)
@@ -205,7 +200,7 @@ impl Queue {
     /// Starts a new pass from the first unsettled record.
     pub fn rewind(&mut self) {
         (self.sent, self.in_flight, self.starts_pass) = (0, 0, true);
-        (self.recall, self.first_early) = Default::default();
+        (self.recall, self.stride) = Default::default();
     }
 
     /// The same, but what has reached the relay is only recalled.
@@ -251,7 +246,7 @@ impl Queue {
     ) -> Option<&mut Entry> {
         let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
         let entry = &mut self.entries[index];
-        let parcel = entry.parcel.as_mut().filter(|_| !entry.is_early)?;
+        let parcel = entry.parcel.as_mut()?;
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
         let (earlier, signers) = (entry.holders, parcel.signers);
         entry.holders = earlier.iter().chain(signers.iter()).collect();
@@ -471,9 +466,6 @@ impl Queue {
                 continue;
             }
             entry.sent_at = core.context.now();
-            entry.is_early =
-                entry.rows.start >= clearance.early_from && entry.edits().is_some() && !entry.has_receipts;
-            self.first_early = self.first_early.or(entry.is_early.then_some(entry.rows.start));
             if !is_held && let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
                 clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
@@ -492,7 +484,7 @@ impl Queue {
                 continue;
             }
             // Relays take a proof only alone. A chunk that has arrived alone outlasts the session.
-            let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim() || entry.is_chunk());
+            let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim() || entry.is_bulk());
             if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
                 self.submit(&mut core.context, &mut buffer);
                 (count, self.entries[self.sent - 1].submission) = (0, self.submissions);
@@ -505,10 +497,9 @@ impl Queue {
     }
 
     pub fn own_edits(&self) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
-        self.entries.iter().enumerate().filter_map(|(index, entry)| match &entry.cargo {
-            Cargo::Edits { edits, update, .. } => Some((*edits, update, index < self.saved)),
-            _ => None,
-        })
+        let edits =
+            self.entries.iter().enumerate().filter_map(|(index, it)| Some((index, it.cargo.edits()?)));
+        edits.map(|(index, (edits, update))| (edits, update, index < self.saved))
     }
 
     fn submit<S: Store>(&mut self, context: &mut Context<S>, buffer: &mut Vec<u8>) {

@@ -148,7 +148,7 @@ impl Outbox {
             if entry.is_chunk() {
                 entry.store_holders(&mut core.context, topic);
             }
-            if entry.edits().is_some() && !is_light {
+            if entry.numbers().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());
                 proved.entry(topic).or_default().push(entry.rows.clone());
             }

@@ -6,6 +6,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
 use super::entry::Entry;
+use super::making_room::{carrier_of, removal_in};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::board::mark_to_shed;
 use crate::context::{Core, Errand, Standing};
@@ -129,11 +130,17 @@ impl Outbox {
         {
             self.set_upload_aside(context, board, blob, &cargo);
         }
-        let mut refused = Vec::new();
+        let (mut refused, mut first_record) = (Vec::new(), None);
         for cargo in cargo.drain(saved..) {
-            let Cargo::Edits { edits, update, blob } = cargo else { continue };
-            let release = blob.filter(|_| update.is_empty());
-            let edit = RefusedEdit { edits, update, release, may_be_saved: has_joined };
+            first_record = first_record.or(cargo.numbers().map(|numbers| numbers.first.sequence));
+            let Some((edits, update)) = cargo.edits() else { continue };
+            let edit = RefusedEdit {
+                edits,
+                update: update.clone(),
+                release: removal_in(&cargo),
+                may_be_saved: has_joined,
+                first_record: first_record.take().filter(|_| carrier_of(&cargo).is_none()),
+            };
             self.set_edit_aside(&mut context.rows, board, &edit);
             refused.push(edit.update);
             context.errands.push_back(Errand::Taint(board));

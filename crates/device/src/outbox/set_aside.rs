@@ -9,6 +9,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core, Standing};
 use crate::rows::{Rows, Table, or_default};
+use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditState, Edits, Event, Store, blob};
 
 /// Once it is dealt with only `edits` is left, so that their state can still be told.
@@ -23,6 +24,9 @@ pub(crate) struct RefusedEdit {
     /// See [`Device::may_be_saved`](crate::Device::may_be_saved).
     #[serde(deserialize_with = "or_default")]
     pub may_be_saved: bool,
+    /// The number of its first unsaved record, which may be a fragment. An edit in a blob has none.
+    #[serde(deserialize_with = "or_default")]
+    pub first_record: Option<u64>,
 }
 
 /// What is outstanding in one group.
@@ -39,6 +43,12 @@ impl RefusedEdit {
     /// Oldest first, with those that have been dealt with.
     pub fn all<S: Store>(rows: &Rows<S>, board: BoardId) -> Vec<RefusedEdit> {
         rows.scan(&Table::Refused.of_board(board)).into_iter().map(|(_, _, refused)| refused).collect()
+    }
+
+    /// The numbers that must all count if it is to. `None` if that would not do, since it also needs a blob.
+    pub(super) fn numbers(&self) -> Option<Edits> {
+        let small = (self.update.len() <= PLAINTEXT_BYTES).then_some(self.edits);
+        self.first_record.map(|first| self.edits.starting_at(first)).or(small)
     }
 
     fn outstanding(&self) -> usize {

@@ -33,3 +33,5 @@ pub const SECOND_OPINION_WITHIN: Duration = Duration::from_millis(2500);
 pub const ASK_FENCED_AFTER: Duration = Duration::from_millis(500);
 /// The next page of that answer has not come: it is asked for again.
 pub const FENCED_PAGE_WITHIN: Duration = Duration::from_secs(10);
+/// With one relay, a board has sent as much as it may at once: it may send as much again.
+pub const STRIDE_EVERY: Duration = Duration::from_secs(2);

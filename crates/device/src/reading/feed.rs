@@ -196,6 +196,7 @@ impl Feed {
 
     /// Also returns whether every run fitted. If not, the relay has trimmed what the cursor needs.
     pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
+        self.page_size.note_records(runs);
         let mut arrivals = Vec::new();
         let has_two_stories = |run: &Run| {
             let end = head_of(&self.paged_to, run.log);

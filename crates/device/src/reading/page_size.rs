@@ -3,7 +3,8 @@
 //! The link is idle for a round trip between pages, so they should be large. But a page is of use only once it is
 //! whole, and a session that ends takes the unfinished one with it. So pages grow until one takes a few seconds.
 
-use tessellate_wire::limits::max_page_bytes;
+use tessellate_wire::limits::{FRAGMENT_BYTES, MAX_BULK_PAGE_BYTES, MAX_PAGE_BYTES};
+use tessellate_wire::log::Run;
 use tessellate_wire::{Time, Topic};
 
 use super::timers::PAGE_TIME;
@@ -15,6 +16,8 @@ pub(super) struct PageSize {
     bytes: u32,
     /// When the page on its way was asked for.
     asked_at: Option<Time>,
+    /// Those of the last page were, on average.
+    are_records_large: bool,
 }
 
 impl PageSize {
@@ -23,8 +26,16 @@ impl PageSize {
         if self.asked_at.replace(now).is_some() {
             self.bytes /= 2;
         }
-        self.bytes = self.bytes.max(least_bytes).min(max_page_bytes(topic));
+        let is_bulk = self.are_records_large || matches!(topic, Topic::Blob(..));
+        self.bytes =
+            self.bytes.max(least_bytes).min(if is_bulk { MAX_BULK_PAGE_BYTES } else { MAX_PAGE_BYTES });
         self.bytes
+    }
+
+    pub fn note_records(&mut self, runs: &[Run]) {
+        let sizes = runs.iter().flat_map(|run| run.records.iter()).map(<[u8]>::len);
+        let (count, bytes) = sizes.fold((0, 0), |(count, bytes), size| (count + 1, bytes + size));
+        self.are_records_large = bytes / count.max(1) > FRAGMENT_BYTES / 2;
     }
 
     pub fn handle_page(&mut self, now: Time) {

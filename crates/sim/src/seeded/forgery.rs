@@ -52,6 +52,7 @@ fn rival_update(rng: &mut Rng) -> Vec<u8> {
     let (_, update) = YrsDocument::new(rng.random_range(1..5)).edit(|edit| {
         let (map, key, value) = (edit.get_or_insert_map(FORGED), pick(rng, &["a", "b"]), rng.random::<u8>());
         match rng.random() {
+            true if value < 32 => _ = map.insert(edit, key, format!("{value:02}").repeat(25_000)),
             true => _ = map.insert(edit, key, u32::from(value)),
             false => _ = map.insert(edit, key, MapPrelim::from([("inner", u32::from(value))])),
         }

@@ -104,6 +104,7 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     setup.limits.keep_epochs_s = plan.keep_epochs_s.unwrap_or(setup.limits.keep_epochs_s);
     let mut world = World::with(setup);
     world.stores_load_slowly = seed % 5 == 4;
+    world.device_config.compression_level = u8::from(seed % 4 == 3);
     world.device_config.membership.checkpoint_every = plan.checkpoint_every;
     world.checks.do_lies_last = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
     world.checks.must_folds_agree = plan.liar.is_none();

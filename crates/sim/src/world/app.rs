@@ -213,6 +213,7 @@ impl World {
         let board = board.id();
         self.device(device).check_writable(board)?;
         let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
+        let is_in_blob = self.sends_edits_in_blobs && value.len() > tessellate_wire::limits::FRAGMENT_BYTES;
         let (edit, blob, update) = self.act(device, |core| {
             let ((), update) = core.document(board).expect("the board is open").edit(|transaction| {
                 transaction.get_or_insert_map(MAP).insert(transaction, key, value);
@@ -221,7 +222,11 @@ impl World {
                 text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
             });
             let update = update.expect("the board changed");
-            core.submit_edit(board, update.clone()).map(|edit| (edit, core.blob_of_edit(board, edit), update))
+            if is_in_blob {
+                let (edit, blob) = core.submit_edit_in_blob(board, update.clone());
+                return Ok((edit, Some(blob), update));
+            }
+            core.submit_edit(board, update.clone()).map(|edit| (edit, None, update))
         })?;
         self.note(format_args!("{:?} EDITS {board:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));

@@ -56,6 +56,8 @@ pub struct World {
     pub(crate) checks: Checks,
     /// What devices start with. Changes apply from a device's next start.
     pub device_config: tessellate_device::Config,
+    /// Large edits travel as they did up to release 0.5.
+    pub sends_edits_in_blobs: bool,
     /// What nodes start with. Changes apply from a node's next start.
     pub limits: Limits,
     /// Likewise.
@@ -199,6 +201,8 @@ impl World {
         device_config.idle_check_every = Duration::from_secs(20);
         // Scripts count on a record for each edit. Seeds merge gestures, as users do.
         device_config.gesture_span = Duration::ZERO;
+        // Scripts also count on sizes, and the check for secrecy on seeing plaintext. Some seeds compress.
+        device_config.compression_level = 0;
         device_config.charter = Some(charter.clone());
         device_config.token = Some(AdmissionToken::issue(&maker, Grant::default()));
         let mut world = World {
@@ -209,6 +213,7 @@ impl World {
             checks: Checks::new(federation.clone()),
             rng,
             device_config,
+            sends_edits_in_blobs: false,
             maker,
             limits: setup.limits,
             asked_of_devices: LATER_FEATURE,

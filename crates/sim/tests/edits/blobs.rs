@@ -1,4 +1,4 @@
-//! Attachments and oversized edits.
+//! Attachments, and the large edits that releases up to 0.5 sent in blobs.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -64,7 +64,12 @@ fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
         world.run_for(ms(500));
     }
 
-    let received = meter(&mut world, blob_bytes_to(bob));
+    let received = meter(&mut world, move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Page { topic, runs, .. }) if topic.group() == Some(large) => {
+            runs.iter().map(|run| run.records.0.len()).sum()
+        }
+        _ => 0,
+    });
     world.open(bob, large);
     while received.get() < SIZE / 10 * 9 {
         small_edit_is_quick(&mut world);
@@ -79,6 +84,7 @@ fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
 #[test]
 fn an_oversized_edit_is_not_saved_before_its_blob() {
     let mut world = World::new(2);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.tamper(move |packet| match request_from(packet, ann) {
         Some(Request::Submit { topic: Topic::Blob(..), .. }) => Fate::Drop,
@@ -98,6 +104,7 @@ fn an_oversized_edit_is_not_saved_before_its_blob() {
 #[test]
 fn an_oversized_edits_blob_is_not_reported_as_an_attachment() {
     let mut world = World::new(2);
+    world.sends_edits_in_blobs = true;
     let ([ann, _], group) = team(&mut world);
     // With two relays the chunks are saved, and stay in the outbox.
     (2..5).for_each(|seat| world.kill(relay(seat)));
@@ -274,6 +281,7 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
 #[test]
 fn a_blob_that_lies_in_two_logs_is_downloaded_once() {
     let mut world = World::new(1);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
     world.isolate(ann);
@@ -304,6 +312,7 @@ fn a_blob_that_lies_in_two_logs_is_downloaded_once() {
 #[test]
 fn a_relay_that_keeps_adding_to_a_blob_does_not_keep_a_saved_edit_from_its_readers() {
     let mut world = World::new(1);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
     let blob = watch_uploads(&mut world, ann);
@@ -336,6 +345,7 @@ fn a_relay_that_keeps_adding_to_a_blob_does_not_keep_a_saved_edit_from_its_reade
 /// Eve saves an oversized edit and is removed. Bob, whose board is closed, has read none of it.
 fn with_a_removed_writers_oversized_edit(seed: u64) -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(seed);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob, eve], group) = team(&mut world);
     world.close(bob, group);
     let edit = world.set(eve, group, "large", &"x".repeat(200_000));
@@ -400,6 +410,7 @@ fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
 #[test]
 fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed_writers_blob() {
     let mut world = snapshots::world(7, 6);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob, eve, cy], group) = team(&mut world);
     world.close(bob, group);
     let blob = watch_uploads(&mut world, eve);
@@ -457,6 +468,7 @@ fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed
 #[test]
 fn a_reader_turns_to_the_snapshot_at_once_if_a_blob_is_freed_while_it_waits_for_it() {
     let mut world = snapshots::world(7, 6);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob, cy], group) = team(&mut world);
     world.tamper(move |packet| match message_to(packet, bob) {
         Some(ToDevice::Page { topic: Topic::Blob(..), .. }) => Fate::Drop,
@@ -476,6 +488,7 @@ fn a_reader_turns_to_the_snapshot_at_once_if_a_blob_is_freed_while_it_waits_for_
 #[test]
 fn a_writer_fetches_the_edits_that_it_lacks_before_a_snapshot_that_it_is_asked_to_check() {
     let mut world = snapshots::world(7, 1_000);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.run_for(ms(5_000));
     world.narrow(bob, 64, 64);
@@ -500,6 +513,7 @@ fn a_writer_fetches_the_edits_that_it_lacks_before_a_snapshot_that_it_is_asked_t
 #[test]
 fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
     let mut world = World::new(8);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob, eve], group) = team(&mut world);
     let signers = RelayId::ALL.map(|relay| world.signer(relay).clone());
     world.tamper(move |packet| {
@@ -540,6 +554,7 @@ fn an_author_gives_up_a_blob_that_relays_have_freed_since() {
     let mut setup = Setup::new(1);
     (setup.limits.snapshot_after_records, setup.limits.trim_grace_s) = (6, 0);
     let mut world = World::with(setup);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     let blob = watch_uploads(&mut world, ann);
     world.isolate(ann);
@@ -568,6 +583,7 @@ fn an_author_gives_up_a_blob_that_relays_have_freed_since() {
 #[test]
 fn one_relays_word_that_a_blob_is_freed_does_not_end_its_upload() {
     let mut world = World::new(1);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.distrust(relay(0));
     world.tamper(move |packet| match request_from(packet, ann) {
@@ -590,6 +606,7 @@ fn one_relays_word_that_a_blob_is_freed_does_not_end_its_upload() {
 #[test]
 fn nor_does_it_when_other_relays_refuse_the_blob_for_another_reason() {
     let mut world = World::new(1);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.distrust(relay(1));
     world.tamper(move |packet| match request_from(packet, ann) {

@@ -13,6 +13,7 @@ mod evidence;
 mod failing_over;
 mod fleets;
 mod forwarding;
+mod fragments;
 mod full_disks;
 mod full_downlinks;
 mod full_networks;

@@ -58,9 +58,7 @@ fn one_relay_passes_on_edits_behind_a_backlog_of_over_a_megabyte() {
     world.settle();
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the later edit stayed unseen")]
 fn one_relay_passes_on_edits_behind_one_of_over_16_mib() {
     let (mut world, pair, group) = with_one_relay(false);
     world.set(pair[0], group, "large", &"x".repeat(17 << 20));
@@ -68,31 +66,17 @@ fn one_relay_passes_on_edits_behind_one_of_over_16_mib() {
 }
 
 #[test]
-fn an_edit_that_was_passed_on_early_is_not_saved_before_its_blob() {
+fn an_edit_that_one_relay_has_passed_on_is_saved_only_with_all_its_fragments() {
     for are_edits_the_readers in [false, true] {
-        let (mut world, [ann, bob], group) = with_one_relay(true);
+        let (mut world, [ann, bob], group) = with_one_relay(false);
         let large = world.set(ann, group, "large", &"x".repeat(100_000));
         await_key(&mut world, bob, group, "large");
+        let (writer, other) = if are_edits_the_readers { (bob, ann) } else { (ann, bob) };
         let edit = if are_edits_the_readers { world.set(bob, group, "large", "small") } else { large };
-        // Only the board reaches other relays, and devices take them to be full.
-        world.tamper(|packet| {
-            let is_blob = |topic: &Topic| matches!(topic, Topic::Blob(..));
-            match &mut packet.message {
-                Message::Peer(PeerMessage::Batch(batch))
-                    if batch.entries.iter().any(|it| is_blob(&it.topic)) =>
-                {
-                    return Fate::Drop;
-                }
-                Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
-                    pages.retain(|page| !is_blob(&page.holding.topic))
-                }
-                Message::Peer(PeerMessage::Pong(pong)) => pong.health.can_store = false,
-                _ => {}
-            }
-            Fate::Deliver
-        });
-        world.run_for(ms(100));
-        (1..5).for_each(|seat| set_full(&mut world, seat, group, false));
+        world.kill(other);
+        world.kill(relay(0));
+        crate::fragments::lose_fragments(&mut world, writer, 3..4);
+        (1..5).for_each(|seat| world.start(relay(seat)));
         assert!(!world.run_within(Duration::from_secs(40), |world| world.is_saved(edit)));
         world.stop_tampering();
         world.settle();
@@ -100,10 +84,8 @@ fn an_edit_that_was_passed_on_early_is_not_saved_before_its_blob() {
     }
 }
 
-/// A known issue: readers cannot tell a record that left early from one whose blob was saved.
 #[test]
-#[should_panic(expected = "the board is not synced")]
-fn four_relays_sync_a_board_whose_early_edit_has_its_blob_only_at_the_fifth() {
+fn four_relays_sync_a_board_whose_large_edit_the_fifth_took_while_it_was_alone() {
     let (mut world, [ann, bob], group) = with_one_relay(false);
     world.kill(bob);
     world.set(ann, group, "large", &"x".repeat(100_000));

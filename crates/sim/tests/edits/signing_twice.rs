@@ -90,6 +90,14 @@ fn keys_of_two(role: Role, edits: [(u8, Vec<u8>); 2]) -> Vec<String> {
 }
 
 #[test]
+fn large_edits_under_the_same_numbers_are_both_merged() {
+    for bytes in [1, 60_000, 90_000] {
+        let edits = [(7, setting(7, "a", &"a".repeat(60_000))), (7, setting(8, "b", &"b".repeat(bytes)))];
+        assert_eq!(keys_after_different_orders(edits), ["a", "b"]);
+    }
+}
+
+#[test]
 fn members_that_get_the_two_in_different_orders_end_with_one_board() {
     assert_eq!(
         keys_after_different_orders([(7, setting(7, "key", "0")), (7, setting(7, "key", "1"))]),

@@ -50,6 +50,7 @@ fn a_newcomer_gets_the_snapshot_that_was_checked() {
 #[test]
 fn every_member_gets_the_same_large_edit() {
     let mut world = World::new(2);
+    world.sends_edits_in_blobs = true;
     let ([ann, bob], group) = team(&mut world);
     world.set(bob, group, "picture", &"x".repeat(200_000));
     world.settle();

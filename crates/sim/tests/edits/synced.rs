@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{Event, Store, is_chunk_key};
+use tessellate_device::{Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
@@ -13,7 +13,7 @@ use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
-use crate::{add_member, await_key, count_events, meter, move_to, pin, request_from, team};
+use crate::{add_member, await_key, count_events, move_to, pin, team};
 
 pub fn is_synced(world: &World, device: Dev, group: GroupId) -> bool {
     world.device(device).board_status(group.first_board()).is_synced
@@ -284,8 +284,9 @@ fn a_board_syncs_while_two_relays_each_have_its_owner_down_or_full() {
 }
 
 /// Relays 0 and 1 sign for Bob's large edit, Cat reads it, and they go down. The other three are about to start.
-fn save_a_large_edit_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
+fn save_a_large_edit_at_two(seed: u64, is_in_blob: bool) -> (World, [Dev; 3], GroupId) {
     let mut world = World::new(seed);
+    world.sends_edits_in_blobs = is_in_blob;
     let (devices @ [ann, bob, cat], group) = team(&mut world);
     world.close(ann, group);
     (2..5).for_each(|seat| world.kill(relay(seat)));
@@ -302,7 +303,7 @@ fn save_a_large_edit_at_two(seed: u64) -> (World, [Dev; 3], GroupId) {
 
 /// Cat hands them its record.
 fn leave_three_with_only_the_record(seed: u64) -> (World, [Dev; 3], GroupId) {
-    let (mut world, devices @ [_, _, cat], group) = save_a_large_edit_at_two(seed);
+    let (mut world, devices @ [_, _, cat], group) = save_a_large_edit_at_two(seed, true);
     world.run_for(Duration::from_secs(10));
     world.destroy(cat);
     let third = world.federation().owner(relay(2), group.shard());
@@ -323,6 +324,7 @@ fn a_large_edit_whose_chunks_are_at_two_missing_relays_holds_up_no_sync() {
 fn a_sync_waits_for_a_blob_that_hides_an_edit_which_a_majority_holds() {
     for (is_by_its_author, wipes) in [(false, false), (true, false), (false, true)] {
         let mut world = World::new(1);
+        world.sends_edits_in_blobs = true;
         let ([ann, bob, cat], group) = team(&mut world);
         world.close(ann, group);
         (2..5).for_each(|seat| world.kill(relay(seat)));
@@ -404,9 +406,9 @@ fn a_sync_asks_again_for_a_removed_writers_blob_that_three_relays_have_denied() 
 }
 
 #[test]
-fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
+fn an_edit_that_builds_on_a_large_one_is_saved_only_where_all_of_that_is_too() {
     for (seed, is_by_its_author, restarts) in [(1, false, false), (2, false, true), (3, true, true)] {
-        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(seed);
+        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(seed, false);
         let (writer, other) = if is_by_its_author { (bob, cat) } else { (cat, bob) };
         world.destroy(other);
         if restarts {
@@ -423,9 +425,9 @@ fn an_edit_that_builds_on_a_large_one_is_saved_only_where_the_blob_is_too() {
     }
 }
 
-/// Relays 2 and 3 each take the same first chunks, which add up to as many records as the blob has chunks.
+/// Relays 2 and 3 each take the same first fragments, which add up to as many records as the edit has.
 #[test]
-fn repeated_chunks_do_not_pass_for_a_whole_blob() {
+fn repeated_fragments_do_not_pass_for_a_whole_edit() {
     let mut world = World::new(1);
     let ([ann, bob, cat], group) = team(&mut world);
     world.close(ann, group);
@@ -434,7 +436,7 @@ fn repeated_chunks_do_not_pass_for_a_whole_blob() {
     world.run_for(Duration::from_secs(1));
     world.tamper(move |packet| {
         if let Message::ToRelay(ToRelay::Request(Request::Submit {
-            topic: Topic::Blob(..), records, ..
+            topic: Topic::Board(..), records, ..
         })) = &mut packet.message
         {
             *records =
@@ -482,7 +484,7 @@ fn count_republished(world: &World, device: Dev) -> usize {
 fn no_sync_lacks_an_edit_that_builds_on_a_large_one_read_before_the_upgrade() {
     // After a wait, three relays have the large edit's record.
     for wait_s in [0, 40] {
-        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1);
+        let (mut world, [ann, bob, cat], group) = save_a_large_edit_at_two(1, true);
         world.destroy(bob);
         world.run_for(Duration::from_secs(wait_s));
         upgrade(&mut world, cat);
@@ -495,28 +497,4 @@ fn no_sync_lacks_an_edit_that_builds_on_a_large_one_read_before_the_upgrade() {
         assert_eq!(has_when_synced(&mut world, ann, group, 30), Some(true));
         assert!(world.board(ann, group)["key"] == "1");
     }
-}
-
-#[test]
-fn nobody_uploads_a_blob_again_that_two_relays_hold_or_keeps_one_that_three_do() {
-    let mut world = World::new(3);
-    let ([ann, bob], group) = team(&mut world);
-    let chunks = meter(&mut world, move |packet| {
-        matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Blob(..), .. })).into()
-    });
-    let stored_chunks = |world: &World| {
-        world.device(ann).store().keys(&[]).unwrap().iter().filter(|key| is_chunk_key(key)).count()
-    };
-    (2..5).for_each(|seat| world.kill(relay(seat)));
-    world.set(bob, group, "key", &"x".repeat(200_000));
-    await_key(&mut world, ann, group, "key");
-    for _ in 0..3 {
-        let edit = world.set(ann, group, "key", "1");
-        world.run_until("it is saved", |world| world.is_saved(edit));
-        world.restart(ann);
-    }
-    assert!(stored_chunks(&world) > 0);
-    world.settle();
-    world.run_for(Duration::from_secs(20));
-    assert_eq!((chunks.get(), stored_chunks(&world)), (0, 0));
 }

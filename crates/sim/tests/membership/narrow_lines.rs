@@ -94,6 +94,7 @@ fn a_lookup_is_not_repeated_while_its_answers_are_queued_on_the_line() {
 #[test]
 fn a_page_is_not_fetched_again_while_it_gives_way_to_small_frames() {
     let (mut world, [ann, bob], group) = scene();
+    world.sends_edits_in_blobs = true;
     world.close(ann, group);
     world.start(bob);
     world.open(bob, group);

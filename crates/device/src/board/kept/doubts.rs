@@ -69,7 +69,7 @@ impl Kept {
         self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
     }
 
-    /// Starts their time anew, since they cannot be handed in yet.
+    /// Starts their time anew, since they are still being handed in.
     pub fn wait_for_orphans(&mut self) {
         self.missed_at = None;
     }

@@ -1,7 +1,7 @@
 //! Kept records in the device's store: a row for those that each checkpoint adds.
 
 use bytes::Bytes;
-use tessellate_wire::log::Heads;
+use tessellate_wire::log::{Heads, Records, Run, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Hash, Map, Topic};
 
@@ -14,7 +14,8 @@ use crate::rows::{Rows, Table};
 type Row = Vec<(Bytes, Option<Place>)>;
 
 impl Kept {
-    pub fn load<S: Store>(core: &mut Core<S>, board: BoardId, cursor: &Cursor) -> Kept {
+    /// If it `resumes`, the cursor reads the records that follow it from here, so that they are not fetched again.
+    pub fn load<S: Store>(core: &mut Core<S>, board: BoardId, cursor: &mut Cursor, resumes: bool) -> Kept {
         let mut kept = Kept::new(board);
         let overlaps: Map<Hash, u64> =
             core.context.rows.get(&Table::Overlaps.of_board(board)).unwrap_or_default();
@@ -22,6 +23,13 @@ impl Kept {
             kept.next_serial = end.saturating_sub(row.len() as u64);
             for (record, place) in row {
                 let digest = Record::digest(&topic, &record);
+                if let Some((log, position)) = place.filter(|_| resumes)
+                    && position == cursor.position(log) + 1
+                {
+                    let run =
+                        Run { log, after: head_of(&cursor.heads(), log), records: Records::one(&record) };
+                    _ = cursor.read(&topic, &run, &mut Vec::new());
+                }
                 kept.add(cursor, digest, record, place, overlaps.get(&digest).copied().unwrap_or(0));
             }
             kept.rows.push_back(end);

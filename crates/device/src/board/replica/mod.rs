@@ -1,5 +1,6 @@
 //! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
 
+mod assembly;
 mod former_writers;
 mod opening;
 mod repeats;
@@ -16,7 +17,9 @@ use tessellate_wire::federation::KeyCounts;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic};
 
-use self::opening::Opened;
+use self::assembly::Assemblies;
+pub(super) use self::assembly::Fragments;
+use self::opening::{Effect, Opened};
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
 use super::snapshot::{Stance, parse_notice};
@@ -42,6 +45,7 @@ pub(super) struct Replica {
     /// Each stream's next sequence number.
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
+    pub assemblies: Assemblies,
     pub hearsay: Vec<Hearsay>,
     /// For each stream, the first merged record that may yet be taken back. Repeats of those go on waiting,
     /// since a repeat may count where the first copy does not.
@@ -107,6 +111,8 @@ pub(super) struct Accepted {
     pub epoch: u64,
     /// Empty if the body was of no use. Every member skips it alike.
     pub update: Bytes,
+    /// It is a fragment that completes no edit.
+    pub is_partial: bool,
     pub arrival: Arrival,
 }
 
@@ -128,6 +134,7 @@ impl Replica {
             keys: None,
             streams,
             pending,
+            assemblies: Assemblies::default(),
             hearsay: Vec::new(),
             recallable: Map::default(),
             repeats: Vec::new(),
@@ -191,7 +198,6 @@ impl Replica {
         let is_confirmation = header.sequence == Stance::Confirms as u64;
         if is_confirmation && self.authority(core, &header) != Authority::Never {
             self.confirmed_snapshots.push(notice.blob);
-            blob::drop_if_scarce(&mut core.context, self.board, &notice.releases);
         }
     }
 
@@ -313,20 +319,22 @@ impl Replica {
     }
 
     fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
-        let Opened { edits, epoch, update, spends } = opened;
+        let (is_partial, Opened { edits, epoch, update, effect }) = (opened.is_partial(), opened);
         if !self.rivals.remove(&arrival.digest) {
             self.recallable.entry(stream_of(&edits)).or_insert(edits.first.sequence);
         }
         let edits = edits.starting_at(self.next(&stream_of(&edits)));
         self.advance_stream(stream_of(&edits), edits.sequences().end);
-        if let Some(blob) = spends {
-            match (Topic::Blob(self.board, blob), update.is_empty()) {
-                (topic, true) => blob::delete(&mut core.context.rows, topic),
-                (topic, false) => blob::keep_while_scarce(&mut core.context, topic),
+        match effect {
+            Effect::Nothing => {}
+            Effect::Spends(blob) => {
+                blob::delete(&mut core.context.rows, Topic::Blob(self.board, blob));
+                self.spend(blob);
             }
-            self.spend(blob);
+            Effect::Adds(part) => self.assemblies.add(part),
+            Effect::Abandons(name) => self.assemblies.abandon(name),
         }
-        Accepted { edits, epoch, update, arrival }
+        Accepted { edits, epoch, update, is_partial, arrival }
     }
 
     fn advance_stream(&mut self, stream: StreamKey, next: u64) {

@@ -6,10 +6,11 @@
 use bytes::Bytes;
 use tessellate_wire::Topic;
 
-use super::opening::unless_malformed;
+use super::opening::{part_of, unless_malformed};
 use super::{Replica, parse_edit, stream_of};
 use crate::Store;
 use crate::context::Core;
+use crate::fragment::LargeEditName;
 use crate::reading::cursor::Arrival;
 use crate::sealing::Payload;
 
@@ -62,13 +63,22 @@ impl Replica {
     }
 
     fn look_into<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Holds {
-        let Some((record, _)) = parse_edit(record) else { return Holds::Nothing };
+        let Some((record, edits)) = parse_edit(record) else { return Holds::Nothing };
         let Some(key) = core.content_key(self.board.group, record.header.epoch) else {
             return Holds::Unknown;
         };
         match self.payload(&record, &key) {
             Some(Payload::Update(update)) => Holds::Update(unless_malformed(update)),
             Some(Payload::Blob(blob) | Payload::Release(blob)) if !self.pending.has_spent(blob) => {
+                Holds::News
+            }
+            Some(Payload::Fragment(fragment)) => match part_of(&record, fragment) {
+                Some(part) if !self.assemblies.has(&part) => Holds::News,
+                _ => Holds::Nothing,
+            },
+            Some(Payload::Abandon(root))
+                if !self.assemblies.is_over(&LargeEditName::new(edits.last(), root)) =>
+            {
                 Holds::News
             }
             _ => Holds::Nothing,

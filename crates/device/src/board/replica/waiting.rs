@@ -20,7 +20,7 @@ use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
 use crate::sealing::parse_authored;
-use crate::{Edits, Store};
+use crate::{EditId, Edits, Store};
 
 impl Pending {
     pub fn rename(&mut self, renaming: &Renaming) {
@@ -179,7 +179,7 @@ impl Replica {
         candidates.sort_by_cached_key(|((stream, ..), waiting)| {
             (*stream, parse_edit(&waiting.record).map(|(_, edits)| edits.sequences().end))
         });
-        let mut chain: Vec<Accepted> = Vec::new();
+        let (mut chain, mut scratch) = (Vec::<Accepted>::new(), self.assemblies.clone());
         for ((stream, sequence, digest), waiting) in candidates {
             chain.retain(|link| stream_of(&link.edits) == stream);
             let next = chain.last().map_or(self.next(&stream), |link| link.edits.sequences().end);
@@ -188,11 +188,13 @@ impl Replica {
                 && let Some((record, edits)) = parse_edit(&waiting.record)
                 && edits.sequences().end > next
                 && matches!(self.authority(core, &record.header), Authority::LostIn(_))
-                && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
+                && let Some(opened) = self.open(core, &record, edits)
             {
+                let opened = opened.assemble_in(&mut scratch);
+                let (is_partial, Opened { epoch, update, .. }) = (opened.is_partial(), opened);
                 let ends_chain = is_needed(&edits, &update);
                 let arrival = Arrival { record: waiting.record, digest, place };
-                chain.push(Accepted { edits, epoch, update, arrival });
+                chain.push(Accepted { edits, epoch, update, is_partial, arrival });
                 if ends_chain {
                     return chain;
                 }
@@ -238,6 +240,12 @@ impl Replica {
 
     pub fn waiting_places(&self) -> impl Iterator<Item = Place> {
         self.pending.waiting.values().flat_map(|waiting| waiting.places.iter().copied())
+    }
+
+    /// Whether a waiting record begins with this edit.
+    pub(super) fn is_waiting(&self, EditId { author, stream, sequence }: EditId) -> bool {
+        let key = |digest| ((author, stream), sequence, digest);
+        self.pending.waiting.range(key(Hash::ZERO)..=key(Hash([u8::MAX; 32]))).next().is_some()
     }
 
     pub(super) fn hold(&mut self, key: WaitingKey, record: &[u8], place: Place) {

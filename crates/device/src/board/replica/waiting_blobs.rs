@@ -1,4 +1,4 @@
-//! Waiting records whose updates may be in blobs, and whether a snapshot may carry them.
+//! Waiting records whose updates may be in blobs, as large ones were up to release 0.5, and whether a snapshot may carry them.
 //!
 //! A snapshot that has merged such a record frees its blob, so relays keep it beside any whose notice awaits that record.
 //! A board has room for few of those. So only a removed writer's record is carried, and only once no confirmed snapshot
@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::record::Authored;
 use tessellate_wire::{BlobId, Hash, RelaySet, Topic};
 
 use super::waiting::end_of;
@@ -48,14 +49,19 @@ impl Replica {
     }
 
     fn needs_blob<S: Store>(&self, core: &mut Core<S>, waiting: &Waiting) -> bool {
-        parse_authored(&waiting.record).is_some_and(|record| self.open_inline(core, &record).is_none())
+        parse_authored(&waiting.record).is_some_and(|record| self.may_name_blob(core, &record))
+    }
+
+    fn may_name_blob<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> bool {
+        let key = core.content_key(self.board.group, record.header.epoch);
+        key.is_none_or(|key| matches!(self.payload(record, &key), Some(Payload::Blob(_))))
     }
 
     /// Whether a removed writer's record is among them, which only every relay's word may clear.
     pub fn has_doubtful_blob<S: Store>(&self, core: &mut Core<S>) -> bool {
         self.pending.waiting_records().filter_map(|record| parse_authored(record)).any(|record| {
             matches!(self.authority(core, &record.header), Authority::LostIn(_))
-                && self.open_inline(core, &record).is_none()
+                && self.may_name_blob(core, &record)
         })
     }
 
@@ -71,7 +77,7 @@ impl Replica {
         let record = parse_authored(record)?;
         match self.payload(&record, &core.content_key(self.board.group, record.header.epoch)?)? {
             Payload::Blob(blob) | Payload::Release(blob) => Some(blob),
-            Payload::Update(_) => None,
+            Payload::Update(_) | Payload::Fragment(_) | Payload::Abandon(_) => None,
         }
     }
 

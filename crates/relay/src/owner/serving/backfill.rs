@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::device::{Operation, ToDevice};
-use tessellate_wire::limits::max_page_bytes;
+use tessellate_wire::limits::MAX_BULK_PAGE_BYTES;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Heads, Run, head_of};
 use tessellate_wire::{Refusal, Time, Topic, encode};
@@ -125,10 +125,8 @@ impl Backfill {
         };
         // A repeat that crossed its answer may still wait in the queue that the reader has now left.
         others.into_iter().for_each(|other| other.withdraw(caller.session, topic));
-        fetches.push(
-            caller,
-            Fetch { topic, cursor, max_bytes: max_bytes.min(max_page_bytes(topic)) as usize },
-        )?;
+        fetches
+            .push(caller, Fetch { topic, cursor, max_bytes: max_bytes.min(MAX_BULK_PAGE_BYTES) as usize })?;
         if fetches.sessions() > CROWD {
             shared.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
         }

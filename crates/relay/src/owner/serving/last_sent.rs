@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::limits::{EDIT_MARK, max_page_bytes};
+use tessellate_wire::limits::{EDIT_MARK, MAX_BULK_PAGE_BYTES, MAX_PAGE_BYTES};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
@@ -155,7 +155,7 @@ impl<S: Store> Shared<S> {
         let mut page = self.peek(&topic, |state, store| {
             let sent = |span: &LogSpan| LogSpan { head: head_of(&ends, span.log), ..*span };
             let logs: Vec<LogSpan> = state.logs.iter().map(sent).collect();
-            read_page(store, &topic, &logs, &starts, max_bytes.min(max_page_bytes(topic)) as usize)
+            read_page(store, &topic, &logs, &starts, max_bytes.min(MAX_PAGE_BYTES) as usize)
         });
         for run in &mut page.runs {
             let sent = head_of(&ends, run.log).position.saturating_sub(run.after.position);
@@ -176,7 +176,7 @@ impl<S: Store> Shared<S> {
     ) -> Result<(), Refusal> {
         let (topic, row) = (Topic::Blob(board, blob), self.spend_page(caller, board, refusal.clone())?);
         self.shorten(&topic, &mut cursor);
-        let max_bytes = max_page_bytes(topic) as usize;
+        let max_bytes = MAX_BULK_PAGE_BYTES as usize;
         let page =
             self.peek(&topic, |state, store| read_chunks(store, &topic, &state.logs, &cursor, max_bytes));
         let is_due = |header: Header| header.stream.0.starts_with(EDIT_MARK) && header.epoch <= row.epoch;

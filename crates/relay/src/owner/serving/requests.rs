@@ -1,10 +1,9 @@
 //! Devices' requests: who may ask what.
 
 use tessellate_storage::Store;
-use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Interest, Opening, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::limits::{EDIT_MARK, MAX_RECALLED_RECORDS, MAX_RECORD_BYTES};
+use tessellate_wire::limits::{MAX_RECALLED_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Authored, Header, Kind, Record};
@@ -385,13 +384,10 @@ impl<S: Store> Owner<S> {
         };
         let is_own = record.header.author == caller.device;
         match (topic, record.header.kind) {
-            (Topic::Board(board), Kind::Edit) | (Topic::Blob(board, _), Kind::Chunk)
-                if !is_own
-                    && (record.header.kind == Kind::Edit
-                        || record.header.stream.0.starts_with(EDIT_MARK))
-                    && self.shared.access(board.group, caller.device) == Access::Read =>
+            (Topic::Board(board), Kind::Edit)
+                if !is_own && self.shared.access(board.group, caller.device) == Access::Read =>
             {
-                self.check_handed_in(caller, board.group, topic, &record, bytes.len(), nth)
+                self.check_handed_in(caller, board.group, topic, &record, bytes.len())
             }
             (Topic::Board(board), Kind::Edit) => self.check_access(caller, board.group, Access::Write),
             (Topic::Blob(board, blob), _)
@@ -426,7 +422,6 @@ impl<S: Store> Owner<S> {
         topic: Topic,
         record: &Authored,
         bytes: usize,
-        nth: u64,
     ) -> Result<(), Refusal> {
         let author = record.header.author;
         self.check_reader(caller, topic)?;
@@ -436,11 +431,7 @@ impl<S: Store> Owner<S> {
                 refusal => refusal,
             }
         })?;
-        // A blob may be far larger than the allowance, so it grows for free to the size that its author has signed.
-        let chunks = decode_first::<u64>(record.body).map_or(0, |(count, _)| count);
-        if record.header.kind == Kind::Edit || self.shared.topic(&topic).length() + nth >= chunks {
-            charge_handed_in(&mut self.shared, caller, group, bytes)?;
-        }
+        charge_handed_in(&mut self.shared, caller, group, &record.header, bytes)?;
         let forged = || Refusal::Malformed("an edit that is handed in is not its author's".into());
         record.is_signed_for(&topic).then_some(()).ok_or_else(forged)
     }

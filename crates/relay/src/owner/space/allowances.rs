@@ -8,6 +8,8 @@
 use tessellate_storage::Store;
 use tessellate_wire::admission::{AdmissionToken, Holder};
 use tessellate_wire::budget::Budget;
+use tessellate_wire::limits::FRAGMENT_BYTES;
+use tessellate_wire::record::Header;
 use tessellate_wire::{GroupId, Hash, Map, Refusal, RelayId, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
@@ -129,16 +131,23 @@ pub fn charge_proofs(
     Ok(())
 }
 
-/// A viewer could otherwise fill its group's quota with copies of old edits.
+/// A viewer could otherwise fill its group's quota with copies of old edits. A large edit may be far larger than the
+/// allowance, so each of its fragments counts as a small record the first time.
 pub fn charge_handed_in(
     shared: &mut Shared<impl Store>,
     caller: Caller,
     group: GroupId,
-    bytes: usize,
+    header: &Header,
+    mut bytes: usize,
 ) -> Result<(), Refusal> {
     let (user, account) = (Payer::of(shared, caller), Account::HandedInTo(group));
     if is_spent(shared, user, account) {
         return Err(refusal(shared, "the edits that one viewer may hand in in a month"));
+    }
+    let key = user.key(&[b"f", &group.0[..], &header.author.0, &header.stream.0].concat());
+    if bytes > FRAGMENT_BYTES && Table::Allowances.get(&shared.store, &key) < Some(header.sequence) {
+        Table::Allowances.put(&mut shared.store, &key, &header.sequence);
+        bytes = 0;
     }
     spend(shared, user, account, (bytes as u64).max(HANDED_IN_BYTES_PER_MONTH / 4096));
     Ok(())

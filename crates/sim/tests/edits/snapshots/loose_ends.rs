@@ -100,6 +100,7 @@ fn leave_a_doubtful_edit(
 }
 
 fn paste(world: &mut World, eve: Dev, group: GroupId) {
+    world.sends_edits_in_blobs = true;
     world.set(eve, group, "large", &"x".repeat(60_000));
 }
 

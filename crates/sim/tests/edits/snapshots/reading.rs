@@ -99,6 +99,7 @@ fn a_relay_that_learns_of_a_snapshot_from_a_liar_first_still_offers_its_confirma
 #[test]
 fn a_reader_is_not_synced_without_a_removed_writers_edit_that_only_a_snapshot_still_has() {
     let mut world = world(13, 20);
+    world.sends_edits_in_blobs = true;
     let ([ann, _, eve], group) = team(&mut world);
     let newcomer = absent_viewer(&mut world, ann, group);
     world.set(eve, group, "large", &"x".repeat(60_000));

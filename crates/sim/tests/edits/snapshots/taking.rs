@@ -247,6 +247,7 @@ fn confirming_a_snapshot_twice_holds_up_no_edit() {
 #[test]
 fn a_snapshot_releases_no_blob_whose_edit_it_does_not_cover() {
     let mut world = world(8, 5000);
+    world.sends_edits_in_blobs = true;
     let ([ann, _], group) = team(&mut world);
     write(&mut world, ann, group, 3);
     world.run_for(Duration::from_secs(2));

@@ -70,3 +70,15 @@ pub fn noise(length: usize) -> Vec<u8> {
     tessellate_wire::Rng::seed_from_u64(length as u64).fill_bytes(&mut bytes);
     bytes
 }
+
+/// Text that takes at least this many bytes when it is compressed, and few more when it is not.
+pub fn noisy_text(bytes: usize) -> String {
+    use rand::{RngExt, SeedableRng};
+    let (mut rng, mut text) = (tessellate_wire::Rng::seed_from_u64(bytes as u64), String::from("x"));
+    while text.len() < bytes + bytes / 15 {
+        // This mixture uses most byte values about equally often.
+        let letters = if rng.random_ratio(2, 7) { '\u{80}'..='\u{7ff}' } else { '\u{1}'..='\u{7f}' };
+        text.push(rng.random_range(letters));
+    }
+    text
+}

@@ -121,7 +121,7 @@ impl Transfer {
                 blob.to_string()
             }
             Transfer::AttachmentUp => file.clone(),
-            Transfer::LargeEditUp => "x".repeat(bytes),
+            Transfer::LargeEditUp => super::noisy_text(bytes),
             Transfer::BacklogUp => {
                 let (key, value) = (|nth: usize| nth.to_string(), "x".repeat(bytes / 10));
                 // A line that carries nothing leaves them in the outbox.
@@ -158,7 +158,10 @@ async fn shared_board(owner: &Client, editor: &Client) -> Board {
 
 /// Returns the last edit.
 fn fill(board: &Board, bytes: usize, edit_bytes: usize) -> tessellate_sdk::EditId {
-    (0..bytes / edit_bytes).fold(None, |_, nth| Some(set(board, nth, &"x".repeat(edit_bytes)))).unwrap()
+    // Only a large edit is compressed.
+    let value =
+        if edit_bytes > SMALL_EDIT_BYTES { super::noisy_text(edit_bytes) } else { "x".repeat(edit_bytes) };
+    (0..bytes / edit_bytes).fold(None, |_, nth| Some(set(board, nth, &value))).unwrap()
 }
 
 async fn keystroke(board: &Board) -> Duration {
