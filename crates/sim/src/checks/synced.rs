@@ -30,6 +30,8 @@ pub struct Synced {
     witnessed: BTreeMap<(Dev, BoardId), BTreeMap<RelayId, u64>>,
     /// Relays that may have lost data at some time.
     pub forgetful: RelaySet,
+    /// Edits that restore a version, and so delete the marks of others.
+    pub restores: Vec<EditId>,
 }
 
 struct Sync {
@@ -150,6 +152,9 @@ impl Synced {
         let Some(sync) = self.syncs.remove(&(device, board)) else { return };
         let witnessed = self.witnessed.get(&(device, board));
         let claimant = core.board_status(board).claimed_by;
+        let merged = core.merged_edits(board);
+        let is_merged = |edit: EditId| merged.iter().any(|edits| edits.contains(edit));
+        let is_restored = self.restores.iter().copied().any(is_merged);
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
@@ -161,7 +166,9 @@ impl Synced {
                 sound != holders && holders.len() < RELAYS && heard < sound.len().clamp(1, SAVED_RELAYS)
             })
         };
-        let is_missing = |made: &&Made| made.board == board && !text.contains(&made.mark);
+        let is_missing = |made: &&Made| {
+            made.board == board && !(text.contains(&made.mark) || is_restored && is_merged(made.id))
+        };
         for Saved { made, .. } in sync.saved.iter().filter(|saved| is_missing(&&saved.made)) {
             let is_no_later = |other: &&Made| {
                 EditId { sequence: made.id.sequence, ..other.id } == made.id

@@ -246,6 +246,11 @@ impl World {
         self.try_set(device, board, key, value).expect("the device takes the edit")
     }
 
+    /// A board that has merged this edit may lack the marks of others that it has merged.
+    pub fn expect_restore(&mut self, edit: EditId) {
+        self.checks.synced.restores.push(edit);
+    }
+
     /// An update for faulty writers to put in their snapshots, which erases all that this one's board holds now.
     /// Boards are from here on compared only at rest.
     pub fn expect_wrong_snapshots(&mut self, writer: Dev, board: impl NamesBoard) -> Vec<u8> {

@@ -69,7 +69,8 @@ fn restore(world: &mut World, device: Dev, group: GroupId, version: VersionId) {
             .map(|update| core.apply_edit(group.into(), update))
             .transpose()
     };
-    answer(world, device, edit).unwrap();
+    let edit = answer(world, device, edit).unwrap();
+    world.expect_restore(edit);
     world.run_until("it is settled", |world| world.device(device).board_status(group.into()).unsettled == 0);
 }
 
