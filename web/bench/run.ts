@@ -6,6 +6,7 @@ import { buildHarness } from '../tests/support/harness.js';
 import { World } from '../tests/support/world.js';
 import { measureBoard, measureEdits } from './boards.js';
 import { measureJoin } from './join.js';
+import { measureLargeFile } from './large-file.js';
 import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
@@ -24,6 +25,7 @@ const SECTIONS = {
   spaces: measureSpaces,
   history: measureLongHistory,
   store: measureStore,
+  file: measureLargeFile,
 };
 
 const chosen = process.argv.slice(2);

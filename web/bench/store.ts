@@ -1,11 +1,11 @@
 // Starts a device whose store is large, in Chromium and in Node.js. `STORE_MB` and `BOARD_KB` set the sizes.
 
 import assert from 'node:assert/strict';
-import { readFileSync, readdirSync, writeFileSync } from 'node:fs';
 
 import type { Page } from 'playwright-core';
 
 import { type World, openTab } from '../tests/support/world.js';
+import { growth, markMemory, timed } from './memory.js';
 import { RUNS, report } from './report.js';
 
 const BOARD_BYTES = Number(process.env.BOARD_KB ?? 3000) * 1000;
@@ -47,45 +47,6 @@ export async function measureStore(world: World, root: string): Promise<void> {
     await page.evaluate((name) => lib.Tessellate.erase({ name }), name);
     await page.close();
   }
-}
-
-async function timed(what: string, work: () => Promise<void>): Promise<void> {
-  const [began, before] = [performance.now(), markMemory()];
-  await work();
-  console.log(
-    `  ${what}: ${Math.round(performance.now() - began)} ms, and at most ${growth(before)} MB more`,
-  );
-}
-
-/** Of each process that this one has started, directly or not. It needs Linux. */
-function memoryMb(field: 'VmRSS' | 'VmHWM'): Map<string, number> {
-  const read = (path: string) => {
-    try {
-      return readFileSync(`/proc/${path}`, 'utf8');
-    } catch {
-      return '';
-    }
-  };
-  const statuses = readdirSync('/proc').map((id) => [id, read(`${id}/status`)] as const);
-  const sizes = new Map([[String(process.pid), 0]]);
-  for (const id of sizes.keys())
-    for (const [child, status] of statuses.filter(([, status]) => status.includes(`\nPPid:\t${id}\n`)))
-      if (!status.startsWith('Name:\ttessellate'))
-        sizes.set(child, Number(new RegExp(`${field}:\\s*(\\d+)`).exec(status)?.[1] ?? 0) / 1000);
-  return sizes;
-}
-
-/** Makes each process's peak start again from what it has now. */
-function markMemory(): Map<string, number> {
-  const sizes = memoryMb('VmRSS');
-  for (const [id, size] of sizes) if (size > 0) writeFileSync(`/proc/${id}/clear_refs`, '5');
-  return sizes;
-}
-
-function growth(before: Map<string, number>): number {
-  return Math.round(
-    [...memoryMb('VmHWM')].reduce((sum, [id, peak]) => sum + Math.max(0, peak - (before.get(id) ?? peak)), 0),
-  );
 }
 
 async function storeBoard({ name, bytes }: { name: string; bytes: number }): Promise<string> {

@@ -32,6 +32,8 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       revoking: [{}, [null, id, [id], { keep: id }, { keep: [7] }, { recoveryKey: 7 }]],
       removing: [{}, [null, true, { keepInvites: 'false' }]],
       terms: [{}, [null, 5, { maxUses: NaN }, { maxUses: '1' }, { outlastsLeavers: 'no' }]],
+      adding: [{}, [null, 5, { signal: {} }, { onProgress: true }]],
+      range: [{}, [null, [0, 9], { start: -1 }, { end: '9' }, { end: NaN }]],
       flag: [true, [null, 0, 'false']],
       signingOut: [{}, [null, true, { discardUnsaved: 'false' }]],
     };
@@ -47,7 +49,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
         createInvite: ['role', 'seconds', 'terms'], inviteSecret: ['text'], revokeInvite: ['text'],
       }],
       [board, Board.prototype, {
-        rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes'], attachment: ['text'], removeAttachment: ['text'],
+        rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes', 'adding'], attachmentStream: ['text', 'range'], attachment: ['text'], removeAttachment: ['text'],
       }],
       [client.space(board.id), Space.prototype, { createBoard: ['text'] }],
     ];
@@ -61,7 +63,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       for (const [name, parameters] of Object.entries(table))
         for (const [index, kind] of parameters.entries())
           for (const wrong of kinds[kind][1]) {
-            const error = await target[name](...parameters.map((kind) => kinds[kind][0]).with(index, wrong)).then(() => 'none', (error) => error);
+            const error = await (async () => target[name](...parameters.map((kind) => kinds[kind][0]).with(index, wrong)))().then(() => 'none', (error) => error);
             if (!/^TypeError: (expected .* for|an attachment must be)|unknown variant/.test(error)) console.log(name, index, String(wrong), String(error));
           }
     }

@@ -36,6 +36,12 @@ struct Listing {
 impl<S: Store> Core<S> {
     pub fn note_attachment_downloaded(&mut self, topic: Topic) {
         self.context.cache.unread.insert(topic);
+        self.list_download(topic);
+    }
+
+    /// It may have been listed when less of it was there.
+    pub fn list_download(&mut self, topic: Topic) {
+        self.unlist_attachment(topic);
         self.list_attachment(topic);
     }
 
@@ -54,8 +60,7 @@ impl<S: Store> Core<S> {
         let listing: Option<Listing> = context.rows.get(&key);
         let earlier = listing.as_ref().map(|listing| listing.bytes);
         let bytes = earlier.unwrap_or_else(|| {
-            let mut keys = context.rows.keys(&Table::Chunk.of_topic(topic));
-            keys.retain(|key| blob::is_chunk_key(key));
+            let mut keys = blob::chunk_keys(&context.rows, topic);
             let bytes_of = |key: Option<&Vec<u8>>| {
                 let data = key
                     .filter(|key| context.rows.is_at_hand(key))
@@ -114,9 +119,10 @@ impl<S: Store> Core<S> {
             .keys(&Table::Cached.key())
             .into_iter()
             .filter_map(|key| Topic::from_key(&key[1..]));
-        let tables = |topic| [Table::Chunk, Table::Cursor, Table::Cached].map(|table| table.of_topic(topic));
-        let prefixes = listed.filter(|topic| self.may_fetch_again(*topic)).flat_map(tables);
-        prefixes.flat_map(|prefix| self.context.rows.keys(&prefix)).collect()
+        let (rows, tables) = (&self.context.rows, [Table::Chunk, Table::Cursor, Table::Cached, Table::Draft]);
+        let keys_of =
+            |topic| blob::chunk_keys(rows, topic).into_iter().chain(tables.map(|it| it.of_topic(topic)));
+        listed.filter(|topic| self.may_fetch_again(*topic)).flat_map(keys_of).collect()
     }
 
     fn listed_of(&self, board: BoardId) -> Vec<(Topic, Listing)> {

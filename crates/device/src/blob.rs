@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
 use crate::blob_name::{Name, proved_data};
@@ -21,12 +22,15 @@ use crate::reading::feed::Feed;
 use crate::reading::holdings::Question;
 use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
+use crate::seeking::Seeking;
 use crate::timers::ABSENT_FOR;
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
 /// A session that ends takes an unfinished chunk with it, so each should be a small share of its blob.
 const WANTED_CHUNKS: usize = 16;
+/// A blob of this size has chunks of the largest.
+pub(crate) const FULL_CHUNKS_FROM_BYTES: usize = WANTED_CHUNKS * PLAINTEXT_BYTES;
 /// A second at 64 kbit/s. Smaller ones would cost more in signatures and receipts than they can save.
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
@@ -52,6 +56,48 @@ pub fn is_chunk_key(key: &[u8]) -> bool {
 /// A blob's own row, beside its numbered chunks, says that all of them are there, and since format 3 how many.
 pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
+}
+
+pub(crate) fn mark_whole<S: Store>(rows: &mut Rows<S>, topic: Topic, chunks: usize, name: Option<Name>) {
+    rows.put(Table::Chunk.of_topic(topic), &(chunks, name));
+}
+
+/// The topic under which a blob's chunks are stored, given its row in the table of [drafts](crate::drafts).
+pub(crate) fn home(topic: Topic, draft: Option<BlobId>) -> Topic {
+    topic.board().zip(draft).map_or(topic, |(board, draft)| Topic::Blob(board, draft))
+}
+
+fn home_in<S: Store>(rows: &Rows<S>, topic: Topic) -> Topic {
+    home(topic, rows.get(&Table::Draft.of_topic(topic)))
+}
+
+pub(crate) fn chunk_key<S: Store>(rows: &Rows<S>, topic: Topic, index: u64) -> Vec<u8> {
+    Table::Chunk.numbered(home_in(rows, topic), index)
+}
+
+/// Those that are stored, in order.
+pub(crate) fn chunk_keys<S: Store>(rows: &Rows<S>, topic: Topic) -> Vec<Vec<u8>> {
+    let mut keys = rows.keys(&Table::Chunk.of_topic(home_in(rows, topic)));
+    keys.retain(|key| is_chunk_key(key));
+    keys
+}
+
+/// Whether each byte lies where a reader of a range would look for it. The chunks must be at hand.
+pub(crate) fn is_evenly_cut<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+    let sizes =
+        Vec::from_iter(chunk_keys(rows, topic).iter().filter_map(|key| Some(rows.get_bytes(key)?.len())));
+    (1..).zip(&sizes).all(|(nth, size)| fits(*size, sizes[0], nth == sizes.len()))
+}
+
+/// Every chunk has the size of the first, but the last may be smaller.
+pub(crate) fn fits(size: usize, first: usize, is_last: bool) -> bool {
+    size == first || is_last && size < first
+}
+
+/// How many chunks a stored blob has.
+pub(crate) fn count<S: Store>(rows: &Rows<S>, topic: Topic) -> Option<u64> {
+    let row = rows.get_bytes(&Table::Chunk.of_topic(topic))?;
+    Some(decode_first(&row).map_or_else(|_| chunk_keys(rows, topic).len().max(1) as u64, |(count, _)| count))
 }
 
 /// Whether a blob's own row allows that it has this many chunks.
@@ -139,6 +185,7 @@ pub(crate) fn doubt_absences<S: Store>(context: &mut Context<S>, board: BoardId,
 pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Availability {
     let (key, left_out) = (Table::Chunk.of_topic(topic), context.rows.left_out());
     if let Some(count) = context.rows.get_bytes(&key) {
+        let key = Table::Chunk.of_topic(home_in(&context.rows, topic));
         if !context.rows.is_at_hand(&key) {
             context.awaiting_rows.extend(topic.board().map(Topic::Board));
             return Availability::Fetching;
@@ -150,26 +197,32 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         }
         delete(&mut context.rows, topic);
     }
-    let (now, reachable) = (context.now(), context.link.reachable());
-    context.absent_blobs.retain(|_, absence| {
-        let has_new_source = reachable.iter().any(|relay| !absence.reachable.contains(relay));
-        absence.until > now && !has_new_source
-    });
-    if let Some(absence) = context.absent_blobs.get(&topic) {
-        return Availability::NotFound(*absence);
+    if let Some(absence) = absence(context, topic) {
+        return Availability::NotFound(absence);
     }
     context.errands.push_back(Errand::Download(topic));
     Availability::Fetching
 }
 
+pub(crate) fn absence<S: Store>(context: &mut Context<S>, topic: Topic) -> Option<Absence> {
+    let (now, reachable) = (context.now(), context.link.reachable());
+    context.absent_blobs.retain(|_, absence| {
+        let has_new_source = reachable.iter().any(|relay| !absence.reachable.contains(relay));
+        absence.until > now && !has_new_source
+    });
+    context.absent_blobs.get(&topic).copied()
+}
+
 pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, name: Name, content: &Bytes) {
     chunks(content)
         .for_each(|(index, _, data)| rows.put_bytes(Table::Chunk.numbered(topic, index), data.into()));
-    rows.put(Table::Chunk.of_topic(topic), &(chunks(content).count(), Some(name)));
+    mark_whole(rows, topic, chunks(content).count(), Some(name));
 }
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
+    rows.delete_all(&Table::Chunk.of_topic(home_in(rows, topic)));
     rows.delete_all(&Table::Chunk.of_topic(topic));
+    rows.delete_all(&Table::Draft.of_topic(topic));
     rows.delete(Table::Cursor.of_topic(topic));
     rows.delete(Table::Cached.of_topic(topic));
 }
@@ -185,6 +238,8 @@ pub(crate) fn delete_merged_edits<S: Store>(rows: &mut Rows<S>) {
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
 pub(crate) struct Download {
     pub is_attachment: bool,
+    /// `None` if all of it is wanted.
+    pub seeking: Option<Seeking>,
     feed: Feed,
     /// It waits for the next turn, so that the relay is at work on the page after it meanwhile.
     unopened: Option<Page>,
@@ -242,6 +297,7 @@ impl Download {
             (stored.sources().clone(), stored);
         Download {
             is_attachment: false,
+            seeking: None,
             feed: Feed::new(topic, Cursor::at(heads, false)),
             unopened: None,
             held,
@@ -254,6 +310,15 @@ impl Download {
             is_denied: false,
             question: None,
         }
+    }
+
+    /// Known once any chunk is held.
+    pub fn count(&self) -> Option<u64> {
+        self.count
+    }
+
+    pub fn holds(&self, index: u64) -> bool {
+        self.held.contains(&index)
     }
 
     pub fn restart(&mut self) {
@@ -273,6 +338,11 @@ impl Download {
             return;
         }
         let (after, came_at) = (self.feed.cursor.heads(), core.context.now());
+        let (topic, cursor) = (self.feed.topic, &self.feed.cursor);
+        if let Some(arrivals) = self.seeking.as_mut().and_then(|it| it.handle_page(&topic, cursor, runs)) {
+            let has_helped = self.open(core, board, Page { after, came_at, arrivals });
+            return self.feed.end_fetch(&mut core.context, has_helped, None);
+        }
         let page = Page { after, came_at, arrivals: self.feed.handle_page(runs).0 };
         let missing = self.count.map_or(0, |count| count as usize - self.held.len());
         if self.failures == 0 && (1..missing).contains(&page.arrivals.len()) {
@@ -312,7 +382,7 @@ impl Download {
         if self.is_deleted(&context.rows) {
             Progress::NotFound
         } else if self.count == Some(self.held.len() as u64) {
-            context.rows.put(Table::Chunk.of_topic(topic), &(self.held.len(), self.name));
+            mark_whole(&mut context.rows, topic, self.held.len(), self.name);
             Progress::Stored
         } else if (self.is_overdue() || self.is_denied_by_all(context)) && !self.is_awaited() {
             let witnesses = self.witnesses_to_absence(context);
@@ -324,7 +394,10 @@ impl Download {
             context.absent_blobs.insert(topic, Absence { until, reachable, witnesses });
             Progress::NotFound
         } else {
-            self.feed.fetch(context, None);
+            if self.seeking.as_mut().is_none_or(|seeking| seeking.aim(&self.held)) {
+                let guess = self.seeking.as_ref().and_then(|seeking| seeking.guess(&self.feed.cursor));
+                self.feed.fetch(context, guess.as_ref());
+            }
             Progress::Fetching
         }
     }

@@ -30,14 +30,17 @@ impl Name {
     /// The id of a blob with these chunks, and what `sender` seals before each.
     pub fn bind(&self, sender: DeviceId, chunks: impl Iterator<Item = Bytes>) -> (BlobId, Vec<Bytes>) {
         let tree = Tree::new(chunks.map(|data| leaf(&data)).collect());
-        let author = if sender == self.author { Vec::new() } else { encode(&self.author) };
-        let path = |index| encode(&Path { salt: self.salt, siblings: tree.prove(&[index]).siblings });
-        let prefixes =
-            (0..tree.leaves().len() as u16).map(|index| [&author[..], &path(index)].concat().into());
-        (self.id(tree.root()), prefixes.collect())
+        let paths = (0..tree.leaves().len() as u64).map(|index| self.path(sender, &tree, index));
+        (self.id(tree.root()), paths.collect())
     }
 
-    fn id(&self, root: Hash) -> BlobId {
+    pub fn path(&self, sender: DeviceId, tree: &Tree, index: u64) -> Bytes {
+        let author = if sender == self.author { Vec::new() } else { encode(&self.author) };
+        let path = encode(&Path { salt: self.salt, siblings: tree.prove(&[index as u16]).siblings });
+        [author, path].concat().into()
+    }
+
+    pub fn id(&self, root: Hash) -> BlobId {
         BlobId::of(
             Hash::of("tessellate blob content", &(self.author, self.stream, self.salt, root)),
             self.stream,

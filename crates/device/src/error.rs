@@ -14,6 +14,8 @@ pub enum Error {
     UnknownEdit,
     #[error("this attachment has been removed, or this device may no longer read it")]
     NoSuchAttachment,
+    #[error("the device stopped before it had all of the attachment, so none of it was added")]
+    Interrupted,
     #[error("the store already holds a device")]
     AlreadySetUp,
     #[error("the store holds no device")]

@@ -66,7 +66,7 @@ pub(crate) enum Table {
     Renewals = b'\\',
     /// By topic: release 0.5's mark on the blob of a merged large edit.
     Scarce = b']',
-    /// By board: the notice of the own snapshot that is being uploaded.
+    /// By board: the notice of the own snapshot that is being uploaded. For a blob, see [`crate::drafts`].
     Draft = b'_',
     /// Present while a board has edits that relays have lost, and that the device has yet to publish again.
     LostEdits = b'^',

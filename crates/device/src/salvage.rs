@@ -86,7 +86,11 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     pub fn attachment(&self, board: impl Into<BoardId>, blob: BlobId) -> Result<Option<Vec<u8>>, StoreError> {
         let board = board.into();
         let key = Table::Chunk.of_topic(Topic::Blob(board, blob));
-        let chunks = self.store.keys(&key)?.into_iter().filter(|key| is_chunk_key(key));
+        let chunks = self
+            .store
+            .keys(&self.chunks_of(Topic::Blob(board, blob)))?
+            .into_iter()
+            .filter(|key| is_chunk_key(key));
         let chunks: Option<Vec<Bytes>> = chunks.map(|key| self.bytes(&key)).collect();
         let whole =
             chunks.zip(self.bytes(&key)).filter(|(chunks, row)| crate::blob::counts(row, chunks.len()));
@@ -96,7 +100,15 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
     /// Whether the attachment can be read now. See [`Store::is_at_hand`].
     pub fn is_at_hand(&self, board: impl Into<BoardId>, blob: BlobId) -> bool {
         let board = board.into();
-        self.store.is_at_hand(&Table::Chunk.of_topic(Topic::Blob(board, blob)))
+        let topic = Topic::Blob(board, blob);
+        [Table::Draft.of_topic(topic), Table::Chunk.of_topic(topic), self.chunks_of(topic)]
+            .map(|prefix| self.store.is_at_hand(&prefix))
+            == [true; 3]
+    }
+
+    /// The prefix of their keys.
+    fn chunks_of(&self, topic: Topic) -> Vec<u8> {
+        Table::Chunk.of_topic(crate::blob::home(topic, self.row(&Table::Draft.of_topic(topic))))
     }
 
     fn topics(&self, tables: &[Table]) -> Result<BTreeSet<Topic>, StoreError> {

@@ -1,7 +1,7 @@
 //! Small files that must survive a crash: keys, markers and configuration.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
@@ -81,6 +81,11 @@ pub fn new_secret() -> SecretKey {
 /// Writes a file durably. A reader, or a crash, finds the old contents or the new. A file that is there keeps its
 /// owner and its mode, and a symbolic link is followed.
 pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    replace_from(path, contents)
+}
+
+/// The same for contents that need not fit in memory.
+pub fn replace_from(path: &Path, contents: impl Read) -> anyhow::Result<()> {
     replace_with_mode(path, contents, 0o644)
 }
 
@@ -102,8 +107,8 @@ pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<()> {
-    let write = || {
+fn replace_with_mode(path: &Path, mut contents: impl Read, mode: u32) -> anyhow::Result<()> {
+    let mut write = || {
         let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         fs::create_dir_all(folder_of(path))?;
         let draft = path.with_added_extension(format!("{:08x}.new", u32::from_le_bytes(random())));
@@ -113,7 +118,8 @@ fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<
             let _ = fchown(&file, Some(old.uid()), Some(old.gid()));
             file.set_permissions(Permissions::from_mode(old.mode() & 0o777))
         });
-        let written = kept.and_then(|()| file.write_all(contents)).and_then(|()| file.sync_all());
+        let written =
+            kept.and_then(|()| std::io::copy(&mut contents, &mut file)).and_then(|_| file.sync_all());
         written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
         File::open(folder_of(path))?.sync_all()
     };

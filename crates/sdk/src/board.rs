@@ -1,16 +1,15 @@
-//! One of a group's documents, with its presence and attachments.
+//! One of a group's documents, with its presence.
 
 use std::sync::Arc;
 
 use tessellate_device::{BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, YrsDocument};
 use tessellate_wire::StreamId;
-use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
 use crate::options::fresh_random;
 use crate::shared::{Core, Shared};
 use crate::view::{Backlog, View};
-use crate::{BlobId, BoardId, BoardKey, BoardStatus, EditId, EditState, Error, Group, Pending, Result};
+use crate::{BoardId, BoardKey, BoardStatus, EditId, EditState, Error, Group, Result};
 
 /// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
 ///
@@ -236,36 +235,6 @@ impl Board {
     /// Of a large state only what changes is sent. One over 63 KiB is an error, and viewers get an empty one.
     pub fn set_presence(&self, presence: Vec<u8>) -> Result<()> {
         self.shared().act(|state| Ok(state.device.set_presence(self.id, presence)?))
-    }
-
-    /// Stores an attachment on the device and uploads it. Put its id in the document for others to find.
-    /// The [`Pending`] fails if the attachment is refused or removed before it is saved.
-    pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
-        self.shared().act(|state| {
-            let blob = state.device.add_attachment(self.id, content)?;
-            let (waiter, saved) = oneshot::channel();
-            state.uploads.insert(blob, waiter);
-            Ok((blob, Pending(saved)))
-        })
-    }
-
-    /// An attachment's content, downloaded first if the device lacks it. Waits while its author is still
-    /// uploading, and fails if it has been removed.
-    pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
-        match self.shared().act(|state| Ok(state.device.attachment(self.id, blob)?))? {
-            Some(content) => Ok(content),
-            None => self.shared().wait_for(|state| Ok(state.device.attachment(self.id, blob)?)).await,
-        }
-    }
-
-    /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
-    /// a day after the next snapshot.
-    pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
-        self.shared().act(|state| {
-            let edit = state.device.remove_attachment(self.id, blob)?;
-            state.end_upload(blob, Err(tessellate_device::Error::NoSuchAttachment.into()));
-            Ok(edit)
-        })
     }
 
     /// Calls `load` unless the board has another handle.

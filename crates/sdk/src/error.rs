@@ -32,6 +32,8 @@ pub enum Error {
     Version(crate::VersionError),
     #[error("{0}")]
     Federation(String),
+    #[error("the attachment could not be read: {0}")]
+    Source(String),
     #[error("the device in {} is open elsewhere", .0.display())]
     InUse(PathBuf),
     #[error("{}", tessellate_device::Error::WrongStorageKey)]

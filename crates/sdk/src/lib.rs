@@ -11,6 +11,7 @@
 //!
 //! `examples/notes.rs` is a whole program.
 
+mod attachments;
 mod board;
 mod boards;
 mod changes;
@@ -43,8 +44,8 @@ pub use tessellate_device::membership::{
     RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Encrypted,
-    MAX_IMPORT_BYTES, Salvage, SalvagedBoard, StorageKey, Store, StoreError, Version, VersionError,
+    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Encrypted, MAX_BLOB_BYTES,
+    MAX_IMPORT_BYTES, Piece, Salvage, SalvagedBoard, StorageKey, Store, StoreError, Version, VersionError,
     VersionId, check_import,
 };
 #[doc(hidden)]

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::OpenOptions;
-use std::io::{BufWriter, ErrorKind, Write};
+use std::io::{BufWriter, ErrorKind, Read, Write};
 use std::path::Path;
 
 use anyhow::Context;
@@ -49,14 +49,20 @@ pub fn note(text: impl Display) {
 
 /// To a file, or else to standard output.
 pub fn bytes(content: &[u8], file: Option<&Path>) -> anyhow::Result<()> {
+    copy(content, file)
+}
+
+pub fn copy(mut content: impl Read, file: Option<&Path>) -> anyhow::Result<()> {
     match file {
         Some(path) => write_file(path, content).with_context(|| format!("cannot write {}", path.display())),
-        None => Ok(std::io::stdout().write_all(content).and_then(|()| std::io::stdout().flush())?),
+        None => {
+            Ok(std::io::copy(&mut content, &mut std::io::stdout()).and_then(|_| std::io::stdout().flush())?)
+        }
     }
 }
 
 /// Replaces a file in one step where that is possible, so that a failure leaves the earlier one whole.
-fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+fn write_file(path: &Path, mut content: impl Read) -> anyhow::Result<()> {
     // These name a file that the caller has open, and would go on reading.
     let is_handle =
         ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|name| path.starts_with(name));
@@ -69,12 +75,12 @@ fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
                 Some(ErrorKind::PermissionDenied | ErrorKind::InvalidFilename | ErrorKind::ResourceBusy)
             )
         };
-        match tessellate_node::files::replace(path, content) {
+        match tessellate_node::files::replace_from(path, &mut content) {
             Err(error) if allows_no_draft(&error) => {}
             replaced => return replaced,
         }
     }
-    Ok(std::fs::write(path, content)?)
+    Ok(std::io::copy(&mut content, &mut std::fs::File::create(path)?).map(drop)?)
 }
 
 pub fn cell(value: &Value) -> String {

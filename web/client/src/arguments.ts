@@ -36,6 +36,8 @@ export const check = {
   ),
   url: checker('a string or a URL', (value) => isText(value) || value instanceof URL),
   options: checker('an object', isObject),
+  callback: checker('a function', (value) => typeof value === 'function'),
+  signal: checker('an AbortSignal', (value) => value instanceof AbortSignal),
   token: checker('a string or a function', (value) => isText(value) || typeof value === 'function'),
   // Not by their classes, since an app may have two copies of Yjs.
   doc: checker('a Y.Doc', (value) => isObject(value) && 'clientID' in value && 'store' in value),

@@ -1,6 +1,16 @@
 import { check } from './arguments.js';
+import { addAttachment, attachmentStream } from './attachments.js';
 import { Group, groupOf } from './group.js';
-import type { AttachmentId, BoardInfo, SpaceId, Version, VersionId } from './types.js';
+import type {
+  Adding,
+  AttachmentContent,
+  AttachmentId,
+  BoardInfo,
+  ByteRange,
+  SpaceId,
+  Version,
+  VersionId,
+} from './types.js';
 
 /** A board's attachments, versions and export. Calls about members reject, unless it is its group's first. */
 export class Board extends Group {
@@ -32,11 +42,29 @@ export class Board extends Group {
   }
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
-  async addAttachment(content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
-    const given: unknown = content;
-    if (!(ArrayBuffer.isView(given) || given instanceof ArrayBuffer || given instanceof Blob))
-      throw new TypeError('an attachment must be a Uint8Array or other view, an ArrayBuffer or a Blob');
-    return this.client.tab.addAttachment(this.id, content);
+  async addAttachment(content: AttachmentContent, options: Adding = {}): Promise<AttachmentId> {
+    if (
+      !ArrayBuffer.isView(content) &&
+      ![ArrayBuffer, Blob, ReadableStream].some((kind) => content instanceof kind)
+    )
+      throw new TypeError(
+        'an attachment must be a Uint8Array or other view, an ArrayBuffer, a Blob or a ReadableStream',
+      );
+    check.options({ options });
+    check.signal({}, { signal: options.signal });
+    check.callback({}, { onProgress: options.onProgress });
+    return addAttachment(this.client.tab, this.id, content, options);
+  }
+
+  /**
+   * Like {@link attachment}, with little in memory at a time. Each piece is checked against the id before it is handed
+   * out. The download keeps a few megabytes ahead of the stream's reader, and stops if that cancels.
+   */
+  attachmentStream(id: AttachmentId, range: ByteRange = {}): ReadableStream<Uint8Array<ArrayBuffer>> {
+    check.text({ id });
+    check.options({ range });
+    check.id({}, { start: range.start, end: range.end });
+    return attachmentStream(this.client.tab, this.id, id, range);
   }
 
   /** Downloads it if need be, and waits while its author is still uploading. Rejects if it has been removed. */

@@ -285,6 +285,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     let loss: TessellateError | undefined;
     try {
       await Promise.race([this.tab.flush(), failed]);
+      if (this.tab.isReadingStream) throw new Error("an attachment's stream has not ended");
     } catch (error) {
       // A device that is gone has said so, and all its work has gone with it.
       if (!this.stopped && !this.tab.isStored)

@@ -6,7 +6,7 @@ import { type Failure, TessellateError, errorOf, failureOf, storageCleared } fro
 import { type Location, platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, digestOf, names } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
-import type { AttachmentId, BoardId, DeviceId, Options, StoreOptions } from './types.js';
+import type { BoardId, DeviceId, Options, StoreOptions } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 const DEFAULT_NAME = 'tessellate';
@@ -24,6 +24,7 @@ export function locate(options: StoreOptions): Location {
 
 /** These hand the device work for the board that they name first. */
 const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
+const DOWNLOADING = new Set<keyof Calls>(['attachment', 'readAttachment']);
 
 export interface View {
   board: BoardId;
@@ -48,6 +49,8 @@ interface Call {
 export class Tab {
   /** Called when the tab closes. Node.js would warn of this many listeners on a signal. */
   readonly onClose = new Set<() => void>();
+  /** How often a host has taken over from one that had not failed. */
+  takeovers = 0;
   /** As it was at the start, since a relative name would follow the working directory. */
   readonly location: Location;
   private readonly id = crypto.randomUUID();
@@ -57,14 +60,15 @@ export class Tab {
   private readonly everyone: BroadcastChannel;
   private readonly views = new Map<string, View>();
   private readonly calls = new Map<number, Call>();
-  /** Attachments that are read before they can be posted. */
-  private readonly reading = new Map<Promise<ArrayBuffer>, BoardId>();
+  /** Attachments that the tab is reading. */
+  private readonly reading = new Map<Promise<unknown>, { board: BoardId; mayStall: boolean }>();
   private readonly closed = new AbortController();
   private device: DeviceId | undefined;
   private host: Term = 0;
   /** The tab's own worker is reached directly, which costs less than a broadcast. */
   private line: { postMessage(message: ToHost): void } | undefined;
   private nextCall = 0;
+  private failedHost: Term = 0;
   /** It closed while it was storing something. */
   private hasLostWork = false;
 
@@ -106,27 +110,27 @@ export class Tab {
     });
   }
 
-  async addAttachment(board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
-    if (content instanceof Blob && !platform.broadcastsBlobs) {
-      this.closed.signal.throwIfAborted();
-      const bytes = content.arrayBuffer();
-      this.reading.set(bytes, board);
-      queueMicrotask(() => this.refreshViews());
-      try {
-        content = await bytes;
-      } finally {
-        this.reading.delete(bytes);
-        queueMicrotask(() => this.refreshViews());
-      }
-    }
-    return this.call('addAttachment', board, content);
+  /** Counts the work as unstored until it ends. If the app's stream may stall it, only its group's {@link flush} waits. */
+  whileReading<T>(board: BoardId, work: Promise<T>, mayStall = false): Promise<T> {
+    this.reading.set(work, { board, mayStall });
+    queueMicrotask(() => this.refreshViews());
+    return work.finally(() => {
+      this.reading.delete(work);
+      this.refreshViews();
+    });
   }
 
   /** Whether this tab has handed over work, for this board or any, that is not known to be on disk. */
   isStoring(board?: BoardId): boolean {
     for (const { request } of this.calls.values())
       if (STORING.has(request.method) && (board === undefined || request.args[0] === board)) return true;
-    return this.hasLostWork || [...this.reading.values()].some((id) => board === undefined || id === board);
+    return (
+      this.hasLostWork || [...this.reading.values()].some((one) => board === undefined || one.board === board)
+    );
+  }
+
+  get isReadingStream(): boolean {
+    return [...this.reading.values()].some(({ mayStall }) => mayStall);
   }
 
   get isStored(): boolean {
@@ -149,7 +153,10 @@ export class Tab {
 
   /** Resolves once all that the views have, of one group or any, is on disk. It rejects if that cannot be. */
   async flush(group = ''): Promise<void> {
-    if (this.reading.size > 0) await Promise.allSettled(this.reading.keys());
+    const reads = [...this.reading].flatMap(([read, { board, mayStall }]) =>
+      (group ? board.startsWith(group) : !mayStall) ? [read] : [],
+    );
+    if (reads.length > 0) await Promise.allSettled(reads);
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
     await this.call('flush');
     await this.call('flush');
@@ -224,9 +231,10 @@ export class Tab {
 
   /** A call may be what filled the disk, so the next host starts none of these afresh, and no download. */
   private handleHostFailure(news: News & { type: 'failed' }): void {
+    this.failedHost = this.host;
     for (const [id, { request, reject }] of this.calls) {
       request.mayStart = false;
-      if (request.method === 'attachment' && this.calls.delete(id)) reject(errorOf(news));
+      if (DOWNLOADING.has(request.method) && this.calls.delete(id)) reject(errorOf(news));
     }
     this.onNews(news);
   }
@@ -264,6 +272,7 @@ export class Tab {
   }
 
   private changeHost(host: Term, line: Tab['line']): void {
+    if (this.host !== this.failedHost) this.takeovers++;
     this.host = host;
     this.line = line;
     for (const view of this.views.values()) view.open();

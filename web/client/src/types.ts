@@ -222,3 +222,18 @@ export interface Connectivity {
   /** `current` is the relay that the device talks to, and `reachable` are those that it hears from. */
   relays: { name: string; reachable: boolean; current: boolean }[];
 }
+
+export type AttachmentContent = ArrayBufferView | ArrayBuffer | Blob | ReadableStream<ArrayBufferView>;
+
+export interface Adding {
+  /** Until the call has resolved, this makes it reject and add nothing. Afterwards, remove the attachment. */
+  signal?: AbortSignal;
+  /** Gets the bytes that are on this device's disk, and those that are saved. It goes on after the call has resolved. */
+  onProgress?: (bytes: { stored: number; saved: number }) => void;
+}
+
+/** It does not include its end, and may reach past the attachment's. */
+export interface ByteRange {
+  start?: number;
+  end?: number;
+}

@@ -1,7 +1,6 @@
-//! Documents, presence and attachments.
+//! Documents and presence.
 
 use js_sys::Function;
-use serde_bytes::ByteBuf;
 use tessellate_device::membership::Status;
 use tessellate_device::{BoardState, subdocument_board};
 use tessellate_wire::BoardId;
@@ -161,27 +160,6 @@ impl Core {
     #[wasm_bindgen(js_name = setPresence)]
     pub fn set_presence(&mut self, board: &str, state: Vec<u8>) -> Result<()> {
         Ok(self.device.set_presence(parse_board(board)?, state)?)
-    }
-
-    #[wasm_bindgen(js_name = addAttachment)]
-    pub fn add_attachment(&mut self, board: &str, content: &[u8]) -> Result<String> {
-        Ok(self.device.add_attachment(parse_board(board)?, content)?.to_string())
-    }
-
-    /// The keys of the rows of attachments that relays can supply again.
-    #[wasm_bindgen(js_name = cachedAttachments, unchecked_return_type = "Uint8Array<ArrayBuffer>[]")]
-    pub fn cached_attachments(&self) -> Result<JsValue> {
-        to_js(&self.device.keys_of_cached_attachments().into_iter().map(ByteBuf::from).collect::<Vec<_>>())
-    }
-
-    /// Starts a download if the device lacks it.
-    pub fn attachment(&mut self, board: &str, blob: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.device.attachment(parse_board(board)?, blob.parse()?)?)
-    }
-
-    #[wasm_bindgen(js_name = removeAttachment)]
-    pub fn remove_attachment(&mut self, board: &str, blob: &str) -> Result<()> {
-        Ok(self.device.remove_attachment(parse_board(board)?, blob.parse()?).map(drop)?)
     }
 }
 

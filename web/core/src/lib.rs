@@ -1,5 +1,6 @@
 //! The device core, for the worker in `client/src/worker`. Ids cross as hexadecimal text.
 
+mod attachments;
 mod boards;
 mod changes;
 mod groups;

@@ -245,7 +245,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Stores and uploads an attachment. The app puts the id in the document.
     pub fn add_attachment(&mut self, id: BoardId, content: &[u8]) -> Result<BlobId, Error> {
-        self.check_writable(id).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
+        self.check_attachment(id, content.len() as u64)?;
         let blob = self.outbox.push_attachment(&mut self.core, id, &Bytes::copy_from_slice(content));
         self.note_attachment_added(id, blob);
         Ok(blob)
@@ -255,11 +255,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
     pub fn attachment(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(id, blob);
-        if self.boards.get(&id).is_some_and(|board| board.has_released(blob)) && !self.is_in_version(id, blob)
-        {
-            self.downloads.remove(&topic);
-            return Err(Error::NoSuchAttachment);
-        }
+        self.check_unreleased(id, blob)?;
         if !self.downloads.contains_key(&topic) {
             let left_out = self.core.context.rows.left_out();
             let availability = blob::request(&mut self.core.context, topic);
@@ -269,6 +265,9 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             rows.check()?;
             match availability {
+                Availability::Stored(_) if !blob::is_evenly_cut(rows, topic) => {
+                    return Err(Error::NoSuchAttachment);
+                }
                 Availability::Stored(content) => {
                     self.core.note_attachment_read(topic);
                     return Ok(Some(content));

@@ -22,6 +22,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.outbox.forget_refused(board);
         }
         self.forget_space(group);
+        self.drafts.forget(group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
         let spared = [Table::Outbox as u8, Table::Proof as u8];

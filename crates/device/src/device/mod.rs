@@ -1,5 +1,6 @@
 //! One device: its connection, groups and boards.
 
+pub(crate) mod attachments;
 mod backstage;
 mod belonging;
 mod boards;
@@ -34,6 +35,7 @@ use crate::blob::Download;
 use crate::board::Board;
 use crate::calendar::Calendar;
 use crate::context::{Context, Core};
+use crate::drafts::Drafts;
 use crate::link::Link;
 use crate::membership::{Enrolment, Membership};
 use crate::outbox::Outbox;
@@ -89,6 +91,9 @@ pub struct Device<S, D> {
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
+    drafts: Drafts,
+    /// A reader of an attachment has asked for other chunks.
+    wants_turn: bool,
     checks: lost_attachments::Checks,
     withheld: BTreeMap<GroupId, withheld::Withheld>,
     renewal: tokens::Renewal,
@@ -259,6 +264,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.wake_for_renewals();
         context.wake_for_versions();
         let outbox = Outbox::load(&mut context);
+        let drafts = Drafts::load(&mut context.rows);
         context.rows.check()?;
         Ok(Device {
             deadline: Some(context.now()),
@@ -275,6 +281,8 @@ impl<S: Store, D: Document> Device<S, D> {
             shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
+            drafts,
+            wants_turn: false,
             checks: Default::default(),
             withheld: BTreeMap::new(),
             renewal: Default::default(),

@@ -155,6 +155,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut boards = self.outbox.boards().map(|id| self.board_status(id));
         self.boards_with_refused_work().next().is_some()
             || boards.any(|status| status.unsaved + status.unsaved_attachments + status.refused > 0)
+            || self.drafts.are_any_unfinished()
             || self.core.membership.owes_work()
     }
 

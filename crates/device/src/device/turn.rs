@@ -110,13 +110,18 @@ impl<S: Store, D: Document> Device<S, D> {
         self.deadline.map(|deadline| deadline + self.stalled)
     }
 
+    /// Of the whole blob.
     pub(super) fn download(&mut self, topic: Topic) -> &mut Download {
         let context = &mut self.core.context;
-        self.downloads.entry(topic).or_insert_with(|| {
+        let download = self.downloads.entry(topic).or_insert_with(|| {
             context.agenda.touch(topic);
             context.link.note_bulk(context.clock.now);
             Download::resume(context, topic)
-        })
+        });
+        if download.seeking.take().is_some() {
+            context.agenda.touch(topic);
+        }
+        download
     }
 
     /// Returns whether a new session has begun.
@@ -249,6 +254,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             Topic::Blob(id, blob) => {
                 self.advance_check(topic);
+                self.drafts.feed(&mut self.core, &mut self.outbox, topic);
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::of_group(id.group));
                 let download = self.downloads.get_mut(&topic);
                 let progress = download.map(|download| download.advance(&mut self.core, id));

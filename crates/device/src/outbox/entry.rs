@@ -270,7 +270,7 @@ impl Entry {
             )?,
             Cargo::Chunk { stream, index, count, data, path } => {
                 let rows = &core.context.rows;
-                let stored = || rows.get_bytes(&Table::Chunk.numbered(*topic, *index));
+                let stored = || rows.get_bytes(&crate::blob::chunk_key(rows, *topic, *index));
                 let Some(data) = Some(data.clone()).filter(|data| !data.is_empty()).or_else(stored) else {
                     // No relay has it yet.
                     rows.report_damage();

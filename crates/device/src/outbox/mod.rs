@@ -1,5 +1,6 @@
 //! Everything that the device has written and three relays have yet to sign for.
 
+mod attachments;
 mod condensing;
 mod edit_window;
 mod entry;
@@ -406,7 +407,7 @@ impl Outbox {
             && let Some(queue) = self.queues.get_mut(&topic)
             && queue.entries.back().is_some_and(Entry::is_in_attachment)
             && !blob::is_stored(&core.context.rows, topic)
-            && core.context.rows.keys(&Table::Chunk.of_topic(topic)).is_empty()
+            && blob::chunk_keys(&core.context.rows, topic).is_empty()
         {
             // The attachment was removed before its upload ended.
             core.context.carrier.withdraw(topic);

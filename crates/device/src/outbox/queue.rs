@@ -447,7 +447,8 @@ impl Queue {
             if !is_ready || self.in_flight >= if self.is_careful { 1 } else { clearance.window } {
                 break;
             }
-            let is_at_hand = |row| core.context.rows.is_at_hand(&Table::Chunk.numbered(self.topic, row));
+            let rows = &core.context.rows;
+            let is_at_hand = |row| rows.is_at_hand(&crate::blob::chunk_key(rows, self.topic, row));
             if entry.is_in_attachment() && !is_at_hand(entry.rows.start) {
                 (entry.rows.start..self.next_row).take(READ_AHEAD_CHUNKS).for_each(|row| _ = is_at_hand(row));
                 core.context.awaiting_rows.insert(self.topic);

@@ -19,6 +19,8 @@ pub struct Work {
     latecomer: Dev,
     pub groups: Vec<GroupId>,
     boards: Boards,
+    /// The content of each. A large one is added and read in pieces.
+    attachment: Vec<u8>,
     links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
     /// The share of steps that are tasks and not edits.
@@ -59,6 +61,9 @@ impl Work {
             latecomer,
             groups: vec![group],
             boards: Boards::of(seed),
+            attachment: PLAINTEXT
+                .repeat(if seed % 8 == 7 { 900_000 / PLAINTEXT.len() } else { 1 })
+                .into_bytes(),
             links: Vec::new(),
             tasks: plan.tasks.clone(),
             task_share: if plan.absence_from.is_some() { 0.4 } else { 0.25 },
@@ -129,6 +134,13 @@ impl Work {
         self.boards.check_news(world, self.founder, self.groups[0]);
     }
 
+    fn attach(&self, world: &mut World, device: Dev, board: BoardId) {
+        _ = match self.attachment.len() > PLAINTEXT.len() {
+            true => world.attach_in_pieces(device, board, &self.attachment, 100_000),
+            false => world.act(device, |core| core.add_attachment(board, &self.attachment)),
+        };
+    }
+
     fn fetch_attachments(&self, world: &mut World) {
         let events = self.users.iter().chain([&self.founder]).flat_map(|device| world.events(*device));
         let saved = events.filter_map(|event| match event {
@@ -136,10 +148,17 @@ impl Work {
             _ => None,
         });
         for (board, blob) in saved.collect::<Vec<_>>() {
+            if let Some(end) = self.attachment.get(600_000..) {
+                let read = world.read_range(self.latecomer, board, blob, 600_000..u64::MAX);
+                assert!(
+                    read.as_deref() == Ok(end),
+                    "the latecomer reads a wrong range of the attachment {blob:?}"
+                );
+            }
             let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(board, blob));
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));
-                fetch(world).is_ok_and(|content| content.as_deref() == Some(PLAINTEXT.as_bytes()))
+                fetch(world).is_ok_and(|content| content.as_deref() == Some(&self.attachment))
             });
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
             world.await_copies(Topic::Blob(board, blob));
@@ -180,7 +199,7 @@ impl Work {
                 }
             }
             Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),
-            Task::Attach => _ = world.act(device, |core| core.add_attachment(board, PLAINTEXT.as_bytes())),
+            Task::Attach => self.attach(world, device, board),
             Task::Reopen => world.close(device, board),
             Task::PasteLargeEdit => edit(world, device, board, rng, 8_000),
             Task::Invite => {

@@ -1,6 +1,7 @@
 //! The simulated machines, and the loop that runs them.
 
 mod app;
+mod attachments;
 mod brief;
 mod buckets;
 mod device_disk;

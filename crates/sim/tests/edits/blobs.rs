@@ -19,7 +19,7 @@ use crate::{
     await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, request_from, snapshots, team,
 };
 
-fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
+pub fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match message_to(packet, device) {
         Some(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => {
             runs.iter().map(|run| run.records.0.len()).sum()

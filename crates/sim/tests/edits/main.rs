@@ -67,6 +67,7 @@ mod stand_ins;
 mod starved_majorities;
 mod starved_nodes;
 mod stories;
+mod streams;
 mod swapped_blobs;
 mod synced;
 mod trimmed;

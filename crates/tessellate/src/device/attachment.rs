@@ -1,13 +1,17 @@
 //! A board's files. The document's map `attachments` holds each one's name under its id.
 
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use futures_util::FutureExt;
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tessellate_sdk::yrs::{Map, WriteTxn};
-use tessellate_sdk::{BlobId, Board, BoardId};
+use tessellate_sdk::{BlobId, Board, BoardId, Error, MAX_BLOB_BYTES, Pending, Piece};
 
 use super::board::{entries, save};
 use super::salvage::Wanted;
@@ -15,6 +19,7 @@ use super::session::{Session, is_outside, print_unless_failed};
 use crate::output::{self, Format};
 
 const MAP: &str = "attachments";
+const REDRAW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -58,7 +63,7 @@ impl Command {
         match self {
             Command::Add { board_id, file } => add(session, board_id, &file).await,
             Command::Get { board_id, attachment, output } => {
-                output::bytes(&get(session, board_id, attachment).await?, output.as_deref())
+                get(session, board_id, attachment, output.as_deref()).await
             }
             Command::List { board_id, format } => session.report(board_id, |board| list(board, format)).await,
             Command::Remove { board_id, attachment } => remove(session, board_id, attachment).await,
@@ -66,23 +71,92 @@ impl Command {
     }
 }
 
-async fn get(session: &Session, board_id: BoardId, attachment: BlobId) -> anyhow::Result<Vec<u8>> {
-    match session.prepare_to_read(board_id).await {
-        Ok(board) => session.confirm(board.attachment(attachment)).await,
+/// It writes nothing until the device has all of it, so a failure leaves no part behind.
+async fn get(
+    session: &Session,
+    board_id: BoardId,
+    attachment: BlobId,
+    file: Option<&Path>,
+) -> anyhow::Result<()> {
+    let board = match session.prepare_to_read(board_id).await {
+        Ok(board) => session.confirm(download(&board, attachment)).await.map(|()| board)?,
         // A refused attachment is nowhere else.
         Err(error) if is_outside(&error) => {
-            let own_copy = session.client.open_board(board_id)?.attachment(attachment).now_or_never();
-            own_copy.and_then(Result::ok).ok_or(error)
+            let board = session.client.open_board(board_id)?;
+            read_through(&board, attachment).now_or_never().and_then(Result::ok).ok_or(error)?;
+            board
         }
-        Err(error) => Err(error),
+        Err(error) => return Err(error),
+    };
+    output::copy(Stored { pieces: board.attachment_stream(attachment, ..), piece: Default::default() }, file)
+}
+
+/// A damaged part has the device drop all of it, so only a pass that never waits shows that it is whole.
+async fn download(board: &Board, attachment: BlobId) -> Result<(), Error> {
+    while read_through(board, attachment).now_or_never().transpose()?.is_none() {
+        read_through(board, attachment).await?;
+    }
+    Ok(())
+}
+
+async fn read_through(board: &Board, attachment: BlobId) -> Result<(), Error> {
+    let (bar, mut pieces) = (progress_bar("downloading", 0), board.attachment_stream(attachment, ..));
+    while let Some(piece) = pieces.try_next().await? {
+        bar.set_length(piece.size);
+        bar.inc(piece.bytes.len() as u64);
+    }
+    Ok(())
+}
+
+/// Reads an attachment that is on the device.
+struct Stored<'a> {
+    pieces: BoxStream<'a, Result<Piece, Error>>,
+    piece: io::Cursor<Vec<u8>>,
+}
+
+impl Read for Stored<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.piece.position() == self.piece.get_ref().len() as u64 {
+            let next =
+                self.pieces.try_next().now_or_never().ok_or(io::Error::other("the device has dropped it"))?;
+            self.piece = io::Cursor::new(next.map_err(io::Error::other)?.map_or(Vec::new(), |it| it.bytes));
+        }
+        self.piece.read(buffer)
+    }
+}
+
+/// It shows only if standard error is a terminal.
+fn progress_bar(doing: &'static str, bytes: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {bar:30} {bytes}/{total_bytes}  {bytes_per_sec}  {eta}");
+    let bar = ProgressBar::new(bytes).with_style(style.expect("the template is sound"));
+    bar.with_message(doing).with_finish(ProgressFinish::AndClear)
+}
+
+async fn upload(board: &Board, attachment: BlobId, bytes: u64, uploaded: Pending<()>) -> Result<(), Error> {
+    let (bar, mut uploaded) = (progress_bar("uploading", bytes), std::pin::pin!(uploaded));
+    loop {
+        match tokio::time::timeout(REDRAW_EVERY, &mut uploaded).await {
+            Ok(outcome) => return outcome,
+            Err(_) => bar.set_position((board.saved_share(attachment)?.unwrap_or(0.0) * bytes as f64) as u64),
+        }
     }
 }
 
 async fn add(session: &Session, board_id: BoardId, file: &Path) -> anyhow::Result<()> {
-    let content = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let source =
+        tokio::fs::File::open(file).await.with_context(|| format!("cannot read {}", file.display()))?;
+    let metadata = source.metadata().await?;
+    ensure!(!metadata.is_dir(), "cannot read {}: it is a folder", file.display());
+    ensure!(
+        metadata.len() <= MAX_BLOB_BYTES as u64,
+        "an attachment is larger than the limit of {MAX_BLOB_BYTES} bytes"
+    );
     let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let board = session.prepare_board(board_id).await?;
-    let (id, uploaded) = board.add_attachment(&content)?;
+    let bar = progress_bar("reading", metadata.len());
+    let (id, uploaded) = board.add_attachment_from(bar.wrap_async_read(source)).await?;
+    let uploaded = upload(&board, id, bar.position(), uploaded);
+    bar.finish_and_clear();
     let saved = async {
         save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).insert(edit, id.to_string(), name))
             .await?;

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use serde_json::json;
 use tessellate_sdk::yrs::{Map, WriteTxn};
 use tessellate_sdk::{EditState, Error, Event, Role};
+use tokio::io::AsyncWriteExt;
 
 use crate::harness::{Downlink, Relays, contents, eventually, new_user, noise, set, soon, team};
 
@@ -171,6 +173,27 @@ async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
     let (content, ()) = soon(async { tokio::join!(bobs.attachment(blob), edit_overtakes_download) }).await;
     assert!(content.unwrap() == noise(SIZE));
     assert!(link.received() < SIZE / 10 * 12, "the download started again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attachments_stream_in_and_out_and_an_add_that_is_dropped_leaves_nothing() {
+    let relays = Relays::start();
+    let [(alice, alices), (_, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    let content = noise(3_000_000);
+    let (blob, uploaded) = soon(alices.add_attachment_from(&content[..])).await.unwrap();
+    soon(uploaded).await.unwrap();
+    assert_eq!(alices.saved_share(blob), Ok(Some(1.0)));
+    let pieces = bobs.attachment_stream(blob, 1_000_000..=2_500_000).map_ok(|piece| piece.bytes);
+    assert!(soon(pieces.try_concat()).await.unwrap() == content[1_000_000..=2_500_000]);
+    let end = soon(bobs.attachment_stream(blob, u64::MAX..).try_next()).await.unwrap().unwrap();
+    assert_eq!((end.bytes.len(), end.size), (0, 3_000_000));
+
+    let (mut writer, reader) = tokio::io::duplex(1 << 16);
+    tokio::select! {
+        _ = alices.add_attachment_from(reader) => panic!("it ended before its source did"),
+        written = writer.write_all(&content) => written.unwrap(),
+    }
+    eventually(|| !alice.has_unsaved_work().unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

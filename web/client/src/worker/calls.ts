@@ -1,5 +1,6 @@
 // What a tab can ask of the device.
 
+import { bytesOf } from '../bytes.js';
 import { failureOf } from '../errors.js';
 import type { Contents, News } from '../protocol.js';
 import type {
@@ -16,6 +17,7 @@ import type {
   SpaceId,
   Standing,
 } from '../types.js';
+import { makeAttachmentCalls } from './attachment-calls.js';
 import { type Change, type Core, type Started, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 import type { Lists } from './lists.js';
@@ -161,11 +163,6 @@ export function makeCalls(
     },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
       openBoard(board).store(once((core) => core.removeAttachment(board, id))),
-    attachment: (board: BoardId, id: AttachmentId) => openBoard(board).attachment(id, callerGone),
+    ...makeAttachmentCalls(driver, openBoard, once, callerGone),
   });
-}
-
-function bytesOf(content: ArrayBufferView | ArrayBuffer): Uint8Array {
-  if (!ArrayBuffer.isView(content)) return new Uint8Array(content);
-  return new Uint8Array(content.buffer, content.byteOffset, content.byteLength);
 }

@@ -101,6 +101,7 @@ export class Driver {
     this.outcomes.clear();
     for (const event of events) if (event.type === 'outcome') this.outcomes.set(event.change, event);
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);
+    if (this.core.takeTurnRequest()) this.requestTurn();
     const wanted = this.core.takeWanted();
     if (wanted.length > 0) void this.disk.read(wanted).then((rows) => this.handleLoaded(rows));
   }

@@ -286,7 +286,8 @@ export class Host {
   }
 
   private closeIfUnused(board: OpenBoard): void {
-    setTimeout(() => {
+    clearTimeout(board.closing);
+    board.closing = setTimeout(() => {
       if (board.hasLiveViews || this.boards.get(board.id) !== board) return;
       if (board.isBusy) return this.closeIfUnused(board);
       if (board.views.size === 0) this.boards.delete(board.id);

@@ -19,6 +19,7 @@ const OPENING = new Set<keyof Calls>([
   'storeDocument',
   'holdsDocument',
   'attachment',
+  'readAttachment',
 ]);
 
 /** The boards of so many waiting requests are loaded together. */

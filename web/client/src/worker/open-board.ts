@@ -5,8 +5,8 @@ import * as encoding from 'lib0/encoding';
 
 import { messageOf } from '../errors.js';
 import type { Contents, FromView, ToView, ViewState } from '../protocol.js';
-import type { AttachmentId, BoardId, SaveState, UserId } from '../types.js';
-import { type BoardEvent, type BoardStatus, type Core, rethrowTrap } from './core.js';
+import type { BoardId, SaveState, UserId } from '../types.js';
+import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
@@ -61,6 +61,7 @@ export class OpenBoard {
   /** An edit has come or gone since its views were last told. */
   isActive = true;
   isLoaded = false;
+  closing: ReturnType<typeof setTimeout> | undefined;
   /** How much of any tab's work has yet to reach the disk. */
   private storing = 0;
   private reads = 0;
@@ -214,14 +215,9 @@ export class OpenBoard {
   }
 
   /** Only the board knows which attachments have been removed. A provider has it read already, or is about to. */
-  async attachment(id: AttachmentId, callerGone: AbortSignal): Promise<Uint8Array<ArrayBuffer>> {
-    if (!this.hasLiveViews) await this.read();
-    const read = (core: Core) => {
-      // The attachment may never come.
-      callerGone.throwIfAborted();
-      return core.attachment(this.id, id) as Uint8Array<ArrayBuffer> | undefined;
-    };
-    return this.driver.act(read) ?? (await this.driver.until(read));
+  async learnOfRemovals(isReadAlready = false): Promise<void> {
+    if (this.hasLiveViews || isReadAlready) this.load();
+    else await this.read();
   }
 
   private readNow(): Promise<void> {
