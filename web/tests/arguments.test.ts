@@ -50,6 +50,7 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       }],
       [board, Board.prototype, {
         rename: ['text'], keepCurrent: ['flag'], addAttachment: ['bytes', 'adding'], attachmentStream: ['text', 'range'], attachment: ['text'], removeAttachment: ['text'],
+        saveVersion: ['text'], version: ['text'], restoreVersion: ['text'], openVersion: ['text'], deleteVersion: ['text'],
       }],
       [client.space(board.id), Space.prototype, { createBoard: ['text'] }],
     ];

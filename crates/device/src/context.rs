@@ -58,6 +58,7 @@ pub struct Context<S> {
     pub(crate) shared_spaces: Map<GroupId, Range<u64>>,
     pub(crate) differing_folds: u64,
     pub(crate) stream: StreamId,
+    pub(crate) refusals: crate::refusals::StandingRefusals,
     pub(crate) backstage: Map<BoardId, Backstage>,
 }
 
@@ -102,6 +103,7 @@ impl<S: Store> Context<S> {
     }
 
     pub(crate) fn emit(&mut self, event: Event) {
+        self.refusals.note(&event);
         match event {
             Event::Merged { board, .. }
             | Event::SnapshotMerged { board, .. }

@@ -107,6 +107,11 @@ impl Client {
         self.shared.wait_for(|state| settled(state.device.membership())).await
     }
 
+    /// Why the device is offline or a board is waiting, with the device's own reasons first. Empty if nothing waits.
+    pub fn diagnose(&self) -> Result<Vec<crate::Finding>> {
+        self.shared.read(|state| Ok(state.device.diagnose()))
+    }
+
     /// The groups in which this device holds refused edits or attachments.
     pub fn groups_with_refused_work(&self) -> Result<Vec<GroupId>> {
         let mut groups = Vec::from_iter(self.boards_with_refused_work()?.iter().map(|board| board.group));

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tessellate_device::{BadUpdate, StoreError, membership};
+use tessellate_device::{BadUpdate, Code, StoreError, membership};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -49,6 +49,24 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn code(&self) -> Code {
+        match self {
+            Error::NotMember => Code::NotMember,
+            Error::ReadOnly => Code::NotAllowed,
+            Error::Refused(reason) => membership::Refused(reason.clone()).code(),
+            Error::EditRefused | Error::AttachmentRefused => Code::RefusedWork,
+            Error::TurnedDown(standing) => standing.code().unwrap_or(Code::TurnedDown),
+            Error::BadUpdate(_) | Error::Federation(_) | Error::Source(_) | Error::NestedCall => {
+                Code::Invalid
+            }
+            Error::InUse(_) => Code::InUse,
+            Error::WrongStorageKey => Code::WrongKey,
+            Error::Version(error) => tessellate_device::Error::from(error.clone()).code(),
+            Error::Device(error) => error.code(),
+            Error::Closed | Error::Panicked => Code::Closed,
+        }
+    }
+
     /// Whether the storage is damaged, or could not be read or written. [`Salvage`](crate::Salvage) reads what is left.
     pub fn is_store_failure(&self) -> bool {
         matches!(self, Error::Device(tessellate_device::Error::Store(_)))

@@ -44,9 +44,9 @@ pub use tessellate_device::membership::{
     RecoveryKey, Refused, Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardInfo, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Encrypted, MAX_BLOB_BYTES,
-    MAX_IMPORT_BYTES, Piece, Salvage, SalvagedBoard, StorageKey, Store, StoreError, Version, VersionError,
-    VersionId, check_import,
+    Batch, BoardInfo, BoardStatus, Code, Config, Connectivity, EditId, EditState, Edits, Encrypted, Finding,
+    MAX_BLOB_BYTES, MAX_IMPORT_BYTES, Piece, Salvage, SalvagedBoard, StorageKey, Store, StoreError, Version,
+    VersionError, VersionId, check_import,
 };
 #[doc(hidden)]
 pub use tessellate_device::{Contest, KeyOutcome, MapKey};

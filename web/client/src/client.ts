@@ -3,7 +3,7 @@ import { ObservableV2 } from 'lib0/observable';
 import { check, withOwnKey } from './arguments.js';
 import { Board } from './board.js';
 import { erase } from './erase.js';
-import { TessellateError, errorOf, messageOf } from './errors.js';
+import { type ErrorCode, TessellateError, errorOf, messageOf } from './errors.js';
 import { runJob } from './job.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
@@ -16,6 +16,7 @@ import type {
   Connectivity,
   Device,
   DeviceId,
+  Finding,
   Options,
   Recovery,
   Revoking,
@@ -48,7 +49,7 @@ export interface ClientEvents {
    * A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again.
    * Or the app needs a newer release, to be served at all or to read the whole of a board.
    */
-  delayed: (reason: string) => void;
+  delayed: (reason: string, code: ErrorCode) => void;
   /** The device failed, and starts again from what it had stored unless it has stopped. Or a browser has no room for its writes. */
   error: (error: Error) => void;
   /** The device is gone: it was signed out, or its storage was cleared. Only a new `open` can go on. */
@@ -179,6 +180,11 @@ export class Tessellate extends ObservableV2<ClientEvents> {
    */
   published(): Promise<void> {
     return this.tab.call('published');
+  }
+
+  /** Why the device is offline or a board is waiting, with the device's own reasons first. Empty if nothing waits. */
+  diagnose(): Promise<Finding[]> {
+    return this.tab.call('diagnose');
   }
 
   devices(): Promise<Device[]> {
@@ -321,10 +327,10 @@ export class Tessellate extends ObservableV2<ClientEvents> {
       this.emit('space', [space]);
     }
     if (news.type === 'devices') this.emit('devices', []);
-    if (news.type === 'delayed') this.emit('delayed', [news.reason]);
+    if (news.type === 'delayed') this.emit('delayed', [news.reason, news.code]);
     if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
       this.recoveryKey = undefined;
-    if (news.type === 'full') this.emit('error', [new Error(news.reason)]);
+    if (news.type === 'full') this.emit('error', [new TessellateError('store-failed', news.reason)]);
     if (news.type === 'failed') {
       this.onFailure?.(errorOf(news));
       this.goOffline();
@@ -357,7 +363,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     } catch (error) {
       if (this.tab.closedBy) return;
       await offer().catch(() => undefined);
-      this.emit('delayed', [`the app gave no admission token: ${messageOf(error)}`]);
+      this.emit('delayed', [`the app gave no admission token: ${messageOf(error)}`, 'not-admitted']);
     }
   }
 

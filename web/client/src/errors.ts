@@ -1,16 +1,52 @@
-/**
- * - `has-device`: `open` was given a link code or recovery key, and there is a device under that name already.
- * - `unsaved`: signing out now would lose edits, attachments or changes, or closing has lost edits.
- * - `signed-out`: the device was erased, from this tab or another.
- * - `storage-cleared`: the browser or the user cleared the device's storage while it was open.
- * - `in-use`: in Node.js, another process or thread has the folder open.
- * - `wrong-key`: the store is encrypted with another `storageKey` than was given, or none was.
- * - `closed`: the client was closed.
- */
+/** Why something has failed or is waiting. `docs/errors.md` explains each, and later releases may add more. */
 export type ErrorCode =
-  'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'in-use' | 'wrong-key' | 'closed';
+  | 'not-member'
+  | 'not-allowed'
+  | 'already-member'
+  | 'not-found'
+  | 'last-admin'
+  | 'superseded'
+  | 'outcome-unknown'
+  | 'bad-keys'
+  | 'revoked'
+  | 'bad-invite'
+  | 'invite-expired'
+  | 'invite-used-up'
+  | 'turned-down'
+  | 'deleted'
+  | 'forked'
+  | 'too-large'
+  | 'invalid'
+  | 'refused-work'
+  | 'interrupted'
+  | 'needs-upgrade'
+  | 'not-admitted'
+  | 'blocked'
+  | 'quota'
+  | 'busy'
+  | 'relay-full'
+  | 'unavailable'
+  | 'store-failed'
+  | 'has-device'
+  | 'no-device'
+  | 'wrong-key'
+  | 'other-federation'
+  | 'in-use'
+  | 'closed'
+  | 'offline'
+  | 'no-majority'
+  | 'cannot-save'
+  | 'linking'
+  | 'joining'
+  | 'awaits-member'
+  | 'claimed'
+  | 'syncing'
+  | 'saving'
+  | 'unsaved'
+  | 'signed-out'
+  | 'storage-cleared';
 
-/** A failure that an app is expected to handle. Others are plain errors. */
+/** A refusal. An argument of the wrong kind is a `TypeError`, and a fault in the surroundings a plain error. */
 export class TessellateError extends Error {
   override readonly name = 'TessellateError';
 
@@ -29,7 +65,9 @@ export interface Failure {
 }
 
 export function failureOf(error: unknown): Failure {
-  return { reason: messageOf(error), code: error instanceof TessellateError ? error.code : undefined };
+  // The core's errors have the name and not the class.
+  const hasCode = error instanceof Error && error.name === 'TessellateError';
+  return { reason: messageOf(error), code: hasCode ? (error as { code?: ErrorCode }).code : undefined };
 }
 
 export function errorOf({ reason, code }: Failure): Error {

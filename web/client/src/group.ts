@@ -1,5 +1,6 @@
 import { check } from './arguments.js';
 import type { Tessellate } from './client.js';
+import { type ErrorCode, TessellateError } from './errors.js';
 import type { BoardId, BoardInfo, Invite, InviteTerms, Member, Role, SpaceId, UserId } from './types.js';
 import type { Change } from './worker/core.js';
 
@@ -29,7 +30,10 @@ export abstract class Group {
   /** Whoever means to share or leave one board must not do that to a whole space. */
   protected get group(): SpaceId {
     if (this.id !== groupOf(this.id))
-      throw new Error("this concerns all the boards of a space, so it takes the space's own id");
+      throw new TessellateError(
+        'invalid',
+        "this concerns all the boards of a space, so it takes the space's own id",
+      );
     return this.id;
   }
 
@@ -38,11 +42,11 @@ export abstract class Group {
   }
 
   /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
-  async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
+  async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string; code: ErrorCode }[]> {
     check.texts({ users });
     check.text({ role });
     const { leftOut } = await this.client.tab.call('change', this.group, { add: [users, role] });
-    return leftOut.map(([user, reason]) => ({ user, reason }));
+    return leftOut.map(([user, why]) => ({ user, ...why }));
   }
 
   /**

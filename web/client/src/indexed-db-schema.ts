@@ -2,6 +2,7 @@
 
 import { type DBSchema, type IDBPDatabase, deleteDB, openDB } from 'idb';
 
+import { TessellateError } from './errors.js';
 import { takeLock } from './locks.js';
 import type { Location } from './platform/index.js';
 import { OTHER_RELEASE, type Term, names } from './protocol.js';
@@ -35,13 +36,16 @@ export function connect(store: string, onLost?: () => void): Promise<Connection>
         }
         database.createObjectStore('hosts');
       },
-      blocked: () => reject(new Error(OTHER_RELEASE)),
+      blocked: () => reject(new TessellateError('needs-upgrade', OTHER_RELEASE)),
       blocking: onLost,
       terminated: onLost,
     }).then(resolve, reject);
   }).catch((error: unknown) => {
     if (!(error instanceof DOMException && error.name === 'VersionError')) throw error;
-    throw new Error(`the database "${store}" is from a newer release; this one reads format ${VERSION}`);
+    throw new TessellateError(
+      'needs-upgrade',
+      `the database "${store}" is from a newer release; this one reads format ${VERSION}`,
+    );
   });
 }
 

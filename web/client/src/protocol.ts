@@ -3,7 +3,7 @@
 import { toHexString } from 'lib0/buffer';
 import { digest } from 'lib0/hash/sha256';
 
-import type { Failure } from './errors.js';
+import type { ErrorCode, Failure } from './errors.js';
 import type {
   BoardId,
   BoardInfo,
@@ -117,7 +117,7 @@ export type ToView = { view: string } &
     | { type: 'discarded' }
     /** The host takes nothing more from the view. */
     | { type: 'dropped' }
-    | { type: 'error'; reason: string }
+    | ({ type: 'error' } & Failure)
   );
 
 export interface ViewState {
@@ -174,7 +174,7 @@ export type News =
   | { type: 'first-boards'; list: BoardInfo[] }
   | { type: 'space'; space: SpaceId; list: ListedBoard[] }
   | { type: 'refreshed'; board: BoardId; update: Uint8Array }
-  | { type: 'delayed'; reason: string }
+  | { type: 'delayed'; reason: string; code: ErrorCode }
   | { type: 'devices' }
   | { type: 'token-wanted' }
   | { type: 'recovery-key-kept' }

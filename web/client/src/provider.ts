@@ -6,6 +6,7 @@ import { check } from './arguments.js';
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
 import { Courier } from './courier.js';
+import { TessellateError, errorOf } from './errors.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
@@ -178,14 +179,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   /** Resolves once every edit so far is saved. Rejects if some were refused or cannot be sent, or the client ends first. */
   whenSaved(): Promise<void> {
     return new Promise((resolve, reject) => {
-      if (this.courier.hasMissedEdits) throw new Error(UNSENT);
+      if (this.courier.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
       if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
       this.waits.add(() => {
         const [state, { closedBy }] = [this.saveState, this.client.tab];
         if (state === 'saved') resolve();
-        else if (state === 'refused') reject(new Error('some edits were refused'));
+        else if (state === 'refused') reject(new TessellateError('refused-work', 'some edits were refused'));
         else if (closedBy) reject(closedBy);
-        else if (this.hasGivenUp) reject(new Error(UNSENT));
+        else if (this.hasGivenUp) reject(new TessellateError('unsaved', UNSENT));
         else return false;
         return true;
       });
@@ -197,7 +198,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   async restoreVersion(id: VersionId, origin: unknown = null): Promise<void> {
     check.text({ id });
     const expectConnected = () => {
-      if (!this.courier.isConnected) throw new Error('only a connected provider can restore a version');
+      if (!this.courier.isConnected)
+        throw new TessellateError('invalid', 'only a connected provider can restore a version');
     };
     expectConnected();
     const update = await this.client.tab.call('prepareRestore', this.board.id, id);
@@ -257,7 +259,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     } else if (message.type === 'reset') {
       this.emit('reset', []);
     } else if (message.type === 'error') {
-      this.emit('error', [new Error(message.reason)]);
+      this.emit('error', [errorOf(message)]);
     }
   }
 

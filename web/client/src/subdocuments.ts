@@ -3,6 +3,8 @@
 import { uint32 } from 'lib0/random';
 import type * as Y from 'yjs';
 
+import { TessellateError } from './errors.js';
+
 const providers = new WeakMap<Y.Doc, number>();
 /** By subdocument. It lets that one's provider tell those of the documents around it. */
 const watchers = new WeakMap<Y.Doc, Set<Subdocuments>>();
@@ -113,7 +115,12 @@ export class StrandedSubdocuments extends Subdocuments {
     // The app may be about to give it a provider, or to listen to a new one.
     queueMicrotask(() => {
       if (!this.stranded.has(subdoc)) return;
-      this.onError(new Error(`subdocument ${subdoc.guid} has edits and no provider, so they are not saved`));
+      this.onError(
+        new TessellateError(
+          'unsaved',
+          `subdocument ${subdoc.guid} has edits and no provider, so they are not saved`,
+        ),
+      );
       this.onChange();
     });
   }

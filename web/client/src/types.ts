@@ -1,3 +1,5 @@
+import type { ErrorCode } from './errors.js';
+
 /** Ids are hexadecimal text. A user's id is its public key. */
 export type BoardId = string;
 /** That of a group, which also names its first board. */
@@ -173,6 +175,7 @@ export interface ChangeInfo {
   askedAt: number;
   state: 'waiting' | 'committed' | 'refused';
   refusal?: string;
+  code?: ErrorCode;
   /** The invites that stopped working because of it. */
   endedInvites: string[];
 }
@@ -236,4 +239,15 @@ export interface Adding {
 export interface ByteRange {
   start?: number;
   end?: number;
+}
+
+/** One reason why something waits. */
+export interface Finding {
+  code: ErrorCode;
+  /** For people. It may quote a relay, so show it as text. */
+  message: string;
+  /** None if it concerns the whole device. A group's id also stands for the group. */
+  board?: BoardId;
+  /** The name of the relay on whose word alone it rests, if the device knows of one. */
+  relay?: string;
 }

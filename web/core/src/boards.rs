@@ -2,12 +2,12 @@
 
 use js_sys::Function;
 use tessellate_device::membership::Status;
-use tessellate_device::{BoardState, subdocument_board};
+use tessellate_device::{BoardState, Code, subdocument_board};
 use tessellate_wire::BoardId;
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
-use crate::{Core, Result, to_js, views};
+use crate::{Core, Failure, Result, to_js, views};
 
 #[wasm_bindgen]
 impl Core {
@@ -175,6 +175,6 @@ pub(crate) fn parse_board(id: &str) -> Result<BoardId> {
     Ok(subdocument_board(group.parse()?, guid))
 }
 
-fn not_open() -> JsError {
-    JsError::new("the board is not open")
+fn not_open() -> Failure {
+    Failure(Code::Closed, "the board is not open".into())
 }

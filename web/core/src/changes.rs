@@ -1,12 +1,13 @@
 //! The device's own changes, in the shape of `ChangeInfo` in `client/src/types.ts`.
 
 use serde::Serialize;
+use tessellate_device::Code;
 use tessellate_device::membership::{self, Change, ChangeId, ChangeInfo};
 use tessellate_wire::{DeviceId, GroupId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::views::{self, Role};
-use crate::{Core, Result, to_js};
+use crate::{Core, Failure, Result, to_js};
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -17,6 +18,8 @@ struct View<'a> {
     asked_at: f64,
     state: &'static str,
     refusal: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<String>,
     ended_invites: &'a [DeviceId],
 }
 
@@ -49,8 +52,9 @@ impl Core {
     /// The event that ended the change, unless it is waiting.
     pub fn outcome(&self, change: f64) -> Result<JsValue> {
         let info = self.device.membership().change_info(ChangeId(change as u64));
-        let info =
-            info.ok_or_else(|| JsError::new("the change has ended, and its outcome has been dismissed"))?;
+        let info = info.ok_or_else(|| {
+            Failure(Code::OutcomeUnknown, "the change has ended, and its outcome has been dismissed".into())
+        })?;
         to_js(&info.outcome.clone().map(|result| views::Event::outcome(info.id, result)))
     }
 
@@ -66,7 +70,7 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
         let (state, refusal) = match &info.outcome {
             None => ("waiting", None),
             Some(Ok(_)) => ("committed", None),
-            Some(Err(why)) => ("refused", Some(why.0.as_str())),
+            Some(Err(why)) => ("refused", Some(why)),
         };
         let committed = info.outcome.as_ref().and_then(|outcome| outcome.as_ref().ok());
         View {
@@ -75,7 +79,8 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
             asked: Asked::from(&info.asked),
             asked_at: info.asked_unix_s as f64 * 1e3,
             state,
-            refusal,
+            refusal: refusal.map(|why| why.0.as_str()),
+            code: refusal.map(|why| why.code().to_string()),
             ended_invites: committed.map_or(&[], |committed| &committed.ended_invites),
         }
     }

@@ -3,6 +3,8 @@
 mod attachments;
 mod boards;
 mod changes;
+mod diagnosis;
+mod failure;
 mod groups;
 mod pages;
 mod salvage;
@@ -21,10 +23,11 @@ use tessellate_trust::{FederationFile, parse_token};
 use tessellate_wire::{Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
 
+use crate::failure::Failure;
 use crate::pages::Pages;
 use crate::store::{MirroredStore, Rows};
 
-type Result<T> = std::result::Result<T, JsError>;
+type Result<T> = std::result::Result<T, Failure>;
 
 /// Names of the notes that are kept with the device.
 const UNKEPT_RECOVERY_KEY: &str = "unkept recovery key";

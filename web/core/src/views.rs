@@ -41,8 +41,8 @@ pub enum Event {
     TokenWanted,
     Outcome {
         change: f64,
-        refusal: Option<String>,
-        left_out: Vec<(UserId, String)>,
+        refusal: Option<Failure>,
+        left_out: Vec<(UserId, Failure)>,
         ended_invites: Vec<DeviceId>,
     },
     Rebuilt {
@@ -65,10 +65,17 @@ pub enum Event {
     },
     Delayed {
         reason: String,
+        code: String,
     },
     Failed {
         reason: String,
     },
+}
+
+#[derive(Serialize)]
+pub struct Failure {
+    reason: String,
+    code: String,
 }
 
 #[derive(Serialize)]
@@ -196,9 +203,13 @@ impl Event {
     pub fn outcome(change: ChangeId, result: Result<Committed, Refused>) -> Event {
         Event::Outcome {
             change: change.0 as f64,
-            refusal: result.as_ref().err().map(ToString::to_string),
+            refusal: result.as_ref().err().cloned().map(Failure::from),
             ended_invites: result.iter().flat_map(|committed| committed.ended_invites.clone()).collect(),
-            left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
+            left_out: result
+                .into_iter()
+                .flat_map(|it| it.left_out)
+                .map(|(user, why)| (user, Refused(why).into()))
+                .collect(),
         }
     }
 
@@ -219,11 +230,17 @@ impl Event {
                 state: ByteBuf::from(state),
             },
             Dismissed { refusal, .. } | Throttled { refusal, .. } => {
-                Event::Delayed { reason: refusal.to_string() }
+                Event::Delayed { reason: refusal.to_string(), code: device::Code::from(&refusal).to_string() }
             }
             Failed(error) => Event::Failed { reason: error.to_string() },
             _ => return None,
         })
+    }
+}
+
+impl From<Refused> for Failure {
+    fn from(refused: Refused) -> Failure {
+        Failure { code: refused.code().to_string(), reason: refused.0 }
     }
 }
 

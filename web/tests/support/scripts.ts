@@ -15,7 +15,7 @@ export function scriptsIn(root: string, federation: string) {
   import { Tessellate, TessellateProvider } from 'tessellate-sync';
   const federation = ${JSON.stringify(federation)};
   const open = (name) => Tessellate.open({ federation, name });
-  const codeOf = (opening) => opening.then((client) => client.close().then(() => 'opened'), (error) => error.code ?? error.message);
+  const codeOf = (opening) => opening.then((client) => client.close().then(() => 'opened'), (error) => error.code === 'store-failed' ? error.message : error.code ?? error.message);
   const event = (emitter, name) => new Promise((resolve) => emitter.once(name, resolve));
 `;
   let scripts = 0;

@@ -124,6 +124,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The connection or attempt failed or ended.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         let context = &mut self.core.context;
+        if let Some(node) = context.link.node_of(connection) {
+            context.refusals.by_relay[node.relay.index()] = None;
+        }
         context.link.handle_closed(connection, context.clock.now, &mut context.rng);
     }
 

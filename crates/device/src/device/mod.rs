@@ -6,6 +6,7 @@ mod belonging;
 mod boards;
 mod clearing;
 mod contests;
+pub(crate) mod diagnosis;
 pub(crate) mod import;
 mod inbound;
 mod lost_attachments;
@@ -245,6 +246,7 @@ impl<S: Store, D: Document> Device<S, D> {
             held: Default::default(),
             absent_blobs: Default::default(),
             backstage: Default::default(),
+            refusals: Default::default(),
             config,
             clock,
             rng,

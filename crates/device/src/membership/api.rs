@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, UserId};
 
+pub use super::refused::Refused;
+
 use super::Role;
 
 #[derive(Debug, Clone)]
@@ -95,11 +97,6 @@ pub struct Committed {
     pub ended_invites: Vec<DeviceId>,
 }
 
-/// Why a change did not happen.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{0}")]
-pub struct Refused(pub String);
-
 /// A request that the device turns down at once.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -188,11 +185,5 @@ pub enum Authority {
 impl Error {
     pub(super) fn damaged(cause: impl ToString) -> Error {
         Error::Damaged(cause.to_string())
-    }
-}
-
-impl From<tessellate_group::Reason> for Refused {
-    fn from(reason: tessellate_group::Reason) -> Refused {
-        Refused(reason.to_string())
     }
 }

@@ -11,6 +11,7 @@ use super::group::{Goal, Group};
 use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
 use super::{Role, Shared, Status};
+use crate::membership::refused::OVERTAKEN;
 
 const CODE_LIFE_S: u64 = 3600;
 
@@ -208,9 +209,7 @@ impl Membership {
             Ending::Confirmed(_) => Part::Done,
             Ending::Overtaken => {
                 self.groups.touch_where(Group::is_seated).for_each(drop);
-                Part::Refused(Refused(
-                    "another device revoked this one, or replaced or used the recovery key, first".into(),
-                ))
+                Part::Refused(Refused(OVERTAKEN.into()))
             }
         };
         context.events.extend(context.changes.end_part(context.host, change, part));

@@ -8,6 +8,7 @@ mod buckets;
 mod claims;
 mod connection;
 mod crowds;
+mod diagnosis;
 mod dialling;
 mod evidence;
 mod failing_over;

@@ -8,6 +8,7 @@ import type {
   BoardId,
   Device,
   DeviceId,
+  Finding,
   Invite,
   InviteTerms,
   Member,
@@ -63,6 +64,10 @@ export function makeCalls(
     },
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),
+    diagnose: (): Finding[] => {
+      const full = { code: 'store-failed', message: "the device's writes wait for room" } as const;
+      return [...(driver.disk.lackOfRoom ? [full] : []), ...(driver.core.diagnose() as Finding[])];
+    },
     hasUnsaved: () => awaitsEdits() || driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
       await stored((core) => core.forgetRecoveryKey());

@@ -1,6 +1,7 @@
 // The shapes that cross into and out of the WebAssembly core. `core/src/views.rs` is their other half.
 
 import type { KeyRange, Write } from '../../wasm/core.js';
+import type { ErrorCode, Failure } from '../errors.js';
 import type { BoardId, Role, SpaceId, UserId } from '../types.js';
 
 export { Core, Rows, default as loadCore } from '../../wasm/core.js';
@@ -22,12 +23,12 @@ export type LinkOutput = { connection: number } & (
   | { type: 'close' }
 );
 
-export type LeftOut = [user: UserId, reason: string][];
+export type LeftOut = [user: UserId, why: Required<Failure>][];
 
 export interface Outcome {
   type: 'outcome';
   change: number;
-  refusal: string | undefined;
+  refusal: Failure | undefined;
   leftOut: LeftOut;
   endedInvites: string[];
 }
@@ -45,7 +46,7 @@ export type CoreEvent =
   | { type: 'changed'; board: BoardId }
   | { type: 'listed'; group: SpaceId }
   | { type: 'refreshed'; board: BoardId; update: Uint8Array }
-  | { type: 'delayed'; reason: string }
+  | { type: 'delayed'; reason: string; code: ErrorCode }
   | { type: 'failed'; reason: string };
 
 export interface BoardStatus {

@@ -1,6 +1,6 @@
 // Feeds the core from the sockets, the disk and the clock, and does what it asks.
 
-import { messageOf } from '../errors.js';
+import { errorOf, failureOf } from '../errors.js';
 import type { Connectivity } from '../types.js';
 import type { Core, CoreEvent, Outcome, Turn, Write } from './core.js';
 import { rethrowTrap } from './core.js';
@@ -56,7 +56,7 @@ export class Driver {
           resolve(answer);
         } catch (error) {
           rethrowTrap(error);
-          reject(new Error(messageOf(error)));
+          reject(errorOf(failureOf(error)));
         }
         return true;
       });
@@ -80,7 +80,7 @@ export class Driver {
     const { refusal, ...done } = await this.until(
       (core) => this.outcomes.get(change) ?? (core.outcome(change) as Outcome | undefined),
     );
-    if (refusal !== undefined) throw new Error(refusal);
+    if (refusal !== undefined) throw errorOf(refusal);
     return done;
   }
 

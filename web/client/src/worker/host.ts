@@ -1,6 +1,6 @@
 // Runs the device for every tab.
 
-import { failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
+import { TessellateError, failureOf, hasDevice, messageOf, storageCleared, wrongKey } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names } from '../protocol.js';
 import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
@@ -146,7 +146,7 @@ export class Host {
       this.receiveFromView(tab, message);
     } catch (error) {
       rethrowTrap(error);
-      tab.tell({ type: 'error', view: message.view, reason: messageOf(error) });
+      tab.tell({ type: 'error', view: message.view, ...failureOf(error) });
       if (message.type === 'open') tab.tell({ type: 'dropped', view: message.view });
     }
   }
@@ -154,7 +154,7 @@ export class Host {
   private welcome(id: string, { version, secret, keyDigest }: Hello): void {
     const tab = this.tabs.get(id) ?? this.addTab(id);
     if (version !== PROTOCOL_VERSION) {
-      return tab.tell({ type: 'failed', reason: OTHER_RELEASE });
+      return tab.tell({ type: 'failed', reason: OTHER_RELEASE, code: 'needs-upgrade' });
     }
     const { storageKey } = this.start.options;
     if (keyDigest !== digestOf(storageKey)) {
@@ -297,7 +297,7 @@ export class Host {
 
   private endTurn(events: CoreEvent[]): void {
     for (const event of events) {
-      if (event.type === 'failed') throw new Error(event.reason);
+      if (event.type === 'failed') throw new TessellateError('store-failed', event.reason);
       if (event.type === 'connectivity') {
         this.tellAll({ type: 'connectivity', connectivity: this.core.connectivity() as Connectivity });
       } else if (event.type === 'listed') {

@@ -2,7 +2,7 @@
 
 import { deleteDB, unwrap } from 'idb';
 
-import { storageCleared } from '../errors.js';
+import { TessellateError, storageCleared } from '../errors.js';
 import {
   COMMITS,
   CURRENT,
@@ -79,7 +79,8 @@ export class IndexedDb implements Database {
     await fence(found, tabs <= 1).catch(ignoreIfFull);
     // A browser takes damage in its log for the log's end. It has dropped the rest, so this is said only once.
     if (!found.isEmpty && found.stored < knownCommits)
-      throw new Error(
+      throw new TessellateError(
+        'store-failed',
         'the store is damaged: its latest writes are missing; open it again to go on without them',
       );
     return claimed;

@@ -71,7 +71,7 @@ export class LevelDb implements Database {
       // Opening it is the only way to try its lock.
       await openStore(folder).then(
         (level) => level.close(),
-        (error: unknown) => (error instanceof TessellateError ? Promise.reject(error) : undefined),
+        (error: unknown) => (isInUse(error) ? Promise.reject(error) : undefined),
       );
       // The move is all or nothing, and the next start finishes the rest.
       await rename(join(folder, 'store'), join(folder, 'erased'));
@@ -183,12 +183,16 @@ export class LevelDb implements Database {
  */
 async function openGate(folder: string): Promise<Level> {
   const gate = await open(folder, 'gate').catch(async (error: unknown) => {
-    if (error instanceof TessellateError) throw error;
+    if (isInUse(error)) throw error;
     await ClassicLevel.destroy(join(folder, 'gate'));
     return open(folder, 'gate');
   });
   await rm(join(folder, 'erased'), { recursive: true, force: true });
   return gate;
+}
+
+function isInUse(error: unknown): error is TessellateError {
+  return error instanceof TessellateError && error.code === 'in-use';
 }
 
 async function hasRoomForCopy(folder: string): Promise<boolean> {
@@ -204,7 +208,7 @@ async function openStore(folder: string): Promise<Level> {
   const files = existsSync(location) ? await readdir(location) : [];
   // LevelDB would start a new database, and delete the tables.
   if (!files.includes('CURRENT') && files.some((file) => /\.(ldb|log)$/.test(file)))
-    throw new Error(`${location} is damaged: its file CURRENT is missing`);
+    throw new TessellateError('store-failed', `${location} is damaged: its file CURRENT is missing`);
   return open(folder, 'store');
 }
 
@@ -215,11 +219,15 @@ async function openStore(folder: string): Promise<Level> {
 async function countCommits(level: Level, file: FileHandle): Promise<number> {
   const keys = await level.keys(range(COMMIT)).all();
   const [commits = 0, ...others] = keys.map((key) => Buffer.from(key).readUIntBE(1, NUMBER_BYTES));
-  if (others.length > 0) throw new Error(`${level.location} is damaged: some of its writes are missing`);
+  if (others.length > 0)
+    throw new TessellateError('store-failed', `${level.location} is damaged: some of its writes are missing`);
   const { buffer } = await file.read(Buffer.alloc(NUMBER_BYTES), 0, NUMBER_BYTES, 0);
   if (buffer.readUIntBE(0, NUMBER_BYTES) <= commits) return commits;
   const advice = `to go on without them, delete ${join(level.location, LAST_COMMIT)}`;
-  throw new Error(`${level.location} is damaged: its latest writes are missing; ${advice}`);
+  throw new TessellateError(
+    'store-failed',
+    `${level.location} is damaged: its latest writes are missing; ${advice}`,
+  );
 }
 
 async function open(folder: string, name: string): Promise<Level> {
@@ -233,7 +241,7 @@ async function open(folder: string, name: string): Promise<Level> {
     const { cause = error } = error as Error;
     if ((cause as { code?: string }).code === 'LEVEL_LOCKED')
       throw new TessellateError('in-use', `another process or thread has ${folder} open`);
-    throw new Error(`cannot open the store in ${folder}: ${messageOf(cause)}`);
+    throw new TessellateError('store-failed', `cannot open the store in ${folder}: ${messageOf(cause)}`);
   });
   return level;
 }

@@ -1,5 +1,6 @@
 // Keeps the tabs' lists of boards current, and waits for whole spaces.
 
+import { TessellateError } from '../errors.js';
 import type { News } from '../protocol.js';
 import type { ListedBoard, SpaceId } from '../types.js';
 import type { BoardStatus, Core } from './core.js';
@@ -47,7 +48,7 @@ export class Lists {
     this.driver.act((core) => core.syncList(space));
     const isSynced = (core: Core) => {
       if (statusOf(core, space).standing === 'outsider')
-        throw new Error('this device is not a member of the space');
+        throw new TessellateError('not-member', 'this device is not a member of the space');
       return core.isListSynced(space) || undefined;
     };
     do {
@@ -65,7 +66,7 @@ export class Lists {
       return unsaved.length === 0 || undefined;
     });
     if (boards.some((board) => statusOf(this.driver.core, board).refused > 0))
-      throw new Error('some edits were refused');
+      throw new TessellateError('refused-work', 'some edits were refused');
   }
 
   private tellChanged(): void {

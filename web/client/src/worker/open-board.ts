@@ -3,7 +3,7 @@
 import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 
-import { messageOf } from '../errors.js';
+import { type Failure, TessellateError, failureOf } from '../errors.js';
 import type { Contents, FromView, ToView, ViewState } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
@@ -25,7 +25,7 @@ type Send = (message: ToView) => void;
 type Edit = FromView & { type: 'edit' | 'catch-up' };
 
 /** What the core made of an update. It holds all but one that builds on something that the board lacks. */
-type Verdict = 'taken' | 'unsupported' | 'not-allowed' | { pastLimit: string };
+type Verdict = 'taken' | 'unsupported' | 'not-allowed' | { pastLimit: Failure };
 
 interface View {
   id: string;
@@ -188,7 +188,10 @@ export class OpenBoard {
     const update = this.driver.core.exportBoard(this.id);
     this.noteSeen();
     if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
-      throw new Error('this device has no copy of the board, and cannot read it now');
+      throw new TessellateError(
+        this.status().standing === 'outsider' ? 'not-member' : 'unavailable',
+        'this device has no copy of the board, and cannot read it now',
+      );
     return update;
   }
 
@@ -381,7 +384,7 @@ export class OpenBoard {
         if (!view.owesCatchUp) this.askToCatchUp(view);
       } else if (!(isCatchUp && view.isRefused)) {
         view.isRefused = true;
-        view.send({ type: 'error', view: view.id, reason: verdict.pastLimit });
+        view.send({ type: 'error', view: view.id, ...verdict.pastLimit });
       }
     }
     if (view.owesCatchUp && !view.isRefused) return;
@@ -394,7 +397,7 @@ export class OpenBoard {
     const { core } = this.driver;
     if (whole && core.reusesIds(this.id, whole.unchecked)) {
       if (!isKept) this.keepRefused(whole.unchecked);
-      return { pastLimit: REUSED_IDS };
+      return { pastLimit: { code: 'invalid', reason: REUSED_IDS } };
     }
     const takesEdits = core.takesEdits(this.id);
     try {
@@ -411,7 +414,7 @@ export class OpenBoard {
     } catch (error) {
       rethrowTrap(error);
       if (!isKept) this.keepRefused(update);
-      return { pastLimit: messageOf(error) };
+      return { pastLimit: failureOf(error) };
     }
   }
 
@@ -427,7 +430,7 @@ export class OpenBoard {
     } catch (error) {
       rethrowTrap(error);
       this.sendPresence(from, withoutState(update));
-      if (!from.isPresenceRefused) from.send({ type: 'error', view: from.id, reason: messageOf(error) });
+      if (!from.isPresenceRefused) from.send({ type: 'error', view: from.id, ...failureOf(error) });
       from.isPresenceRefused = true;
     }
   }

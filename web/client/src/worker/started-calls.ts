@@ -1,6 +1,7 @@
 // Makes a call take effect once, however many hosts are asked. What starting it returned is stored in one batch with
 // its effect, and nothing leaves the device before that batch is on disk. So a call that is not listed has had none.
 
+import { TessellateError } from '../errors.js';
 import type { Core } from './core.js';
 import type { Driver } from './driver.js';
 
@@ -30,7 +31,10 @@ export class StartedCalls {
       const earlier = this.tabs[tab]?.[call];
       if (earlier) return earlier.result as T;
       if (!mayStart)
-        throw new Error('the device failed before it had stored the request, which has no effect');
+        throw new TessellateError(
+          'interrupted',
+          'the device failed before it had stored the request, which has no effect',
+        );
       const result = this.driver.act(start);
       (this.tabs[tab] ??= {})[call] = { result };
       this.store();

@@ -1,5 +1,6 @@
 // What a tab can ask about a board's versions.
 
+import { TessellateError } from '../errors.js';
 import type { BoardId, Version, VersionId } from '../types.js';
 import type { Core } from './core.js';
 import type { Driver } from './driver.js';
@@ -34,7 +35,11 @@ export function makeVersionCalls(
       openBoard(board).afterReading(() => {
         const make = (core: Core) => {
           const id = core.saveVersion(board, name);
-          if (id === undefined) throw new Error('the board cannot be synced now, so no version was made');
+          if (id === undefined)
+            throw new TessellateError(
+              'unavailable',
+              'the board cannot be synced now, so no version was made',
+            );
           return id;
         };
         return saved(board, once(make));

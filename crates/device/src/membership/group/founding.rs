@@ -12,6 +12,7 @@ use super::kept_epochs::keep_epoch;
 use super::replica::Replica;
 use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
+use crate::membership::refused::REVOKED_SINCE;
 use crate::membership::timers::FRESH_FOR;
 use crate::membership::{ChangeId, Error, Lookup, Refused, Status};
 use crate::rows::Table;
@@ -145,7 +146,7 @@ impl Group {
         if !directory.revocations().iter().any(is_barred) {
             self.directories.extend(is_alone.then_some((user, (directory, context.host.clock().now))));
         } else {
-            let why = Refused(format!("a device of {user} has been revoked since the group was made"));
+            let why = Refused(format!("a device of {user} {REVOKED_SINCE}"));
             for id in self.wish_ids(|_| true) {
                 self.end_wish(context, id, Part::Refused(why.clone()));
             }

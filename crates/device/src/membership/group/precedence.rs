@@ -9,8 +9,7 @@ use tessellate_wire::{Map, UserId};
 
 use super::{Context, Goal, Group};
 use crate::membership::Refused;
-
-const AWAY_TOO_LONG: &str = "the device was away too long to tell whether this would undo a later change";
+use crate::membership::refused::AWAY_TOO_LONG;
 
 impl Group {
     /// Takes in what the epoch just entered means for each wish. Returns the outcomes that it gave them, by their ids.

@@ -11,12 +11,9 @@ use super::catch_up::CatchUp;
 use super::chapters::Waiting;
 use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
+use crate::membership::refused::{NOT_COMMITTED, OUTCOME_UNKNOWN};
 use crate::membership::{Refused, Status};
 use crate::rows::Table;
-
-const OUTCOME_UNKNOWN: &str = "the device was away too long to learn whether this took effect";
-const NOT_COMMITTED: &str =
-    "this did not take effect, and the group has moved on too far for it to be asked again";
 
 impl Group {
     pub(super) fn handle_trimmed(

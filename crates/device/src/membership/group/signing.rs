@@ -8,6 +8,7 @@ use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::membership::Refused;
 use crate::membership::changes::Part;
+use crate::membership::refused::HAS_PUBLISHED;
 use crate::rows::Table;
 
 /// Wishes in the same lane go out one at a time, since relays keep no order between intents.
@@ -144,7 +145,7 @@ impl Group {
                 let Some((directory, _)) = self.directories.get(&user) else { return Ok(None) };
                 if directory.records().is_empty() {
                     self.directories.remove(&user);
-                    return Err(Refused(format!("no user {user} has published keys")));
+                    return Err(Refused(format!("no user {user} {HAS_PUBLISHED}")));
                 }
                 if self.is_member_as_other(user, role) {
                     return Err(Reason::AlreadyMember.into());

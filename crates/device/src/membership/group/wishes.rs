@@ -16,12 +16,12 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Top
 use super::own_devices::unseated_secrets;
 use super::{Context, Group};
 use crate::membership::changes::Part;
+use crate::membership::refused::ROLE_STAYS;
 use crate::membership::{ChangeId, Error, Host, Refused, Status};
 use crate::rows::Table;
 
 /// A key update is spoilt whenever the device's leaf changes before it is committed.
 const MAX_REMAKES: u8 = 8;
-const ROLE_STAYS: &str = "already a member, in a lower role than the link's; only an admin can raise it";
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::membership) enum Goal {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{
-    Board, BoardId, Client, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status,
+    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -264,25 +264,12 @@ impl Session {
     }
 
     fn reason_for_delay(&self) -> Result<String, Error> {
-        let groups = self.client.groups()?;
-        let is_joining = groups.iter().any(|info| info.status == Status::Joining);
-        Ok(match (&self.notices.borrow().latest_refusal, self.client.connectivity()?) {
-            (Some(refusal), _) => refusal.to_string(),
-            (None, Connectivity::Offline) => "no relay can be reached".into(),
-            (None, Connectivity::CutOff { reachable, .. }) => {
-                format!("only {} of the five relays can be reached", reachable.len())
-            }
-            (None, Connectivity::Online { .. }) if is_joining => {
-                "a group may be waiting for one of its members to come online and let this device in".into()
-            }
-            (None, Connectivity::Online { .. }) if groups.iter().any(|info| info.is_leaving) => {
-                "leaving a group waits for another of its members to come online".into()
-            }
-            (None, Connectivity::Online { .. }) if groups.iter().any(|info| info.is_title_stale) => {
-                "a group's title waits for a member that has its key to come online".into()
-            }
-            (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
-        })
+        if let Some(refusal) = &self.notices.borrow().latest_refusal {
+            return Ok(refusal.to_string());
+        }
+        let causes = [Code::Offline, Code::NoMajority, Code::CannotSave, Code::Joining, Code::AwaitsMember];
+        let finding = self.client.diagnose()?.into_iter().find(|finding| causes.contains(&finding.code));
+        Ok(finding.map_or("the relays did not finish in time".into(), |finding| finding.message))
     }
 }
 

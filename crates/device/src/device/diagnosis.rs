@@ -1,0 +1,124 @@
+//! Why the device is offline, or a board is waiting.
+
+use std::collections::BTreeSet;
+
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::{BoardId, BoardKey, RelayId};
+
+use super::Device;
+use crate::membership::{Error, GroupInfo, Status};
+use crate::{Code, Connectivity, Document, Store};
+
+/// One reason why something waits.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Finding {
+    pub code: Code,
+    /// For people. It may quote a relay.
+    pub message: String,
+    /// `None` if it concerns the whole device. A group's first board also stands for the group.
+    pub board: Option<BoardId>,
+    /// The relay on whose word alone it rests, if the device knows of one.
+    pub relay: Option<RelayId>,
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// The device's findings come first, and then those of groups and of the boards that are open or have work.
+    /// It asks no relay anything, and is empty if nothing waits.
+    pub fn diagnose(&self) -> Vec<Finding> {
+        let mut findings = self.diagnose_device();
+        let is_device_well = findings.is_empty();
+        for info in self.core.membership.groups() {
+            let board = Some(info.group.first_board());
+            findings.extend(diagnose_group(info).map(|finding| Finding { board, ..finding }));
+        }
+        let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
+        for id in BTreeSet::from_iter(open.chain(self.outbox.boards()).chain(self.boards_with_refused_work()))
+        {
+            let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { id });
+            findings.extend(
+                self.diagnose_board(id, is_device_well).into_iter().map(|it| Finding { board, ..it }),
+            );
+        }
+        findings
+    }
+
+    fn diagnose_device(&self) -> Vec<Finding> {
+        let (context, standing) = (&self.core.context, self.core.membership.standing());
+        let mut findings = Vec::from_iter(standing.code().map(|code| finding(code, standing)));
+        match self.connectivity() {
+            Connectivity::Offline => {
+                if self.renewal.awaits_first {
+                    findings.push(finding(Code::NotAdmitted, "the app has yet to give an admission token"));
+                }
+                for (relay, refusal) in RelayId::ALL.map(Some).into_iter().zip(&context.refusals.by_relay) {
+                    findings.extend(refusal.as_deref().map(|it| Finding { relay, ..finding(it.into(), it) }));
+                }
+                findings.push(finding(Code::Offline, "no relay can be reached"));
+                return findings;
+            }
+            Connectivity::CutOff { reachable, .. } => {
+                let message = format!("only {} of the five relays can be reached", reachable.len());
+                findings.push(finding(Code::NoMajority, message));
+            }
+            Connectivity::Online { .. } => {}
+        }
+        if context.link.storing_relays().len() < SAVED_RELAYS {
+            findings
+                .push(finding(Code::CannotSave, "saving takes two relays that are in reach and can store"));
+        }
+        findings
+    }
+
+    fn diagnose_board(&self, id: BoardId, is_device_well: bool) -> Vec<Finding> {
+        let (status, group) = (self.board_status(id), self.core.membership.group(id.group));
+        let mut findings = Vec::from_iter(match group.map(|info| info.status) {
+            Some(Status::Deleted) => Some(finding(Code::Deleted, tessellate_group::Reason::Deleted)),
+            Some(Status::Forked) => Some(finding(Code::Forked, Error::Forked)),
+            status if status == Some(Status::Removed) || self.is_uninvited(id) => {
+                Some(finding(Code::NotMember, Error::NotMember))
+            }
+            None => Some(finding(Code::Joining, "the device has yet to find an invitation to the group")),
+            _ => None,
+        });
+        let unsaved = status.unsaved + status.unsaved_attachments;
+        if findings.is_empty() && (unsaved > 0 || status.is_open && !status.is_synced) {
+            findings.extend(match self.core.context.refusals.by_board.get(&id) {
+                Some(refusal) => Some(finding(refusal.into(), refusal)),
+                None if !is_device_well || group.and_then(diagnose_group).is_some() => None,
+                None if unsaved > 0 => {
+                    Some(finding(Code::Saving, "edits or attachments are on their way to relays"))
+                }
+                None => Some(finding(Code::Syncing, "the board is being read")),
+            });
+        }
+        if let relay @ Some(_) = status.claimed_by {
+            let message = "one relay alone says that it holds more of this board, and has not supplied it";
+            findings.push(Finding { relay, ..finding(Code::Claimed, message) });
+        }
+        if status.refused + status.refused_attachments > 0 {
+            findings
+                .push(finding(Code::RefusedWork, "some of this device's edits or attachments were refused"));
+        }
+        findings
+    }
+}
+
+fn diagnose_group(info: &GroupInfo) -> Option<Finding> {
+    if info.needs_upgrade {
+        Some(finding(Code::NeedsUpgrade, Error::NeedsUpgrade))
+    } else if info.status == Status::Joining {
+        Some(finding(
+            Code::Joining,
+            "a group may be waiting for one of its members to come online and let this device in",
+        ))
+    } else if info.is_leaving {
+        Some(finding(Code::AwaitsMember, "leaving a group waits for another of its members to come online"))
+    } else {
+        let message = "a group's title waits for a member that has its key to come online";
+        info.is_title_stale.then(|| finding(Code::AwaitsMember, message))
+    }
+}
+
+fn finding(code: Code, message: impl ToString) -> Finding {
+    Finding { code, message: message.to_string(), board: None, relay: None }
+}

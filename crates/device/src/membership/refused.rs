@@ -1,0 +1,79 @@
+//! Why a change did not happen. Every release has stored only the words, so the code is found from those.
+
+use serde::{Deserialize, Serialize};
+use tessellate_group::Reason;
+use tessellate_wire::{Refusal, decode};
+
+use super::Error;
+use crate::Code;
+
+pub(super) const AWAY_TOO_LONG: &str =
+    "the device was away too long to tell whether this would undo a later change";
+pub(super) const OUTCOME_UNKNOWN: &str = "the device was away too long to learn whether this took effect";
+pub(super) const NOT_COMMITTED: &str =
+    "this did not take effect, and the group has moved on too far for it to be asked again";
+pub(super) const ROLE_STAYS: &str =
+    "already a member, in a lower role than the link's; only an admin can raise it";
+pub(super) const OVERTAKEN: &str =
+    "another device revoked this one, or replaced or used the recovery key, first";
+/// These two follow a user's id.
+pub(super) const HAS_PUBLISHED: &str = "has published keys";
+pub(super) const REVOKED_SINCE: &str = "has been revoked since the group was made";
+
+/// Why a change did not happen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+impl Refused {
+    pub fn code(&self) -> Code {
+        let own = [
+            (AWAY_TOO_LONG, Code::Superseded),
+            (OUTCOME_UNKNOWN, Code::OutcomeUnknown),
+            (NOT_COMMITTED, Code::Superseded),
+            (OVERTAKEN, Code::Superseded),
+            (HAS_PUBLISHED, Code::NotFound),
+            (REVOKED_SINCE, Code::Revoked),
+            ("is larger than the limit of", Code::TooLarge),
+        ];
+        let errors = [Error::Forked, Error::NeedsUpgrade, Error::UnknownDevice, Error::TooManyLinks];
+        let refusals = [
+            Refusal::BadCredential,
+            Refusal::NotMember { epoch: None },
+            Refusal::ReadOnly { epoch: 0 },
+            Refusal::Quota(String::new()),
+        ];
+        let mut known = reasons()
+            .map(|reason| (reason.to_string(), reason.into()))
+            .chain(own.map(|(words, code)| (words.into(), code)))
+            .chain(errors.map(|error| (error.to_string(), error.code())))
+            .chain(refusals.map(|refusal| (refusal.to_string(), (&refusal).into())));
+        known.find(|(words, _)| self.0.contains(words)).map_or(Code::Invalid, |(_, code)| code)
+    }
+}
+
+impl From<Reason> for Refused {
+    fn from(reason: Reason) -> Refused {
+        Refused(reason.to_string())
+    }
+}
+
+/// Each is encoded as its number.
+fn reasons() -> impl Iterator<Item = Reason> {
+    (0..=u8::MAX).map_while(|number| decode(&[number]).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_has_the_code_of_its_cause() {
+        assert!(reasons().any(|reason| reason == Reason::UsedUpInvite));
+        reasons().for_each(|reason| assert_eq!(Refused::from(reason).code(), reason.into()));
+        let too_large = Refusal::TooLarge { what: "an intent".into(), limit: 9 };
+        for refusal in [too_large, Refusal::Quota("groups".into()), Refusal::Malformed("?".into())] {
+            assert_eq!(Refused(refusal.to_string()).code(), (&refusal).into());
+        }
+    }
+}
