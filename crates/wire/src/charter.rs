@@ -324,6 +324,7 @@ impl Operator {
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(format!("two nodes have the number {}", pair[0]));
         }
+        self.lasting_name.iter().try_for_each(LastingName::check_shape)?;
         if numbers.contains(&LastingName::NUMBER) {
             return Err(format!("a node's number is below {}", LastingName::NUMBER));
         }
