@@ -141,7 +141,7 @@ impl Recorder {
                     self.with_seat(board(group), |seat| seat.cursors_shown.push(shown));
                 }
             }
-            Event::Rebuilt { group } => self.with_seat(board(group), |seat| seat.got.clear()),
+            Event::Rebuilt { group } => self.rebuilt(board(group)),
             Event::Synced { group } => self.with_seat(board(group), |seat| seat.synced(now)),
             Event::Connectivity(connectivity) => self.connectivity(*connectivity, now),
             Event::Membership(MembershipEvent::Joined { group } | MembershipEvent::Epoch { group, .. }) => {
@@ -161,6 +161,19 @@ impl Recorder {
     /// Edits that came with a snapshot, or that the device merged while the board was closed.
     pub fn note_held(&self, board: BoardId, streams: &[Edits]) {
         streams.iter().for_each(|edits| self.receive(board, edits, 0, self.access.clock.now(), 0));
+    }
+
+    /// A board may be shown afresh after it has been read again, so no later event need name what it still holds.
+    fn rebuilt(&self, board: BoardId) {
+        let client = self.record().client.clone();
+        let held =
+            client.and_then(|client| client.group(board.group).board(board.key).ok()?.merged_edits().ok());
+        let held: Vec<Edits> = held.unwrap_or_default();
+        self.with_seat(board, |seat| {
+            seat.got.retain(|stream, got| {
+                held.iter().any(|edits| edits.first.stream == *stream && sequences(edits).end >= got.end())
+            })
+        });
     }
 
     fn receive(&self, board: BoardId, edits: &Edits, epoch: u64, at: Micros, added: Micros) {
