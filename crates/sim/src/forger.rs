@@ -48,7 +48,7 @@ impl World {
                 self.count_device_bytes(record.len());
                 self.send_as(
                     writer,
-                    Request::Submit { topic, records: Records::one(&record), resend: false },
+                    Request::Submit { topic, records: Records::one(&record), resend: false, frees: None },
                 );
             }
         }

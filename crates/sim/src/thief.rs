@@ -92,7 +92,12 @@ impl World {
         };
         self.act(stolen, |core| {
             core.with_membership(|membership, host| {
-                host.send(Request::Submit { topic, records: Records::one(&record), resend: true });
+                host.send(Request::Submit {
+                    topic,
+                    records: Records::one(&record),
+                    resend: true,
+                    frees: None,
+                });
                 membership.sync(host, group);
             })
         });

@@ -74,7 +74,7 @@ fn a_liar_with_another_relays_retired_key_cannot_make_a_late_edit_count() {
     let stored = Stored { root: tree.root(), except: Vec::new(), stale: Vec::new() };
     let receipts = forgers.iter().map(|forger| forger.sign(stored.clone())).collect();
     let proof = Record::Proof(SavedProof { records: tree.prove(&[0]), receipts });
-    let submit = Request::Submit { topic, records: Records::one(&encode(&proof)), resend: true };
+    let submit = Request::Submit { topic, records: Records::one(&encode(&proof)), resend: true, frees: None };
     world.act(eve, |core| core.with_membership(|_, host| host.send(submit)));
     world.run_for(ms(40_000));
     assert!(!world.board(ann, group).contains_key("late"), "the late edit counts");

@@ -25,7 +25,7 @@ const RECORD: [u8; 166] = [7; 166];
 
 fn main() {
     let (topic, log) = (Topic::of_group(GroupId([1; 32])), LogId { relay: RelayId::ALL[0], run: 1 });
-    let request = Request::Submit { topic, records: Records::one(&RECORD), resend: false };
+    let request = Request::Submit { topic, records: Records::one(&RECORD), resend: false, frees: None };
     let (session, device, user) = (1 << 20, DeviceId([2; 32]), UserId([3; 32]));
     let up = Up::Request { session, device, user, request: request.clone() };
     let next = ToDevice::Short(Short::Next { name: [1; 8], thread: 0, rest: Bytes::from(&RECORD[45..]) });

@@ -22,7 +22,7 @@ use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::{BoardName, Short};
 use crate::time::Dated;
 use crate::{
-    BlobId, BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Shards,
+    BoardId, GroupId, Hash, NodeId, Refusal, RelayId, RelaySet, RelaySigned, Release, Shard, Shards,
     Signature, StreamId, Topic, UserId, framed, framing,
 };
 
@@ -80,6 +80,8 @@ pub enum Request {
         topic: Topic,
         records: Records,
         resend: bool,
+        /// Only after a refusal for the quota.
+        frees: Option<Freeing>,
     },
     /// Answered by [`ToDevice::Heads`]. Replaces any earlier subscription to the topic.
     /// The subscribers of a group or of its first board hear of its epochs. A device that is not a member is refused,
@@ -130,19 +132,6 @@ pub enum Request {
         topic: Topic,
         stubs: Vec<Stub>,
     },
-    /// Says what waits behind the device's edits, which a group's quota keeps out. The relay then takes further
-    /// edits for as many bytes as that will free. There is no answer.
-    MakeRoom {
-        board: BoardId,
-        /// The attachments whose removals wait.
-        removed: Vec<BlobId>,
-        /// The blobs that the board no longer needs, if it is open.
-        spent: Vec<BlobId>,
-        /// Whether one of the edits deletes something, or a snapshot waits too.
-        frees_space: bool,
-        /// The size of the edits, if one of them deletes or removes something.
-        edit_bytes: u64,
-    },
     /// A record of the board that follows no other, such as a snapshot's notice. It passes submissions that the
     /// relay has refused, and gets no receipts. Its sender sees it in the log.
     Notice {
@@ -178,6 +167,15 @@ pub enum Request {
         board: BoardId,
         relays: RelaySet,
     },
+}
+
+/// A device's word that its waiting edits lead to space being freed, which a relay cannot tell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freeing {
+    /// Of these records and all that wait behind them.
+    pub backlog_bytes: u64,
+    /// Otherwise they only delete content.
+    pub removes_attachment: bool,
 }
 
 /// What a reader would ask for next, once it had the heads.
@@ -427,7 +425,6 @@ pub enum Operation {
     Presence,
     Lookup,
     Epoch,
-    MakeRoom,
     Notice,
     AskNews,
     AskFenced,
@@ -446,8 +443,7 @@ impl Request {
             | Request::AskPresence { board, .. }
             | Request::Notice { board, .. }
             | Request::AskFenced { board, .. }
-            | Request::Prompt { board, .. }
-            | Request::MakeRoom { board, .. } => Topic::Board(*board),
+            | Request::Prompt { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
             Request::Lookup { user, .. } => Topic::Keys(*user),
             Request::AskNews { groups, .. } => {
@@ -465,7 +461,6 @@ impl Request {
             Request::Presence { .. } | Request::AskPresence { .. } => Operation::Presence,
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
-            Request::MakeRoom { .. } => Operation::MakeRoom,
             Request::Notice { .. } => Operation::Notice,
             Request::AskNews { .. } => Operation::AskNews,
             Request::AskFenced { .. } => Operation::AskFenced,

@@ -147,10 +147,9 @@ impl<D: Document> Full<D> {
                 self.condense_backlog(core, outbox);
             }
             // At every refusal, since it may be another writer that has deleted the content.
-            if self.content.is_caught_up && outbox.has_met_quota(board) {
+            if outbox.take_quota_refusal(board) && self.content.is_caught_up {
                 self.snapshotting.abandon_bloated_draft(core, outbox, &mut self.content);
             }
-            outbox.offer_boards_room(&mut core.context, board, &self.content.replica.pending.spent);
             if witnesses.is_synced {
                 self.renewing.advance(&mut core.context, &self.content, &mut self.snapshotting);
             }

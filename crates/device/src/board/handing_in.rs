@@ -39,7 +39,7 @@ impl<D: Document> Content<D> {
         for (index, some) in records.chunks((SUBMIT_BYTES / largest).clamp(1, MAX_BATCH_RECORDS)).enumerate()
         {
             let records = some.iter().collect();
-            core.context.send(Request::Submit { topic, records, resend: index == 0 });
+            core.context.send(Request::Submit { topic, records, resend: index == 0, frees: None });
         }
     }
 }

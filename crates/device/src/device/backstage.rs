@@ -45,6 +45,11 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    /// Whether a relay has asked for a snapshot of a closed board that has yet to be read.
+    pub(super) fn has_snapshot_wish(&self) -> bool {
+        !self.snapshot_wishes.is_empty() || self.core.context.backstage.values().any(|it| it.wish.is_some())
+    }
+
     /// A liar could otherwise have the device open, and store, any number of made-up boards.
     fn is_real(&mut self, id: BoardId, notice: Option<&[u8]>) -> bool {
         !is_untouched(&self.core.context.rows, id)

@@ -11,10 +11,11 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Whether a snapshot, a version, a checkpoint or mail is under way, and relays are letting it go on.
     pub fn has_upkeep(&self) -> bool {
         let is_snapshotting = |(id, board): (&BoardId, &Board<D>)| {
-            board.is_busy_with_snapshot() && !self.outbox.is_refused_in(id.group)
+            board.is_busy_with_snapshot() && !self.outbox.is_snapshot_refused(*id)
         };
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
             && (self.boards.iter().any(is_snapshotting)
+                || self.has_snapshot_wish()
                 || !self.unsaved_versions().is_empty()
                 || self.core.membership.is_making_checkpoint()
                 || self.core.membership.is_mailing())

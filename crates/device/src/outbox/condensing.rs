@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tessellate_wire::codec::size_of;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
-use super::making_room::carrier_of;
+use super::quota::carrier_of;
 use super::{Cargo, Outbox};
 use crate::context::{Context, Core};
 use crate::fragment::LargeEdit;
@@ -75,19 +75,16 @@ impl Outbox {
 
     /// Of a blob that is no attachment.
     pub fn bytes_to_upload(&self, board: BoardId, blob: BlobId) -> usize {
-        let bytes = |cargo: &Cargo| if let Cargo::Chunk { data, .. } = cargo { data.len() } else { 0 };
-        self.unsaved(Topic::Blob(board, blob)).map(bytes).sum()
+        self.unsaved(Topic::Blob(board, blob)).map(bytes_of).sum()
     }
+}
 
-    /// What relays must still take of the board's edits.
-    pub(super) fn backlog_bytes(&self, board: BoardId) -> usize {
-        let bytes = |cargo: &Cargo| match (cargo, carrier_of(cargo)) {
-            (_, Some(blob)) => RECORD_BYTES + self.bytes_to_upload(board, blob),
-            (Cargo::Edits { update, .. }, None) => RECORD_BYTES + update.len(),
-            (Cargo::Fragment { fragment, .. }, _) => RECORD_BYTES + size_of(fragment),
-            (Cargo::Abandon { .. }, _) => RECORD_BYTES,
-            _ => 0,
-        };
-        self.unsaved(Topic::Board(board)).map(bytes).sum()
+/// About what relays must store for it.
+pub(super) fn bytes_of(cargo: &Cargo) -> usize {
+    match cargo {
+        Cargo::Edits { update, .. } => RECORD_BYTES + update.len(),
+        Cargo::Fragment { fragment, .. } => RECORD_BYTES + size_of(fragment),
+        Cargo::Abandon { .. } => RECORD_BYTES,
+        Cargo::Chunk { data: bytes, .. } | Cargo::Record(bytes) => bytes.len(),
     }
 }

@@ -12,7 +12,7 @@ use tessellate_wire::{BoardId, Map, Set, Shards, StreamId, Time, Topic};
 
 use super::entry::Entry;
 use super::fenced_pages::Pages;
-use super::making_room::carrier_of;
+use super::quota::carrier_of;
 use super::timers::{ASK_FENCED_AFTER, FENCED_PAGE_WITHIN};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::agenda::doubled;

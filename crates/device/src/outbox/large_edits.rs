@@ -64,10 +64,14 @@ impl Outbox {
                 matches!(right, Authority::LostIn(_))
             })
         {
-            match merge_updates(self.backlog(board)).ok().filter(|update| update.len() <= MAX_BLOB_BYTES) {
-                Some(update) => _ = self.replace_backlog(core, board, update.into()),
-                None => self.give_up_writing(core, topic, board),
-            }
+            self.send_backlog_anew(core, board);
+        }
+    }
+
+    pub(super) fn send_backlog_anew<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        match merge_updates(self.backlog(board)).ok().filter(|update| update.len() <= MAX_BLOB_BYTES) {
+            Some(update) => _ = self.replace_backlog(core, board, update.into()),
+            None => self.give_up_writing(core, Topic::Board(board), board),
         }
     }
 

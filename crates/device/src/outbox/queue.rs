@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tessellate_wire::device::Request;
+use tessellate_wire::device::{Freeing, Request};
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::edit_window::{self, EditWindow};
 use super::entry::{Cargo, Entry};
-use super::making_room::Room;
 use super::one_relay::Stride;
+use super::quota::Room;
 use super::recall::Recall;
 use super::second_opinion::Doubt;
 use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
@@ -56,6 +56,8 @@ pub(super) struct Queue {
     pub freed_at: RelaySet,
     pub put_off: PutOff,
     pub room: Room,
+    /// What the next submission tells the relay.
+    frees: Option<Freeing>,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     pub recall: Recall,
@@ -108,6 +110,7 @@ impl Queue {
             freed_at: RelaySet::default(),
             put_off: PutOff::default(),
             room: Room::default(),
+            frees: None,
             has_backlog: false,
             recall: Recall::default(),
             entitled_until: 0,
@@ -507,7 +510,14 @@ impl Queue {
         if !buffer.is_empty() {
             let (records, resend) = (Records(std::mem::take(buffer).into()), self.starts_pass);
             (self.starts_pass, self.submissions) = (false, self.submissions + 1);
-            context.send(Request::Submit { topic: self.topic, records, resend });
+            let frees = if resend { self.freeing_if_refused() } else { self.frees };
+            self.frees = frees.and_then(|frees| {
+                Some(Freeing {
+                    backlog_bytes: frees.backlog_bytes.checked_sub(records.0.len() as u64)?,
+                    ..frees
+                })
+            });
+            context.send(Request::Submit { topic: self.topic, records, resend, frees });
         }
     }
 

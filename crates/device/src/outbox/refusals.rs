@@ -6,7 +6,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
 use super::entry::Entry;
-use super::making_room::{carrier_of, removal_in};
+use super::quota::{carrier_of, removal_in};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::board::mark_to_shed;
 use crate::context::{Core, Errand, Standing};
@@ -22,7 +22,7 @@ const PATIENCE: u32 = 6;
 impl Outbox {
     pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
         self.queues.entry(topic).and_modify(|queue| queue.assume_delivered(|_, _| false));
-        if matches!(refusal, Refusal::Quota(_)) && self.handle_over_quota(&mut core.context, topic) {
+        if matches!(refusal, Refusal::Quota(_)) && self.handle_over_quota(core, topic) {
             return self.rewind(topic);
         }
         let Some(queue) = self.queues.get_mut(&topic) else { return };

@@ -1,13 +1,10 @@
 //! What a busy group's boards share: its members and its quota.
 
-use std::collections::BTreeMap;
-
 use tessellate_storage::Store;
-use tessellate_wire::{BoardKey, DeviceId, GroupId, Topic};
+use tessellate_wire::{DeviceId, GroupId, Topic};
 
 use super::shared::Shared;
 use super::space::closed_boards::Search;
-use super::space::quota::Promise;
 use super::space::usage::UncountedTopics;
 use crate::epochs::{Access, Standing};
 
@@ -19,8 +16,6 @@ pub struct GroupState {
     pub access: Vec<(DeviceId, Access)>,
     pub uncounted: UncountedTopics,
     pub is_over_quota: Option<bool>,
-    /// To each writer that is held up from a snapshot, until anything is freed.
-    pub room_promised: BTreeMap<(BoardKey, DeviceId), Promise>,
     pub search: Search,
 }
 

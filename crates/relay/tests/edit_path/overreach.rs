@@ -32,7 +32,7 @@ fn publish(rig: &mut Rig, client: usize, user: u8, bodies: impl Iterator<Item = 
     let author = DeviceId(key.public().0);
     let header = Header { kind: Kind::Mail, epoch: 0, author, stream: StreamId([0; 8]), sequence: 0 };
     let records: Records = bodies.map(|body| Record::author(&topic, header, &body, key)).collect();
-    rig.request(client, Request::Submit { topic, records, resend: false });
+    rig.request(client, Request::Submit { topic, records, resend: false, frees: None });
     rig.run_ms(1500);
     rig.clients[client].got.clear();
 }

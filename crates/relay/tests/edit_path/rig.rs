@@ -245,7 +245,7 @@ impl<S: Disk> Rig<S> {
         let (author, stream) = (DeviceId(key.public().0), StreamId(self.rng.random()));
         let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
         let record = Record::author(&topic, header, &vec![7; body_bytes], key);
-        self.request(client, Request::Submit { topic, records: Records::one(&record), resend });
+        self.request(client, Request::Submit { topic, records: Records::one(&record), resend, frees: None });
         Record::digest(&topic, &record)
     }
 

@@ -152,7 +152,7 @@ impl Arena {
     pub fn submit(&mut self, topic: Topic, records: impl IntoIterator<Item: AsRef<[u8]>>) {
         self.request(
             self.client,
-            Request::Submit { topic, records: records.into_iter().collect(), resend: true },
+            Request::Submit { topic, records: records.into_iter().collect(), resend: true, frees: None },
         );
     }
 

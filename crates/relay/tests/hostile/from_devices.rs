@@ -92,7 +92,10 @@ fn a_huge_directory_is_read_in_steps() {
     (1..4).for_each(|relay| drop(arena.rig.take_out(node(relay, 0))));
     for _ in 0..28 {
         let records = std::iter::repeat_n(&junk, 64).collect();
-        arena.request(arena.client, Request::Submit { topic: arena.keys(), records, resend: false });
+        arena.request(
+            arena.client,
+            Request::Submit { topic: arena.keys(), records, resend: false, frees: None },
+        );
         arena.rest();
     }
     look_up(&mut arena, 0);
@@ -106,7 +109,12 @@ fn lookups_in_a_swollen_directory_hold_up_no_epoch_and_no_other_lookup() {
     let junk = arena.record(arena.keys(), Kind::Mail, 0, &[0xff; 60_000]);
     arena.request(
         arena.client,
-        Request::Submit { topic: arena.keys(), records: [&junk; 20].into_iter().collect(), resend: false },
+        Request::Submit {
+            topic: arena.keys(),
+            records: [&junk; 20].into_iter().collect(),
+            resend: false,
+            frees: None,
+        },
     );
     arena.rest();
     arena.rig.are_jobs_endless = true;
@@ -154,7 +162,7 @@ fn a_group_with_many_attachments_is_erased_in_steps_even_across_a_restart() {
     for _ in 0..5_000 {
         let blob = Topic::Blob(arena.group.first_board(), BlobId::Long(arena.rig.rng.random()));
         let records = Records::one(&arena.record(blob, Kind::Chunk, 0, b"chunk"));
-        arena.request(arena.client, Request::Submit { topic: blob, records, resend: false });
+        arena.request(arena.client, Request::Submit { topic: blob, records, resend: false, frees: None });
     }
     arena.rest();
     let left = |arena: &mut Arena| {
@@ -176,7 +184,7 @@ fn an_intent_that_is_sent_again_is_signed_for_and_not_stored() {
     for resend in [false, true, false] {
         let records = std::iter::repeat_n(intent.record(), 16).collect();
         arena.rig.clients[arena.client].got.clear();
-        arena.request(arena.client, Request::Submit { topic, records, resend });
+        arena.request(arena.client, Request::Submit { topic, records, resend, frees: None });
         arena.rest();
         assert_eq!(arena.rig.saved(arena.client, 2).len(), 1);
     }
@@ -249,7 +257,7 @@ fn proofs_taken_from(role: Role) -> usize {
     let (topic, record) = (arena.board(), encode(&Record::Proof(proof.unwrap())));
     for _ in 0..12 {
         let records = std::iter::repeat_n(&record, 1000).collect();
-        arena.request(client, Request::Submit { topic, records, resend: true });
+        arena.request(client, Request::Submit { topic, records, resend: true, frees: None });
         arena.run_ms(100);
     }
     arena.stored_bytes(1, topic)
@@ -273,16 +281,17 @@ fn no_request_makes_a_frame_that_would_close_a_trunk() {
     for spare in [41, 100, 1_100, 5_000] {
         let client = arena.rig.connect(node(0, 0), 2);
         arena.run_ms(5);
-        let before = Request::Submit { topic, records: [&record; 3].into_iter().collect(), resend: true };
+        let before =
+            Request::Submit { topic, records: [&record; 3].into_iter().collect(), resend: true, frees: None };
         arena.request(arena.client, before);
         let records = Records(vec![0; MAX_FRAME_BYTES - spare].into());
-        arena.request(client, Request::Submit { topic, records, resend: true });
+        arena.request(client, Request::Submit { topic, records, resend: true, frees: None });
         arena.rest();
         assert_eq!(arena.refusals(client).len(), 1);
     }
     let [before, most] = [3, 128].map(|count| std::iter::repeat_n(&record, count).collect());
     for records in [before, most] {
-        arena.request(arena.client, Request::Submit { topic, records, resend: false });
+        arena.request(arena.client, Request::Submit { topic, records, resend: false, frees: None });
     }
     arena.rest();
     arena.check_service();

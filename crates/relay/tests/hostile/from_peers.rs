@@ -153,7 +153,10 @@ fn a_gateway_cannot_spend_what_a_user_has_at_other_relays() {
         let records = Records::one(&arena.record(topic, Kind::Mail, 0, &[1; 60_000]));
         let value = epoch::Value { header: "x".into(), body: "y".into(), welcome: Default::default() };
         let (group, request) = (GroupId(arena.rig.rng.random()), epoch::EpochRequest::Create(value));
-        let requests = [Request::Submit { topic, records, resend: true }, Request::Epoch { group, request }];
+        let requests = [
+            Request::Submit { topic, records, resend: true, frees: None },
+            Request::Epoch { group, request },
+        ];
         messages.extend(requests.map(|request| Up::Request { session, device, user, request }));
     }
     arena.tell(node(0, 0), &PeerMessage::Up(LinkFrame { link: 1, sequence: 0, messages }));
@@ -245,7 +248,7 @@ fn a_relay_cannot_fill_a_groups_quota() {
             session,
             device,
             user,
-            request: Request::Submit { topic: board, records, resend: false },
+            request: Request::Submit { topic: board, records, resend: false, frees: None },
         }
     });
     let messages = submissions.collect();

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tessellate_group::{Action, Intent};
 use tessellate_relay::Limits;
 use tessellate_storage::Store;
-use tessellate_wire::device::{Interest, Opening, Request, Stub};
+use tessellate_wire::device::{Freeing, Interest, Opening, Request, Stub};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest};
 use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::link::{LinkFrame, Up};
@@ -268,17 +268,17 @@ impl Attacker {
             }
             5 => Request::Epoch { group, request: EpochRequest::Fetch { from: nonce, leaf: None } },
             6 => {
-                let removed: Vec<_> =
-                    (0..self.count(50_000)).map(|_| BlobId::Long(self.arena.rig.rng.random())).collect();
-                Request::MakeRoom {
-                    board: group.first_board(),
-                    spent: removed.clone(),
-                    removed,
-                    frees_space: true,
-                    edit_bytes: nonce % 2 * self.number(),
-                }
+                let frees =
+                    Freeing { backlog_bytes: nonce % 2 * self.number(), removes_attachment: nonce % 3 > 0 };
+                let records = self.records(topic).into_iter().collect();
+                Request::Submit { topic, records, resend: true, frees: Some(frees) }
             }
-            _ => Request::Submit { topic, records: self.records(topic).into_iter().collect(), resend: true },
+            _ => Request::Submit {
+                topic,
+                records: self.records(topic).into_iter().collect(),
+                resend: true,
+                frees: None,
+            },
         }
     }
 

@@ -358,7 +358,8 @@ fn a_viewer_can_hand_in_only_so_much_and_only_what_a_writer_has_signed() {
             matches!(message_to(packet, viewer), Some(ToDevice::Refused { refusal, .. }) if is_expected(refusal)).into()
         });
         for _ in 0..times {
-            let submit = Request::Submit { topic, records: [record].into_iter().collect(), resend: true };
+            let submit =
+                Request::Submit { topic, records: [record].into_iter().collect(), resend: true, frees: None };
             let message = Message::ToRelay(ToRelay::Request(submit));
             world.inject(Packet { from: viewer.into(), to: owner.into(), message });
             world.run_for(ms(100));

@@ -18,7 +18,7 @@ use crate::{await_key, meter, move_to, pin, relay_of, request_from, team};
 
 fn count_sealed_in<const N: usize>(world: &mut World, epoch: u64, senders: [Dev; N]) -> Rc<Cell<usize>> {
     meter(world, move |packet| match senders.iter().find_map(|sender| request_from(packet, *sender)) {
-        Some(Request::Submit { topic: Topic::Board(_), records, resend: false }) => {
+        Some(Request::Submit { topic: Topic::Board(_), records, resend: false, .. }) => {
             records.iter().filter_map(Header::of).filter(|header| header.epoch == epoch).count()
         }
         _ => 0,

@@ -127,7 +127,8 @@ fn a_directory_that_has_taken_all_the_records_that_it_may_takes_more_later() {
             world.store(owner).logs(&topic).iter().map(|span| span.head.position).sum()
         };
         let (before, records) = (held(world), std::iter::repeat_n(&record[..], count).collect());
-        let message = Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, resend: true }));
+        let message =
+            Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, resend: true, frees: None }));
         world.inject(Packet { from: ann.into(), to: owner.into(), message });
         world.run_for(seconds(6));
         held(world) > before

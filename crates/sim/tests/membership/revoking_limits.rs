@@ -35,7 +35,8 @@ pub fn use_up_quota(world: &mut World, thief: Dev) {
         // A record that is still waiting to leave gives way to the next, so a far relay takes more tries.
         for _ in (0..50).take_while(|_| !refusers.borrow().contains(&relay(seat))) {
             let (topic, record) = keys_mail(&identity, &junk, rng);
-            let request = Request::Submit { topic, records: Records::one(&record), resend: true };
+            let request =
+                Request::Submit { topic, records: Records::one(&record), resend: true, frees: None };
             world.act(thief, |core| {
                 core.with_membership(|_, host| tessellate_device::membership::Host::send(host, request))
             });

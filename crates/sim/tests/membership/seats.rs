@@ -40,7 +40,7 @@ fn send(world: &mut World, device: Dev, request: Request) {
 pub fn submit(world: &mut World, device: Dev, author: &Identity, group: GroupId, action: Action) {
     let intent = Intent::sign(author, group, world.epoch(device, group), action, &mut rng(world));
     let records = Records::one(intent.record());
-    send(world, device, Request::Submit { topic: Topic::Intents(group), records, resend: true });
+    send(world, device, Request::Submit { topic: Topic::Intents(group), records, resend: true, frees: None });
 }
 
 fn rng(world: &World) -> Rng {

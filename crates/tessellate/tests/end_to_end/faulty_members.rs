@@ -146,7 +146,12 @@ async fn relays_refuse_a_viewers_edit_that_its_own_device_lets_through() {
     let header =
         Header { kind: Kind::Edit, epoch: info.epoch, author: identity.device(), stream, sequence: 0 };
     let record = Record::author(&topic, header, b"graffiti", &identity.key);
-    eve.send(Request::Submit { topic, records: [&record[..]].into_iter().collect(), resend: true });
+    eve.send(Request::Submit {
+        topic,
+        records: [&record[..]].into_iter().collect(),
+        resend: true,
+        frees: None,
+    });
     let is_refusal =
         |message: &ToDevice| matches!(message, ToDevice::Refused { refusal: Refusal::ReadOnly { .. }, .. });
     eventually(|| eve.lock().heard.iter().any(is_refusal));

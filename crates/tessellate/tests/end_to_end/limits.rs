@@ -73,6 +73,22 @@ async fn a_full_group_makes_room_by_removing_an_attachment() {
     soon(uploaded).await.unwrap();
 }
 
+#[test]
+fn two_writers_that_only_run_sync_free_a_full_groups_space() {
+    let relays = Relays::start_with(1, |node| {
+        (node.limits.group_stored_bytes, node.limits.trim_grace_s) = (200_000, 0);
+    });
+    let [alice, bob] = ["alice", "bob"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    let set = || alice.run(&["board", "set", &group, "key", &"x".repeat(40_000), "--timeout", "2"]);
+    eventually(|| set().stderr.contains("storage"));
+    eventually(|| {
+        [&alice, &bob].map(|writer| writer.run(&["sync", "--timeout", "3"]).code) == [Some(0); 2]
+            && relays.node(0).report().unwrap().core.records_trimmed > 0
+    });
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_user_over_its_allowance_is_told_so_and_the_others_in_its_group_go_on() {
     let mut relays = Relays::start_with(1, |node| node.limits.user_bytes_per_month = 1_000_000);

@@ -1,7 +1,7 @@
 //! Devices' requests: who may ask what.
 
 use tessellate_storage::Store;
-use tessellate_wire::device::{Interest, Opening, Operation, Request, Stub, ToDevice};
+use tessellate_wire::device::{Freeing, Interest, Opening, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::limits::{MAX_RECALLED_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
@@ -110,16 +110,12 @@ impl<S: Store> Owner<S> {
             self.check_owned(request.topic())?;
         }
         match request {
-            Request::Submit { topic, records, resend } => {
+            Request::Submit { topic, records, resend, frees } => {
                 if !self.shared.audiences.stays_blocked(&topic, caller.session, resend) {
-                    self.submit(caller, topic, records, resend, digests)?;
+                    self.submit(caller, topic, records, resend, frees, digests)?;
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
-            Request::MakeRoom { board, removed, spent, frees_space, edit_bytes } => {
-                self.check_access(caller, board.group, Access::Write)?;
-                self.make_room(caller.device, board, &removed, &spent, frees_space, edit_bytes)?;
-            }
             Request::Notice { board, record } => self.take_notice(caller, board, &record)?,
             Request::AskFenced { board, from, covers_all, after } => {
                 self.settle_fences(&Topic::Board(board));
@@ -181,6 +177,7 @@ impl<S: Store> Owner<S> {
         topic: Topic,
         records: Records,
         resend: bool,
+        frees: Option<Freeing>,
         digests: &[Hash],
     ) -> Result<(), Refusal> {
         if !records.is_well_formed() {
@@ -189,7 +186,7 @@ impl<S: Store> Owner<S> {
         match topic {
             Topic::Intents(group) => return self.submit_intents(caller, group, &records),
             Topic::Keys(user) if user == caller.user => return self.submit_keys_mail(caller, records),
-            _ => self.check_submission(caller, topic, &records)?,
+            _ => self.check_submission(caller, topic, &records, frees)?,
         }
         if resend || self.shared.topic(&topic).recent.may_repeat(caller.session) {
             self.take_again(caller, topic, &records);
@@ -206,7 +203,7 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Malformed("this record is no notice".into()));
         }
         let (topic, records) = (Topic::Board(board), Records::one(record));
-        self.check_submission(caller, topic, &records)?;
+        self.check_submission(caller, topic, &records, None)?;
         self.take_all(topic, records, None);
         Ok(())
     }
@@ -224,7 +221,7 @@ impl<S: Store> Owner<S> {
         }
         let runs: Vec<_> = stubs.iter().filter_map(|stub| self.find_recalled(&topic, *stub)).collect();
         let records = Records(runs.iter().map(|run| &run.records.0[..]).collect::<Vec<_>>().concat().into());
-        self.check_submission(caller, topic, &records)?;
+        self.check_submission(caller, topic, &records, None)?;
         runs.iter().for_each(|run| self.vouch_again(topic, run, caller.session));
         let answer = match topic {
             Topic::Blob(..) => ToDevice::Recalled {
@@ -298,7 +295,7 @@ impl<S: Store> Owner<S> {
         match topic.board() {
             _ if !is_member => {}
             Some(board) => self.snapshot_questions.consider(&mut self.shared, board),
-            None => self.snapshot_questions.consider_proposed(&mut self.shared, group),
+            None => self.ask_newly_come(group),
         }
         Ok(())
     }
@@ -316,8 +313,16 @@ impl<S: Store> Owner<S> {
         })
     }
 
-    fn check_submission(&mut self, caller: Caller, topic: Topic, records: &Records) -> Result<(), Refusal> {
+    fn check_submission(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        records: &Records,
+        frees: Option<Freeing>,
+    ) -> Result<(), Refusal> {
         let count = self.check_records(caller, topic, records)?;
+        topic.board().map_or(Ok(()), |board| self.shared.check_board_limit(board))?;
+        self.check_quota(caller.device, topic, records, frees)?;
         self.charge(caller, topic, records, count)
     }
 
@@ -361,8 +366,6 @@ impl<S: Store> Owner<S> {
         records: &Records,
         count: u64,
     ) -> Result<(), Refusal> {
-        topic.board().map_or(Ok(()), |board| self.shared.check_board_limit(board))?;
-        self.check_quota(caller.device, topic, records)?;
         self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         self.shared.topic(&rated_as(topic)).records.spend(now, count, per_s);

@@ -18,7 +18,7 @@ use crate::rows::Table;
 
 const BOARDS_PER_STEP: usize = 256;
 
-/// Goes round a group's boards for as long as it is full and somebody writes to it.
+/// Goes round a group's boards for as long as it is full and somebody connects or writes to it.
 #[derive(Default)]
 pub struct Search {
     after: Option<BoardId>,
@@ -26,6 +26,14 @@ pub struct Search {
 }
 
 impl<S: Store> Owner<S> {
+    /// A member has connected, perhaps for only a moment and with no board open.
+    pub(in crate::owner) fn ask_newly_come(&mut self, group: GroupId) {
+        self.snapshot_questions.consider_proposed(&mut self.shared, group);
+        if self.shared.is_over_quota(group) {
+            self.free_closed_boards(group);
+        }
+    }
+
     /// Asks for one snapshot at most.
     pub(super) fn free_closed_boards(&mut self, group: GroupId) {
         let (now, shared) = (self.shared.cx.now(), &mut self.shared);

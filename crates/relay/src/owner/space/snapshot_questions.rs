@@ -116,8 +116,7 @@ impl SnapshotQuestions {
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, board),
             // A writer may have opened the board since, and not stay until the wait is over.
             Some(Question { stage: Stage::Proposed, asked: None, .. }) => {
-                let is_live = |seat| seat == Seat::Live;
-                let asked = unconfirmed.and_then(|(one, _)| ask_a_writer(shared, board, Some(&one), is_live));
+                let asked = unconfirmed.and_then(|(one, _)| ask_without_waiting(shared, board, Some(&one)));
                 self.open.entry(board).and_modify(|question| question.asked = asked);
             }
             Some(Question { stage, asked_at, asked, .. })
@@ -181,13 +180,14 @@ impl SnapshotQuestions {
     ) {
         if header.stream.0.starts_with(EDIT_MARK) {
             if header.sequence == 0 {
-                shared.note_passing(board, blob, None);
+                shared.note_passing(board, blob);
             }
             shared.count_oversized_edit(board, header.sequence, bytes as u64);
             shared.topic(&Topic::Board(board)).snapshots.look_again();
         } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
             if header.sequence == 0 {
-                shared.note_passing(board, blob, Some(header.author));
+                shared.note_passing(board, blob);
+                shared.give_snapshot_place(board, blob);
                 shared.forget_oversized_edits(board);
             }
             self.handle_chunk(shared, board);
@@ -230,10 +230,7 @@ impl SnapshotQuestions {
         board: BoardId,
         unconfirmed: Option<&Snapshot>,
     ) {
-        let asked = ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live).or_else(|| {
-            let urgent = unconfirmed.filter(|snapshot| snapshot.notice.is_urgent)?;
-            ask_a_writer(shared, board, Some(urgent), |seat| seat != Seat::Waiting)
-        });
+        let asked = ask_without_waiting(shared, board, unconfirmed);
         if let Some(snapshot) = unconfirmed {
             // A writer at another relay may be checking it, at about a megabyte a second.
             let extra_s = rank(shared, board) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
@@ -394,6 +391,18 @@ fn listeners(shared: &Shared<impl Store>, board: BoardId) -> Vec<(Caller, Seat)>
     let closed =
         members.filter_map(|(caller, seat)| seat.interest().map(|_| (*caller, Seat::Hint { is_told: true })));
     shared.audiences.listeners(&Topic::Board(board)).iter().copied().chain(closed).collect()
+}
+
+/// Asks a writer that has the board open. Any will do to confirm a snapshot that a share or a full group waits for.
+fn ask_without_waiting(
+    shared: &mut Shared<impl Store>,
+    board: BoardId,
+    unconfirmed: Option<&Snapshot>,
+) -> Option<u64> {
+    ask_a_writer(shared, board, unconfirmed, |seat| seat == Seat::Live).or_else(|| {
+        let urgent = unconfirmed.filter(|it| it.notice.is_urgent || shared.is_over_quota(board.group))?;
+        ask_a_writer(shared, board, Some(urgent), |seat| seat != Seat::Waiting)
+    })
 }
 
 /// Returns the session that it has asked, if there was one to ask.

@@ -86,6 +86,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     };
     let mut applied = snapshots.0.remove(index);
     shared.set_more_to_free(board, false);
+    shared.free_snapshot_place(board, blob);
     let (mut logs, retention) = (shared.topic(&topic).logs.clone(), shared.retention_of(board));
     if !shared.follows_own_story(board, &logs, &applied) {
         return tracing::warn!(?board, "not trimming: the snapshot follows another story of the board");

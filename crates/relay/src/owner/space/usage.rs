@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::limits::MAX_RELEASES;
-use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
+use tessellate_wire::{BlobId, BoardId, GroupId, Topic, decode};
 
 use crate::owner::groups::GroupState;
 use crate::owner::rows::{Table, parse};
@@ -98,6 +97,7 @@ impl<S: Store> Shared<S> {
         let topic = Topic::Blob(board, blob);
         Table::Uploads.delete(&mut self.store, &topic.key());
         Table::Usage.delete(&mut self.store, &passing_key(board, blob));
+        self.free_snapshot_place(board, blob);
         self.write_off(topic, |all| all)
     }
 
@@ -134,19 +134,28 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    /// Notes a blob that is no attachment: an oversized edit, or this device's snapshot.
-    pub(super) fn note_passing(&mut self, board: BoardId, blob: BlobId, snapshot_of: Option<DeviceId>) {
-        Table::Usage.put(&mut self.store, &passing_key(board, blob), &(blob, snapshot_of));
+    /// Notes a blob that is no attachment, but a snapshot or an oversized edit.
+    pub(super) fn note_passing(&mut self, board: BoardId, blob: BlobId) {
+        Table::Usage.put(&mut self.store, &passing_key(board, blob), &true);
     }
 
     pub(in crate::owner) fn is_passing(&self, board: BoardId, blob: BlobId) -> bool {
         self.store.get(&Table::Usage.key(&passing_key(board, blob))).is_some()
     }
 
-    pub(super) fn passing_blobs(&self, board: BoardId) -> Vec<(BlobId, Option<DeviceId>)> {
-        let [[first, _], [_, last]] =
-            BlobId::SPANS.map(|span| span.map(|blob| Table::Usage.key(&passing_key(board, blob))));
-        self.store.scan(&first[..]..&last[..], MAX_RELEASES).iter().map(|(_, row)| parse(row)).collect()
+    /// The snapshot that a group has begun last lies outside its quota, until it has replaced what it covers.
+    pub(super) fn give_snapshot_place(&mut self, board: BoardId, blob: BlobId) {
+        Table::Usage.put(&mut self.store, &snapshot_place_key(board.group), &Topic::Blob(board, blob));
+    }
+
+    pub(super) fn free_snapshot_place(&mut self, board: BoardId, blob: BlobId) {
+        if self.in_snapshot_place(board.group) == Some(Topic::Blob(board, blob)) {
+            Table::Usage.delete(&mut self.store, &snapshot_place_key(board.group));
+        }
+    }
+
+    pub(super) fn in_snapshot_place(&self, group: GroupId) -> Option<Topic> {
+        Table::Usage.get(&self.store, &snapshot_place_key(group))
     }
 
     /// Whether the notice of the last trim had no room for all the blobs that the board may have released.
@@ -207,9 +216,6 @@ impl<S: Store> Shared<S> {
         }
         if let Some(state) = self.cached_group(group) {
             state.is_over_quota = None;
-            if total < earlier {
-                state.room_promised.clear();
-            }
         }
     }
 
@@ -270,6 +276,10 @@ fn when_full_key(group: GroupId) -> Vec<u8> {
 }
 
 /// Nor this one.
+fn snapshot_place_key(group: GroupId) -> Vec<u8> {
+    [&group.0[..], b"place"].concat()
+}
+
 fn passing_key(board: BoardId, blob: BlobId) -> Vec<u8> {
     [&board_key(board, b"passing")[..], blob.bytes()].concat()
 }

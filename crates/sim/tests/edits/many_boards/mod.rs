@@ -27,7 +27,7 @@ fn scribble(world: &World, author: Dev, board: BoardId, bytes: usize) -> Records
 
 fn submit_scribble(world: &mut World, author: Dev, board: BoardId, bytes: usize) {
     let records = scribble(world, author, board, bytes);
-    world.send_as(author, Request::Submit { topic: Topic::Board(board), records, resend: true });
+    world.send_as(author, Request::Submit { topic: Topic::Board(board), records, resend: true, frees: None });
 }
 
 /// Scribbles on each of the boards with these numbers, and gives relays a second to copy that.

@@ -129,7 +129,8 @@ fn nobody_is_asked_for_a_snapshot_while_one_is_being_uploaded() {
         world.run_for(Duration::from_secs(20));
         let header = Header { kind: Kind::Chunk, epoch: 1, author: world.device_id(ann), stream, sequence };
         let chunk = Record::Authored(Authored { header, body: b"part", signature: Signature([0; 64]) });
-        let submit = Request::Submit { topic, records: Records::one(&encode(&chunk)), resend: false };
+        let submit =
+            Request::Submit { topic, records: Records::one(&encode(&chunk)), resend: false, frees: None };
         let to = world.federation().owner(relay(0), group.shard()).into();
         world.inject(Packet { from: ann.into(), to, message: Message::ToRelay(ToRelay::Request(submit)) });
     }

@@ -71,7 +71,12 @@ impl RawDevice {
         let author = DeviceId(self.key.public().0);
         let header = Header { kind, epoch: 0, author, stream: StreamId([0; 8]), sequence: 0 };
         let record = Record::author(&topic, header, body, &self.key);
-        Request::Submit { topic, records: [record.as_slice()].into_iter().collect(), resend: true }
+        Request::Submit {
+            topic,
+            records: [record.as_slice()].into_iter().collect(),
+            resend: true,
+            frees: None,
+        }
     }
 
     /// `None` if the relay hangs up without saying why.

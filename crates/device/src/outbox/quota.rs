@@ -1,0 +1,128 @@
+//! Edits that a group's quota keeps out.
+//!
+//! A deletion frees space, but a relay cannot tell it from another edit, and it waits behind those that are refused.
+
+use tessellate_wire::device::Freeing;
+use tessellate_wire::limits::SNAPSHOT_STREAM;
+use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Topic};
+
+use super::condensing::bytes_of;
+use super::queue::Queue;
+use super::{Cargo, Outbox};
+use crate::Store;
+use crate::context::Core;
+use crate::document::outline;
+use crate::membership::Host;
+
+/// What a board's queue knows of the quota, since it last had anything saved.
+#[derive(Default)]
+pub(super) struct Room {
+    /// The relay that last refused, and what the backlog was then said to free.
+    refused: Option<(RelayId, Option<Freeing>)>,
+    /// Whether an open board has yet to hear of that.
+    awaits_board: bool,
+    /// The queue's next row when the board last looked for what need not be sent.
+    reviewed_at: u64,
+}
+
+impl Queue {
+    /// What a new pass tells the relay.
+    pub fn freeing_if_refused(&self) -> Option<Freeing> {
+        self.room.refused.and_then(|_| self.freeing())
+    }
+
+    fn freeing(&self) -> Option<Freeing> {
+        let backlog = || self.entries.iter().filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo);
+        let deletes = |cargo: &Cargo| {
+            // An empty one is what condensing has left of a deletion.
+            cargo.edits().is_some_and(|(_, update)| update.is_empty() || outline::deletes(update))
+        };
+        let removes_attachment = backlog().any(|cargo| removal_in(cargo).is_some());
+        (removes_attachment || backlog().any(deletes)).then(|| Freeing {
+            backlog_bytes: backlog().map(bytes_of).sum::<usize>() as u64,
+            removes_attachment,
+        })
+    }
+}
+
+impl Outbox {
+    /// Returns whether the relay is about to hear something new, so that its refusal may no longer hold.
+    pub(super) fn handle_over_quota<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) -> bool {
+        let (Some(board), Some(relay)) = (topic.board(), core.context.relay()) else { return false };
+        let edits = Topic::Board(board);
+        if self.unsaved(edits).filter_map(carrier_of).any(|blob| topic == Topic::Blob(board, blob)) {
+            // Only as fragments does it get the room that edits have.
+            self.send_backlog_anew(core, board);
+            return true;
+        }
+        if topic != edits && !self.is_snapshot(topic) {
+            return false;
+        }
+        let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));
+        let frees = queue.freeing().map(|frees| Freeing { backlog_bytes: 0, ..frees });
+        let earlier = queue.room.refused.replace((relay, frees));
+        queue.room.awaits_board = true;
+        core.context.agenda.touch(edits);
+        topic == edits && frees.is_some() && earlier != Some((relay, frees))
+    }
+
+    /// Whether relays have refused the backlog, and it has grown since its last review.
+    pub fn awaits_review(&self, board: BoardId) -> bool {
+        let queue = self.queues.get(&Topic::Board(board));
+        queue.is_some_and(|queue| queue.room.awaits_board && queue.room.reviewed_at != queue.next_row)
+    }
+
+    /// Whether relays have refused the board's edits or snapshot since the last call.
+    pub fn take_quota_refusal(&mut self, board: BoardId) -> bool {
+        self.queues.get_mut(&Topic::Board(board)).is_some_and(|it| std::mem::take(&mut it.room.awaits_board))
+    }
+
+    pub fn take_review(&mut self, board: BoardId) -> bool {
+        let is_due = self.awaits_review(board);
+        if let Some(queue) = self.queues.get_mut(&Topic::Board(board)).filter(|_| is_due) {
+            queue.room.reviewed_at = queue.next_row;
+        }
+        is_due
+    }
+
+    pub fn has_edits_behind_quota(&self, board: BoardId) -> bool {
+        self.queues.get(&Topic::Board(board)).is_some_and(|queue| queue.room.refused.is_some())
+            && self.unsaved(Topic::Board(board)).next().is_some()
+    }
+
+    /// Whether a relay has refused something of the group's for good, as it does at the quota.
+    pub fn is_refused_in(&self, group: GroupId) -> bool {
+        self.queues.iter().any(|(topic, queue)| topic.group() == Some(group) && !queue.refused_at.is_empty())
+    }
+
+    /// Whether a relay has refused a snapshot of the board for good.
+    pub fn is_snapshot_refused(&self, board: BoardId) -> bool {
+        let is_refused = |topic: &Topic| self.queues.get(topic).is_some_and(|it| !it.refused_at.is_empty());
+        self.topics_of(board).filter(is_refused).any(|topic| self.is_snapshot(topic))
+    }
+
+    fn is_snapshot(&self, topic: Topic) -> bool {
+        let last = self.queues.get(&topic).and_then(|queue| queue.entries.back());
+        last.is_some_and(|entry| matches!(entry.cargo, Cargo::Chunk { stream: SNAPSHOT_STREAM, .. }))
+    }
+
+    pub(super) fn unsaved(&self, topic: Topic) -> impl Iterator<Item = &Cargo> {
+        let entries = self.queues.get(&topic).into_iter().flat_map(|queue| &queue.entries);
+        entries.filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo)
+    }
+}
+
+/// The blob of a large edit from release 0.5 or earlier.
+pub(super) fn carrier_of(cargo: &Cargo) -> Option<BlobId> {
+    match cargo {
+        Cargo::Edits { update, blob, .. } if !update.is_empty() => *blob,
+        _ => None,
+    }
+}
+
+pub(super) fn removal_in(cargo: &Cargo) -> Option<BlobId> {
+    match cargo {
+        Cargo::Edits { update, blob, .. } if update.is_empty() => *blob,
+        _ => None,
+    }
+}
