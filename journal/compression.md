@@ -16,4 +16,6 @@ The aim was a third, which this board misses. It is compressed within one turn o
 
 **The bound.** DEFLATE can expand a thousandfold, so 1 MB of a group's quota could have taken 1 GiB of every member's memory. Readers therefore allow 16 times the compressed size, and authors pad to that.
 
+**Snapshots** use the same function. Writers compare them uncompressed, and a notice gives the uncompressed size, so relays ask for them as often as before.
+
 **Tests.** Most scripts fill edits with one letter and count on their sizes. The simulator therefore uses level 0, which takes the same path, except in a quarter of its seeds. Transfers on real processes use random content.

@@ -9,6 +9,7 @@ use tessellate_wire::{BlobId, BoardId, Hash, Set, Topic, decode, encode};
 
 use super::replica::{Fragments, Pending, StreamKey};
 use crate::blob::{self, Availability};
+use crate::compression::{compress, expand};
 use crate::context::{Context, Core, Errand};
 use crate::reading::cursor::Cursor;
 use crate::reading::renaming::Renaming;
@@ -16,7 +17,9 @@ use crate::rows::{Table, or_default};
 use crate::sealing::parse_authored;
 use crate::{Store, document};
 
-const VERSION: u8 = 1;
+/// Releases up to 0.5 wrote the first, and the second is the same, compressed.
+const PLAIN_VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Snapshot {
@@ -63,8 +66,16 @@ impl Purpose {
 }
 
 impl Snapshot {
-    pub fn encode(&self) -> Bytes {
-        encode(&(VERSION, self)).into()
+    pub fn encode(&self, compression_level: u8) -> Bytes {
+        [&[VERSION], &compress(&encode(self), compression_level)[..]].concat().into()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Snapshot> {
+        match bytes.split_first()? {
+            (&PLAIN_VERSION, plain) => decode(plain).ok(),
+            (&VERSION, compressed) => decode(&expand(compressed)?).ok(),
+            _ => None,
+        }
     }
 
     /// What writers compare. It leaves out only the order in which blobs are released, which depends on how many
@@ -120,15 +131,15 @@ impl Snapshot {
             // Its author could give newcomers other content than this.
             return Fetched::Unusable;
         }
-        match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
-            Some((VERSION, Ok(snapshot)))
+        match Snapshot::decode(&bytes) {
+            Some(snapshot)
                 if snapshot.retired.abridge(&snapshot.covers) == notice.covers
                     && snapshot.pending.is_genuine(board) =>
             {
                 Fetched::Ready(Box::new(snapshot))
             }
-            unusable => {
-                let version = unusable.map(|(version, _)| version);
+            _ => {
+                let version = bytes.first();
                 tracing::warn!(?board, version, supported = VERSION, "cannot read a snapshot");
                 Fetched::Unusable
             }
@@ -208,6 +219,9 @@ mod tests {
             020202020202020202020202020202020202020202020202020202020202020208030303030303030380808080200000\
             000002200505050505050505050505050505050505050505050505050505050505050505100404040404040404040404\
             040404040400020000000000";
-        assert_eq!(hex::encode(snapshot.encode()), pinned);
+        assert_eq!(hex::encode(encode(&(PLAIN_VERSION, &snapshot))), pinned);
+        for stored in [hex::decode(pinned).unwrap().into(), snapshot.encode(2)] {
+            assert_eq!(Snapshot::decode(&stored).unwrap().digest(), snapshot.digest());
+        }
     }
 }

@@ -20,6 +20,7 @@ use super::residue::all_writers_sign;
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
+use crate::compression::compress;
 use crate::context::Core;
 use crate::document::Catalogue;
 use crate::outbox::Outbox;
@@ -217,7 +218,8 @@ impl Snapshotting {
         content: &mut Content<D>,
     ) {
         let Some(blob) = self.draft.as_ref().map(|draft| draft.notice.blob) else { return };
-        let fresh = content.state.encode().len()
+        let fresh = compress(&content.state.encode(), core.context.config.compression_level).len()
+            + size_of(&content.replica.assemblies.all)
             + size_of(&content.replica.pending)
             + size_of(&content.replica.streams);
         if outbox.bytes_to_upload(self.board, blob) > fresh + LEAST_CONDENSED_BYTES {
@@ -372,14 +374,15 @@ impl Snapshotting {
         core.context.agenda.touch(Topic::Board(board));
         match (outcome, checked) {
             (Outcome::Computed { snapshot, awaits, inputs }, _) => {
-                let bytes = snapshot.encode();
-                if bytes.len() <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
+                let (size, bytes) =
+                    (size_of(&snapshot), snapshot.encode(core.context.config.compression_level));
+                if size.max(bytes.len()) <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
                     let tally = Tally::of(&snapshot.streams);
                     let (releases, holds) = snapshot.releases_and_holds();
                     let notice = SnapshotNotice {
                         blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired, &tally),
                         tally: tally.tree().root(),
-                        bytes: bytes.len() as u64,
+                        bytes: size as u64,
                         releases,
                         holds,
                         covers: snapshot.retired.abridge(&snapshot.covers),
