@@ -11,6 +11,9 @@ pub struct List {
     /// Also list the latest changes that were committed or refused
     #[arg(long)]
     all: bool,
+    /// List the changes that have ended too, and then forget them
+    #[arg(long)]
+    dismiss: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -18,8 +21,10 @@ pub struct List {
 impl List {
     pub fn run(self, session: &Session) -> anyhow::Result<()> {
         let changes = session.client.changes()?;
-        let rows = changes.iter().filter(|info| self.all || info.outcome.is_none()).map(row);
-        self.format.table(&["id", "state", "group", "change"], rows)
+        let rows = changes.iter().filter(|info| self.all || self.dismiss || info.outcome.is_none()).map(row);
+        self.format.table(&["id", "state", "group", "change"], rows)?;
+        let mut ended = changes.iter().filter(|info| self.dismiss && info.outcome.is_some());
+        Ok(ended.try_for_each(|info| session.client.dismiss_change(info.id))?)
     }
 }
 

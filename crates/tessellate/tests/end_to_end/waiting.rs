@@ -65,6 +65,8 @@ fn the_command_line_lists_waiting_changes_and_prints_a_link_again() {
     let waiting = ann.json(&["changes"]);
     assert_eq!((&waiting[1]["change"], &waiting[1]["group"]), (&json!("group rename Later"), &json!(group)));
     assert_eq!(ann.json(&["changes"]), waiting);
+    assert_ne!(ann.json(&["changes", "--dismiss"]), waiting);
+    assert_eq!(ann.json(&["changes", "--all"]), waiting);
 
     relays.restart(2..5);
     ann.ok(&["sync"]);
