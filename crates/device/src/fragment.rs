@@ -74,7 +74,12 @@ impl Fragment {
 
 /// The plaintext of each record of a large edit, for tests that sign them as changed code might.
 #[cfg(feature = "faults")]
-pub fn fragment_payloads(update: &[u8]) -> Vec<Vec<u8>> {
-    let payloads = Fragment::split(update, 0).into_iter().map(crate::sealing::Payload::Fragment);
+pub fn fragment_payloads(update: &[u8], abandons: bool) -> Vec<Vec<u8>> {
+    use crate::sealing::Payload;
+
+    let payloads = Fragment::split(update, 0).into_iter().map(|fragment| match fragment.root() {
+        Some(root) if abandons && fragment.is_last() => Payload::Abandon(root),
+        _ => Payload::Fragment(fragment),
+    });
     payloads.map(|payload| tessellate_wire::encode(&payload)).collect()
 }

@@ -98,7 +98,7 @@ impl World {
         let shown = &update[..update.len().min(256)];
         self.note(format_args!("FORGER {writer:?} signs {shown:?} as the first edit of {stream:?}"));
         let payloads = match update.len() > FRAGMENT_BYTES {
-            true => tessellate_device::fragment_payloads(update),
+            true => tessellate_device::fragment_payloads(update, false),
             false => vec![encode(&(INLINE, update))],
         };
         let record =

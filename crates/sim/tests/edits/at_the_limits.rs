@@ -244,3 +244,17 @@ fn a_writer_with_more_unsaved_content_than_fits_confirms_a_snapshot() {
     let owner = world.federation().owner(relay(0), group.shard());
     assert!(world.store(owner).logs(&Topic::Blob(group.first_board(), blob)).is_empty(), "nothing is freed");
 }
+
+#[test]
+fn a_snapshot_that_awaits_its_confirmation_takes_none_of_the_quota() {
+    let mut world = with_quota(1 << 20);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    assert!(save(&mut world, ann, group, &"x".repeat(900_000)));
+    let notices = crate::meter(&mut world, crate::snapshots::notices_from(ann));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_until("it is proposed", |_| notices.get() > 0);
+    let edit = world.set(ann, group, "new", "1");
+    assert!(world.run_within(MINUTE, |world| world.is_saved(edit)), "the snapshot keeps edits out");
+    attach(&mut world, ann, group, 1_000);
+}
