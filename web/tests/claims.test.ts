@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { type ChildProcess, spawn } from 'node:child_process';
+import { randomBytes } from 'node:crypto';
 import { once } from 'node:events';
 import { appendFileSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -57,7 +58,8 @@ test('a synced provider tells of a claim, until it has what was claimed', async 
 
   await kill(...others);
   const edits = 40;
-  for (let key = 0; key < edits; key++) await save(ada.page, String(key), 'x'.repeat(50_000));
+  const value = randomBytes(50_000).toString('base64');
+  for (let key = 0; key < edits; key++) await save(ada.page, String(key), value);
   await ada.context.close();
   await kill(loser, claimant);
   rmSync(fileOf(loser, 'data'), { recursive: true });

@@ -10,6 +10,7 @@ use tessellate_wire::merkle::{Proof, Tree};
 
 use crate::blob_name::leaf;
 use crate::compression::compress;
+use crate::sealing::Payload;
 use crate::{EditId, Edits, blob};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -73,10 +74,7 @@ impl Fragment {
 }
 
 /// The plaintext of each record of a large edit, for tests that sign them as changed code might.
-#[cfg(feature = "faults")]
 pub fn fragment_payloads(update: &[u8], abandons: bool) -> Vec<Vec<u8>> {
-    use crate::sealing::Payload;
-
     let payloads = Fragment::split(update, 0).into_iter().map(|fragment| match fragment.root() {
         Some(root) if abandons && fragment.is_last() => Payload::Abandon(root),
         _ => Payload::Fragment(fragment),

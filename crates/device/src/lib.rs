@@ -59,7 +59,7 @@ pub use document::{
 pub use encrypted::{Encrypted, StorageKey};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
-#[cfg(feature = "faults")]
+#[doc(hidden)]
 pub use fragment::fragment_payloads;
 pub use mirror::{Change, KeyRange, Mirror};
 pub use rows::is_content_key;

@@ -166,8 +166,8 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(self.take_edit(id, update.into(), true))
     }
 
-    /// [Submits](Device::submit_edit) an edit of an open board in a blob, as release 0.5 did with large ones.
-    #[cfg(feature = "faults")]
+    /// For the simulator: [submits](Device::submit_edit) an edit of an open board in a blob, as release 0.5 did with large ones.
+    #[doc(hidden)]
     pub fn submit_edit_in_blob(&mut self, id: BoardId, update: Vec<u8>) -> (EditId, BlobId) {
         let update = Bytes::from(update);
         let (edits, blob) = self.outbox.push_edit_in_blob(&mut self.core, id, update.clone());

@@ -1,6 +1,7 @@
 //! Edits that take several records.
 
 use bytes::Bytes;
+use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Cargo, Outbox};
@@ -98,15 +99,12 @@ impl Outbox {
     }
 
     /// Leaves the outbox as release 0.5 did after a large edit.
-    #[cfg(feature = "faults")]
     pub fn push_edit_in_blob<S: Store>(
         &mut self,
         core: &mut Core<S>,
         board: BoardId,
         update: Bytes,
     ) -> (Edits, BlobId) {
-        use tessellate_wire::limits::EDIT_MARK;
-
         let mut stream = core.context.new_stream();
         stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
         let blob = self.push_chunks(core, board, stream, &update, super::ChunkHome::Outbox);

@@ -55,7 +55,7 @@ impl Outbox {
             self.send_backlog_anew(core, board);
             return true;
         }
-        if topic != edits && !self.is_snapshot(topic) {
+        if !(topic == edits && self.unsaved(edits).next().is_some() || self.is_snapshot(topic)) {
             return false;
         }
         let queue = self.queues.entry(edits).or_insert_with(|| Queue::new(edits));

@@ -282,7 +282,7 @@ fn a_command_names_the_relay_whose_claim_its_board_lacks() {
     let show = ["board", "show", &group, "--json"];
     assert!(!bob.run(&show).stderr.contains("alone says"));
     relays.kill(2..5);
-    (0..40).for_each(|key| alice.set(&group, &key.to_string(), &"x".repeat(50_000)));
+    (0..40).for_each(|key| alice.set(&group, &key.to_string(), &crate::harness::noisy_text(50_000)));
     relays.kill(0..2);
     relays.wipe(0);
     relays.restart([0, 2, 3, 4]);
