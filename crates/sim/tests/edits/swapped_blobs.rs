@@ -111,7 +111,8 @@ fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotN
     };
     let name = Hash::of("tessellate blob", &(chunk.header.author, chunk.header.stream));
     let blob = BlobId::Short(*name.0.first_chunk().unwrap());
-    let plaintext = chunk.plaintext[chunk.plaintext.len() - notice.bytes as usize..].to_vec();
+    // The simulator does not compress, so the chunk ends with what followed the version then.
+    let plaintext = [&[1], &chunk.plaintext[chunk.plaintext.len() - notice.bytes as usize..]].concat();
     let unbound = Unsealed { plaintext, ..chunk.clone() };
     world.submit_forged(
         writer,
