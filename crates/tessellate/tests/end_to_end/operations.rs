@@ -17,8 +17,8 @@ use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, Stream
 use tokio_tungstenite::tungstenite;
 
 use crate::harness::{
-    Outcome, RawDevice, Relays, copy_folder, eventually, files_under, noise, operator, status_once_safe,
-    tessellate,
+    Bucket, Outcome, RawDevice, Relays, copy_folder, eventually, files_under, noise, operator,
+    status_once_safe, tessellate,
 };
 
 fn get(address: SocketAddr, path: &str) -> String {
@@ -117,7 +117,9 @@ fn readiness_and_metrics_follow_the_node() {
 
 #[test]
 fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_or_the_dashboard_names() {
+    let bucket = Bucket::new();
     let relays = Relays::start_with(1, |node| {
+        node.blobs = Some(bucket.settings.clone());
         node.listen.metrics = Some(SocketAddr::new([127, 0, 0, 2].into(), node.listen.admin.port()));
     });
     let alice = relays.user("alice");
