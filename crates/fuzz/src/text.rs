@@ -33,6 +33,7 @@ pub fn charter() -> &'static Charter {
             map_version: 0,
             tenures: Vec::new(),
             lasting_name: None,
+            plan: Default::default(),
             nodes: vec![node(0), node(1)].into(),
         });
         let federation = Federation {

@@ -59,6 +59,8 @@ pub struct Driver {
     share: ShareGauge,
     has_unread_inputs: bool,
     leaving: Option<Leaving>,
+    /// When the map dropped this node, if that was since its start.
+    dropped_at: Option<Instant>,
     turns: u64,
     syncs: u64,
     busy: Duration,
@@ -112,6 +114,7 @@ impl Driver {
             share: ShareGauge::open(),
             has_unread_inputs: true,
             leaving: None,
+            dropped_at: None,
             turns: 0,
             syncs: 0,
             busy: Duration::ZERO,
@@ -140,7 +143,12 @@ impl Driver {
     }
 
     fn exit(&self) -> Option<Exit> {
-        if self.parts.home.is_dropped() && self.core.kept_shards().is_empty() {
+        // It may be the only node that has the map.
+        let farewell = if self.parts.devices.is_empty() { ANNOUNCEMENT } else { LONGEST_DRAIN };
+        if self.parts.home.is_dropped()
+            && self.core.kept_shards().is_empty()
+            && self.dropped_at.is_none_or(|at| at.elapsed() >= farewell)
+        {
             return Some(Exit::Stop);
         }
         let Leaving { exit, earliest, latest } = self.leaving?;
@@ -202,6 +210,9 @@ impl Driver {
         let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
+        if let Some(step) = self.core.poll_charter() {
+            self.learn(now, &step);
+        }
         self.core.end_turn();
         self.carry_out(now);
         self.turns += 1;
@@ -304,15 +315,23 @@ impl Driver {
         } else if !Release::own().features.contains(features) {
             // It must not store or vote by the old rules. Its next start fails, and says why.
             self.leave(exit, now, now);
-        } else if is_routine {
+        } else if !home.has_new_key() && (home.info.is_some() || is_routine) {
             self.core.set_charter(home.charter.clone());
+            if home.has_new_shards() {
+                tracing::info!(shards = %home.charter.federation.shards_of(home.id), "this node's shards have changed");
+            }
+            if home.has_new_listing() {
+                self.core.drain();
+                self.dropped_at = Some(now);
+            }
+            self.parts.home.info = home.charter.federation.node(home.id).cloned();
         } else if home.has_new_key() && home.can_start_again() {
             // Peers refuse the old key, so nothing is saved here until the new one is in use. Its handshakes carry the news.
             self.leave(exit, now, now);
         } else if home.has_new_key() {
             self.leave(exit, now + ANNOUNCEMENT, now + LONGEST_DRAIN);
         } else if home.has_new_shards() {
-            // No draining: the node must not go on voting for shards that are now another's.
+            // The map has taken back a node that it had dropped, and that has sent its devices away.
             self.leave(exit, now, now);
         } else {
             // It may be the only node that has the map.

@@ -21,7 +21,7 @@ pub struct Home {
     pub charter: Arc<Charter>,
     pub id: NodeId,
     pub signer: RelaySigner,
-    /// The node's entry in its operator's map when the folder was opened. `None` if the map had dropped it.
+    /// The node's entry in its operator's map that its core has. `None` if that map has dropped it.
     pub info: Option<NodeInfo>,
     /// It waits for a map that lists it. Any other node without an entry has been dropped.
     pub is_spare: bool,
@@ -151,7 +151,7 @@ impl Home {
         keys.is_ok_and(|keys| keys.signer(&self.charter.federation).is_some())
     }
 
-    /// Whether the node is now to own other shards than it started with.
+    /// Whether the node is now to own other shards than its core has.
     pub fn has_new_shards(&self) -> bool {
         let duty = |info: &NodeInfo| (!info.shards.is_empty()).then(|| (info.shards.clone(), info.gained_at));
         self.charter.federation.node(self.id).and_then(duty) != self.info.as_ref().and_then(duty)

@@ -41,6 +41,7 @@ pub struct Context {
     /// The calendar's.
     pub clock: Clock,
     pub calendar: Calendar,
+    /// Or when it was last given shards while it had none, and so no peers.
     pub started: Time,
     /// It holds until the next tick, however late that is.
     pub health: Health,

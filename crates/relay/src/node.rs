@@ -270,16 +270,24 @@ impl<S: Store> Node<S> {
         self.owner.shared.cx.peers.full_trunks = peers;
     }
 
-    /// Takes a newer charter, already verified, in which this node keeps its shards and its key.
+    /// Takes a newer charter, already verified, in which this node keeps its key. If that changes the node's
+    /// shards, its next start must be given this charter or a later one.
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
         let cx = &mut self.owner.shared.cx;
         let earlier = std::mem::replace(&mut cx.federation, Arc::new(charter.federation.clone()));
         (cx.charter, cx.known_keys) = (charter, Default::default());
+        self.owner.handle_federation_changed(&earlier);
+        let cx = &mut self.owner.shared.cx;
+        self.gateway.uplinks.handle_filling(cx, cx.id, self.owner.moves.filling(cx));
         self.gateway.uplinks.handle_new_maps(cx, &earlier);
         self.gateway.restart_unlinked(cx);
         self.gateway.dismiss_unadmitted(cx);
         self.gateway.handle_new_charter(cx, earlier.edition());
-        self.owner.handle_federation_changed();
+    }
+
+    /// A map that this node has signed as the next step of its operator's plan. Treat it like one that has arrived.
+    pub fn poll_charter(&mut self) -> Option<Charter> {
+        self.owner.moves.signed.take()
     }
 
     /// Those that the federation has on, as far as the core has been told.

@@ -23,6 +23,8 @@ pub struct Peers {
     /// Nodes of this relay that keep shards for this one. They are only pulled from, and count towards nothing.
     keepers: BTreeMap<NodeId, Peer>,
     rejoined_at: Option<Time>,
+    /// Those that were not concerned then, since it was only others that moved to this node.
+    pub followed_throughout: Shards,
     /// See [`crate::Node::set_full_trunks`].
     pub full_trunks: Vec<NodeId>,
 }
@@ -34,6 +36,8 @@ pub struct Peer {
     pub is_up: bool,
     /// Of a keeper: it offers votes, and so was the shards' last owner.
     pub can_vote: bool,
+    /// Of a keeper: the map says that it has the shards, and it has yet to offer them.
+    pub is_expected: bool,
     pub is_repaired: bool,
     pub is_level: bool,
     /// When it last ended a silence by answering.
@@ -118,7 +122,36 @@ impl Peers {
         let can_vote = !votes.is_empty();
         let keeper =
             Peer { shards: shards.clone(), is_up: true, can_vote, answered_at: now, ..Peer::default() };
-        self.keepers.insert(node, keeper).is_none_or(|earlier| earlier.shards != *shards)
+        self.keepers
+            .insert(node, keeper)
+            .is_none_or(|earlier| earlier.is_expected || earlier.shards != *shards)
+    }
+
+    /// These shards have moved to the node from their owners in the `earlier` map. One that offers nothing falls silent.
+    pub fn expect_keepers(&mut self, earlier: &Federation, id: NodeId, gained: &Shards, now: Time) {
+        for (node, info) in earlier.nodes().filter(|(node, _)| node.relay == id.relay && *node != id) {
+            let shards = &info.shards & gained;
+            if !shards.is_empty() {
+                let keeper =
+                    Peer { shards, is_up: true, can_vote: true, answered_at: now, ..Peer::default() };
+                self.keepers.insert(node, Peer { is_expected: true, ..keeper });
+            }
+        }
+        self.rejoined_at = Some(now);
+    }
+
+    pub fn forget_keepers_of(&mut self, shards: &Shards) {
+        self.keepers.retain(|_, keeper| !keeper.shards.overlaps(shards));
+    }
+
+    /// Whether three other relays have an owner of each of these shards that answers and can vote.
+    pub fn could_recover(&self, shards: &Shards) -> bool {
+        let voting = RelayId::ALL.map(|relay| {
+            let voters =
+                self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up && peer.can_vote);
+            Shards::from_iter(voters.map(|(_, peer)| &peer.shards))
+        });
+        shards.iter().all(|shard| voting.iter().filter(|theirs| theirs.contains(&shard)).count() >= MAJORITY)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
@@ -247,6 +280,9 @@ impl Peers {
                 < MAJORITY - 1
             {
                 self.rejoined_at = Some(now);
+                if shards.overlaps(&self.followed_throughout) {
+                    self.followed_throughout = Shards::default();
+                }
             }
         }
         true
@@ -262,7 +298,8 @@ impl Peers {
         RelayId::ALL.into_iter().filter(is_heard).collect()
     }
 
-    /// When a peer last ended a silence while this node heard too few others to know of every commit.
+    /// When a peer last ended a silence while this node heard too few others to know of every commit, or when
+    /// it last gained shards.
     pub fn rejoined_at(&self) -> Option<Time> {
         self.rejoined_at
     }

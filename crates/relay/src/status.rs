@@ -22,6 +22,9 @@ pub struct Status {
     #[serde(default)]
     #[serde(with = "tessellate_wire::shards::as_ranges")]
     pub kept_shards: Shards,
+    /// Between any of this relay's nodes, by the operator's plan.
+    #[serde(default)]
+    pub shards_to_move: usize,
     pub sessions: usize,
     /// How many sessions are of each of the commonest releases.
     pub device_releases: Vec<(Release, usize)>,

@@ -13,6 +13,11 @@ fn moves_of_scattered_shards_break_no_promise() {
     play_seeds(Moves::Scattered, "0..24");
 }
 
+#[test]
+fn plans_that_the_nodes_carry_out_break_no_promise() {
+    play_seeds(Moves::Planned, "0..24");
+}
+
 fn play_seeds(moves: Moves, usual: &str) {
     let range = std::env::var("MOVING_SEEDS").unwrap_or(usual.into());
     let (start, end) = range.split_once("..").unwrap();

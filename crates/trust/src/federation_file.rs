@@ -9,6 +9,7 @@ use tessellate_wire::charter::{CharterError, Endorsed};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::nodes::Nodes;
+use tessellate_wire::plan::Plan;
 use tessellate_wire::tenure::Tenure;
 use tessellate_wire::{Charter, Features, Federation, LastingName, Malformed, PublicKey, RelayId, Signature};
 use toml::Spanned;
@@ -48,8 +49,11 @@ impl FederationFile {
     pub fn to_toml(&self) -> String {
         let Charter { federation, map_signatures, amendments, activations } = self.charter.clone();
         let relays = federation.relays.into_iter().zip(map_signatures).map(|(operator, map_signature)| {
-            let Operator { name, keys, map_version, nodes, tenures, lasting_name } = operator;
-            Spanned::new(0..0, Seat { name, keys, map_version, map_signature, nodes, tenures, lasting_name })
+            let Operator { name, keys, map_version, nodes, tenures, lasting_name, plan } = operator;
+            Spanned::new(
+                0..0,
+                Seat { name, keys, map_version, map_signature, nodes, tenures, lasting_name, plan },
+            )
         });
         let layout = Layout {
             version: VERSION,
@@ -80,8 +84,8 @@ impl FederationFile {
         })?;
         let map_signatures = seats.each_ref().map(|seat| seat.get_ref().map_signature);
         let relays = seats.map(|seat| {
-            let Seat { name, keys, map_version, nodes, tenures, lasting_name, .. } = seat.into_inner();
-            Operator { name, keys, map_version, nodes, tenures, lasting_name }
+            let Seat { name, keys, map_version, nodes, tenures, lasting_name, plan, .. } = seat.into_inner();
+            Operator { name, keys, map_version, nodes, tenures, lasting_name, plan }
         });
         let federation =
             Federation { generation: amendments.len() as u32, admission_key, token_keys, relays, features };
@@ -130,4 +134,6 @@ struct Seat {
     nodes: Nodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     tenures: Vec<Tenure>,
+    #[serde(default, skip_serializing_if = "Plan::is_empty")]
+    plan: Plan,
 }

@@ -32,6 +32,7 @@ fn founding() -> Charter {
             map_version: 1,
             tenures: Vec::new(),
             lasting_name: None,
+            plan: Default::default(),
             nodes: vec![node].into(),
         }
     });
@@ -113,6 +114,32 @@ fn the_file_reads_back_with_any_line_ends_and_a_byte_order_mark() {
         FederationFile { charter: amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]), token: None };
     let from_windows = format!("\u{feff}{}", file.to_toml().replace('\n', "\r\n"));
     assert_eq!(FederationFile::parse_signed(&from_windows), Ok(file));
+}
+
+#[test]
+fn every_step_of_a_plan_is_a_sound_map_and_a_later_map_follows_the_last() {
+    let (mut charter, seat) = (founding(), RelayId::ALL[0]);
+    let first = charter.federation.relays[0].nodes[0].clone();
+    let halves = ["0..40,100..2048", "40..100,2048..4096"].map(|text| text.parse().unwrap());
+    let target: Vec<NodeInfo> =
+        (1..).zip(halves).map(|(number, shards)| NodeInfo { number, shards, ..first.clone() }).collect();
+    charter.federation.relays[0].plan_next_map(target.clone());
+    let mut overtaking = charter.federation.relays[0].clone();
+    overtaking.set_next_map(target.clone());
+
+    let mut impossible = charter.clone();
+    impossible.federation.relays[0].plan.moves[0].to = 9;
+    assert!(impossible.check_shape().is_err());
+
+    while let Some(moved) = charter.federation.relays[0].take_step() {
+        assert!(moved.len() <= 16);
+        charter.sign_map(seat, &key(0));
+        let file = FederationFile { charter: charter.clone(), token: None };
+        assert_eq!(FederationFile::parse_signed(&file.to_toml()), Ok(file));
+    }
+    let last = &charter.federation.relays[0];
+    assert!(last.nodes.iter().map(|node| &node.shards).eq(target.iter().map(|node| &node.shards)));
+    assert_eq!((overtaking.map_version, &overtaking.tenures), (last.map_version + 1, &last.tenures));
 }
 
 #[test]

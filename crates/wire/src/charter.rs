@@ -11,6 +11,7 @@ use crate::activation::EndorsedActivation;
 use crate::admission::{MAX_TOKEN_KEYS, TokenKeysRank};
 use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
+use crate::plan::Plan;
 use crate::tenure::Tenure;
 use crate::{
     Features, Federation, Hash, LastingName, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature,
@@ -54,6 +55,13 @@ pub struct ShardMap<'a> {
     /// Likewise. It cannot pass for a list of one tenure, which would begin with shard 0 where this has its length.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lasting_name: Option<&'a LastingName>,
+    /// Likewise. It always follows tenures, and a zero before it keeps it from passing for a name.
+    #[serde(skip_serializing_if = "is_unplanned")]
+    pub plan: (u8, &'a Plan),
+}
+
+fn is_unplanned((_, plan): &(u8, &Plan)) -> bool {
+    plan.is_empty()
 }
 
 impl Signable for ShardMap<'_> {
@@ -301,6 +309,7 @@ impl Operator {
             nodes: &self.nodes,
             tenures: &self.tenures,
             lasting_name: self.lasting_name.as_ref(),
+            plan: (0, &self.plan),
         }
     }
 
@@ -332,7 +341,7 @@ impl Operator {
         if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {
             return Err(format!("the address {address:?} is not host:port"));
         }
-        self.check_shards().and_then(|()| self.check_tenures())
+        self.check_shards().and_then(|()| self.check_tenures()).and_then(|()| self.check_plan())
     }
 
     fn check_shards(&self) -> Result<(), String> {

@@ -6,6 +6,7 @@ use crate::admission::EndorsedTokenKeys;
 use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
 use crate::nodes::Nodes;
+use crate::plan::Plan;
 use crate::tenure::Tenure;
 use crate::{
     Features, LastingName, NodeId, PublicKey, RelayId, SecretKey, Shard, Shards, Signable, Signature,
@@ -35,6 +36,7 @@ pub struct Operator {
     /// Read them with [`Operator::tenures_of`], since a first map and those of earlier releases list none.
     pub tenures: Vec<Tenure>,
     pub lasting_name: Option<LastingName>,
+    pub plan: Plan,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ pub mod outline;
 mod packed;
 pub mod parts;
 pub mod peer;
+pub mod plan;
 pub mod prefetch;
 pub mod presence;
 mod reader;

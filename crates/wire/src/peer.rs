@@ -112,6 +112,10 @@ pub enum PeerMessage {
     /// Some of the receiver's devices stand by at the sender, which wants a [`PeerMessage::Pulse`] many times a second.
     Watch,
     Pulse,
+    /// From the heir of that map's next planned move to the node that gives up the shards, which then signs the step.
+    ReadyToInherit {
+        map_version: u64,
+    },
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

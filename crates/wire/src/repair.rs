@@ -74,6 +74,8 @@ pub struct AskChanges {
     pub stored: Option<Mark>,
     /// Include the last few seconds, which a routine question leaves to live copying.
     pub up_to_now: bool,
+    /// A full listing that goes on from `since` leaves these out, since the asker has them up to its sequence.
+    pub followed: Shards,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +87,8 @@ pub struct Changes {
     pub complete_age_us: Option<u64>,
     /// The worst of the shards that were asked about.
     pub fill: Fill,
+    /// The mark was of no use, and a full listing of every shard has begun.
+    pub is_afresh: bool,
 }
 
 /// Whether a node has all that its relay ever held of some shards. From the best to the worst.

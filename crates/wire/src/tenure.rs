@@ -34,8 +34,14 @@ impl Operator {
         self.tenures.iter().cloned().chain(implied).map(cut).filter(|cut| !cut.shards.is_empty()).collect()
     }
 
-    /// Makes `nodes` the next map, and notes which shards that moves.
-    pub fn set_next_map(&mut self, mut nodes: Vec<NodeInfo>) {
+    /// Makes `nodes` the next map after all that are planned.
+    pub fn set_next_map(&mut self, nodes: Vec<NodeInfo>) {
+        self.finish_plan();
+        self.assign(nodes);
+    }
+
+    /// Makes `nodes` the very next map, and notes which shards that moves.
+    pub(crate) fn assign(&mut self, mut nodes: Vec<NodeInfo>) {
         let version = self.map_version + 1;
         let mut moved = Shards::default();
         for node in &mut nodes {
@@ -62,7 +68,7 @@ impl Operator {
         let is_whole = Shards::from_iter(sets()) == Shards::all()
             && sets().map(Shards::len).sum::<usize>() == usize::from(SHARDS)
             && !sets().any(Shards::is_empty);
-        (self.tenures.is_empty() || is_whole)
+        (self.tenures.is_empty() && self.plan.is_empty() || is_whole)
             .then_some(())
             .ok_or_else(|| "its tenures do not list every shard once".into())
     }

@@ -31,6 +31,7 @@ impl Cast {
             map_version: 0,
             tenures: Vec::new(),
             lasting_name: None,
+            plan: Default::default(),
             nodes: Default::default(),
         };
         let federation = Federation {

@@ -26,6 +26,7 @@ pub(crate) fn load(rows: &Rows<impl Store>) -> Option<Charter> {
         nodes,
         tenures,
         lasting_name: None,
+        plan: Default::default(),
     };
     let with_tenures = |operator: WithoutTenures| with_no_name((operator, Vec::new()));
     (rows.get(&Table::Charter.of(&FORM)))

@@ -3,6 +3,7 @@
 //! A device that works on one small board goes to the gateway that the board's shard maps to. Its records
 //! then cross between no two nodes of a relay, or, where gateways own nothing, once for the whole team.
 
+use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::ids::{RELAYS, SHARDS};
 use tessellate_wire::{DeviceId, Federation, LastingName, NodeId, RelayId, Rng, Shard, Time};
 
@@ -71,15 +72,21 @@ impl Gateways {
     }
 
     fn choose(&self, federation: &Federation, relay: RelayId, skipped: usize) -> Option<NodeId> {
-        let gateways =
-            || federation.operator(relay).nodes.iter().filter(|node| node.device_address.is_some());
+        let Operator { nodes, plan, .. } = federation.operator(relay);
+        // A node that awaits its first shards may not have been started yet, so it is tried last.
+        let is_new =
+            |node: &&NodeInfo| node.shards.is_empty() && plan.moves.iter().any(|it| it.to == node.number);
+        let listed = || nodes.iter().filter(|node| node.device_address.is_some());
+        let gateways = || listed().filter(|node| !is_new(node));
         let count = gateways().count();
         let first = self.focus.map_or((self.own_choice * count) >> u16::BITS, |shard| {
             let all_own = gateways().all(|node| !node.shards.is_empty());
             let owner = gateways().position(|node| all_own && node.shards.contains(&shard.0));
             owner.unwrap_or(usize::from(shard.0) * count / usize::from(SHARDS))
         });
-        let node = gateways().nth(first.wrapping_add(skipped).checked_rem(count)?)?;
+        let node = gateways()
+            .chain(listed().filter(is_new))
+            .nth(first.wrapping_add(skipped).checked_rem(listed().count())?)?;
         Some(NodeId { relay, number: node.number })
     }
 }

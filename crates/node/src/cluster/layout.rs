@@ -113,6 +113,7 @@ impl Layout {
                 nodes: nodes.collect(),
                 tenures: Vec::new(),
                 lasting_name: None,
+                plan: Default::default(),
             }
         });
         Charter {

@@ -29,6 +29,7 @@ use super::{Host, Learned};
 use crate::Histogram;
 
 pub struct Busy {
+    pub loaded_at: Time,
     pub row: AcceptorRow,
     pub is_forked: bool,
     /// Read on first use. It is that of the epoch before the acceptor's slot.
@@ -66,12 +67,14 @@ pub struct Group<'a, H> {
 
 impl Busy {
     pub fn load(host: &mut impl Host, id: GroupId) -> Busy {
+        let loaded_at = host.clock().now;
         let now = host.clock().now;
         let store = host.store();
         let row = AcceptorRow::read(store, id);
         let needs_attention = rows::ATTENTION.get(store, id, &()).is_some();
         let pool = if needs_attention { Pool::load(store, id, now) } else { Pool::default() };
         Busy {
+            loaded_at,
             is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
             roster: None,
             voter: Voter::new(&row.acceptor),

@@ -18,7 +18,7 @@ const WINDOW_GROUPS: usize = 256;
 
 /// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
 pub struct Inheriting {
-    shards: Shards,
+    pub shards: Shards,
     votes: Incarnation,
     keeper: NodeId,
     /// `None` once every page has been copied.

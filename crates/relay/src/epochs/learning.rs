@@ -185,7 +185,6 @@ impl<H: Host> Group<'_, H> {
 
     pub fn handle_job_done(&mut self, done: JobDone) {
         self.learner.is_working = false;
-        self.load.note_finished(self.now - done.started_at);
         match (done.work, done.result) {
             (Work::Validate(value), Ok(advance)) => {
                 self.learner.validated = Some((value.hash(), value, advance))

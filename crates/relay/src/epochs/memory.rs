@@ -41,7 +41,10 @@ pub struct Memory {
     /// The relays that have told this process what incarnations they know.
     #[serde(skip)]
     heard: RelaySet,
-    /// Whether this start gave the node shards that the disk was not following.
+    /// While it recovers only for having gained shards: the others, whose epochs it has followed all along.
+    #[serde(skip)]
+    pub followed: Shards,
+    /// Whether this start, or the last map since, gave the node shards that the disk was not following.
     #[serde(skip)]
     pub has_gained: bool,
     /// Whether this start found the disk empty.
@@ -79,6 +82,7 @@ impl Memory {
             unswept: None,
             forgetful: BTreeSet::new(),
             heard: RelaySet::default(),
+            followed: Shards::default(),
             has_gained: false,
             is_new: true,
             custody: Custody::default(),
@@ -98,8 +102,11 @@ impl Memory {
     }
 
     pub fn follow_shard_map(&mut self, host: &mut impl Host) {
-        if self.take_shard_map(host) {
+        let followed = if self.is_whole() { self.owned.clone() } else { self.followed.clone() };
+        self.has_gained = self.take_shard_map(host);
+        if self.has_gained {
             self.reincarnate(host);
+            (self.followed, self.heard) = (&followed & &self.all_intact(), RelaySet::default());
         }
         self.save(host);
     }
@@ -393,6 +400,7 @@ impl Memory {
         self.ledger.own().into_iter().for_each(|own| self.custody.note_attempt(own.statement.clone()));
         self.unswept = self.owned.first().map(first_id);
         self.forgetful.clear();
+        self.followed = Shards::default();
     }
 
     fn save(&self, host: &mut impl Host) {

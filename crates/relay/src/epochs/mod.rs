@@ -51,7 +51,7 @@ use tessellate_group::{Assumption, Intent, IntentId};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
 use tessellate_wire::peer::{DirectoryCheck, Finding};
 use tessellate_wire::record::Authored;
-use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Time};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, RelayId, RelaySet, Shards, Time};
 pub use timers::LONG_SILENCE;
 use voting::Via;
 
@@ -127,13 +127,27 @@ impl Epochs {
             dropped: 0,
             time_to_commit: Histogram::default(),
         };
-        for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
-            epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
-        }
-        for group in acceptor_row::open_votes(host.store()) {
-            epochs.visit_lazily(host, group, |_| {});
-        }
+        epochs.resume(host, &Shards::all());
         epochs
+    }
+
+    /// Takes up what the rows show to be unfinished in these shards.
+    pub fn resume(&mut self, host: &mut impl Host, shards: &Shards) {
+        let is_wanted = |group: &GroupId| shards.contains(&group.shard().0);
+        let withheld = rows::WITHHELD.across_groups(host.store(), &[], usize::MAX);
+        for (group, first) in withheld.into_iter().filter(|(group, _)| is_wanted(group)) {
+            self.visit_lazily(host, group, |group| group.resume_withholding(first));
+        }
+        for group in acceptor_row::open_votes(host.store()).into_iter().filter(is_wanted) {
+            self.visit_lazily(host, group, |_| {});
+        }
+    }
+
+    /// Leaves only the rows of these shards, as a restart would.
+    pub fn unload(&mut self, shards: &Shards) {
+        self.busy.retain(|group, _| !shards.contains(&group.shard().0));
+        self.timers.retain(|(_, group)| !shards.contains(&group.shard().0));
+        self.inheriting.retain(|_, inheriting| !inheriting.shards.overlaps(shards));
     }
 
     /// `None` for a group that this node does not know. One small read; caches nothing.
@@ -153,7 +167,7 @@ impl Epochs {
     /// Whether [`Epochs::access`] can be trusted to admit a reader. A disk that is old has forgotten removals,
     /// so after a doubtful start the peers are asked first.
     pub fn knows_readers(&mut self, host: &mut impl Host, group: GroupId) -> bool {
-        if self.memory.is_whole() {
+        if self.memory.is_whole() || self.memory.followed.contains(&group.shard().0) {
             return true;
         }
         let row = AcceptorRow::read(host.store(), group);
@@ -360,7 +374,15 @@ impl Epochs {
     }
 
     pub fn handle_job_done(&mut self, host: &mut impl Host, done: JobDone) {
-        self.visit(host, done.group, |group| group.handle_job_done(done));
+        self.load.note_finished(host.clock().now - done.started_at);
+        // Otherwise the group has been unloaded since.
+        if self
+            .busy
+            .get(&done.group)
+            .is_some_and(|busy| busy.learner.is_working && busy.loaded_at <= done.started_at)
+        {
+            self.visit(host, done.group, |group| group.handle_job_done(done));
+        }
     }
 
     /// Call after [`Host::federation`] has changed. The node recovers any shards that it gains.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::{Refusal, RelayId, encode};
@@ -40,7 +41,12 @@ impl Gateway {
 
     /// A round ends before the next begins, so a series of changes keeps no session waiting for ever.
     pub(super) fn share_maps(&mut self, cx: &mut Context) {
-        if self.charters.untold.is_empty() && self.charters.round != cx.federation.edition() {
+        // The steps of a plan are not worth a round.
+        let is_news =
+            |(operator, told): (&Operator, u64)| operator.map_version != told && operator.plan.is_empty();
+        if self.charters.untold.is_empty()
+            && cx.federation.relays.iter().zip(self.charters.round.map_versions).any(is_news)
+        {
             (self.charters.untold, self.charters.round) = (self.ready_sessions(), cx.federation.edition());
         }
         let mut spent = 0;

@@ -51,6 +51,7 @@ impl Routes {
         is_quiet: impl Fn(NodeId) -> bool,
     ) -> Review {
         let mut review = Review::default();
+        let next_move = cx.federation.operator(cx.id.relay).plan.moves.first();
         for (shard, route) in (0..).map(Shard).zip(&mut self.0) {
             let Some(owner) = route else { continue };
             let shown = &|owner| shown(owner, shard);
@@ -60,8 +61,12 @@ impl Routes {
                 review.left.entry(std::mem::replace(owner, best)).or_default().push(shard.0);
             }
             let is_lagging = shown(best) == Some(Condition::Impaired);
+            // A shard that is about to move will need a stand-in, and then its heir.
+            let heir =
+                next_move.filter(|planned| planned.shards.contains(&shard.0)).map(|planned| planned.to);
+            review.to_probe.extend(heir.map(|number| NodeId { number, ..home }));
             // All at once, since trying them in turn would take a timeout for each that is down too.
-            let is_in_doubt = is_quiet(best) || best != home && shown(best).is_none();
+            let is_in_doubt = heir.is_some() || is_quiet(best) || best != home && shown(best).is_none();
             if is_lagging || is_in_doubt {
                 review.to_probe.extend(RelayId::ALL.map(|relay| cx.federation.owner(relay, shard)));
             } else if best != home {

@@ -43,7 +43,7 @@ impl<S: Store> Owner<S> {
         earlier.iter().for_each(|row| Table::Edited.delete(&mut shared.store, &place(group, row.position)));
         let mut row = earlier.unwrap_or_default();
         row.position = self.feed.list_again(Topic::Board(board));
-        if !self.follower.is_repairing() {
+        if !self.follower.is_repairing_shard(group.shard()) {
             row.edited_unix_s = shared.cx.clock.unix_s;
         }
         if !row.is_counted && is_limited(board) && edit.is_none_or(|edit| shared.is_by_writer(board, edit)) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::record::{Fence, Record};
-use tessellate_wire::{BoardId, DeviceId, GroupId, Set, Time, Topic, encode};
+use tessellate_wire::{BoardId, DeviceId, GroupId, Set, Shards, Time, Topic, encode};
 
 use super::timers::FENCE_EVERY;
 use super::topics::further_board;
@@ -59,6 +59,12 @@ impl Sweep {
             Pass::new(group, &parse::<Vec<u64>>(&row), None, now)
         });
         Sweep { passes: passes.collect(), next_step: now }
+    }
+
+    pub fn resume(&mut self, store: &impl Store, shards: &Shards, now: Time) {
+        let is_theirs = |pass: &Pass| shards.contains(&pass.group.shard().0);
+        self.passes.retain(|pass| !is_theirs(pass));
+        self.passes.extend(Sweep::open(store, now).passes.into_iter().filter(is_theirs));
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -68,7 +68,7 @@ impl<S: Store> Owner<S> {
             return;
         }
         if cx.peers.note_keeper(keeper, &bequest, cx.clock.now) {
-            self.follower.update_sources(&self.shared, &mut self.pulls);
+            self.follower.update_sources(&mut self.shared, &mut self.pulls);
         }
         self.run_epochs(|epochs, host| epochs.handle_bequest(host, keeper, &bequest));
         if !self.follower.has_all_of(keeper) {

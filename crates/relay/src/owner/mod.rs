@@ -13,6 +13,7 @@ mod heavy_reads;
 mod host;
 mod lookahead;
 mod moves;
+mod plan;
 mod repair;
 mod replication;
 mod revocations;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
+use moves::Moves;
 use repair::feed::Feed;
 use repair::filling::Filling;
 use repair::follower::Follower;
@@ -59,11 +61,10 @@ use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
-use tessellate_wire::link;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, NodeId, Time};
+use tessellate_wire::{GroupId, NodeId, Shards, Time};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -88,6 +89,7 @@ pub struct Owner<S> {
     witnesses: Unsigned,
     last_sent: serving::last_sent::Expiry,
     pub vitals: Vitals,
+    pub moves: Moves,
     backpressure: Backpressure,
     reserve: Reserve,
     reserve_share: ReserveShare,
@@ -143,14 +145,18 @@ impl<S: Store> Owner<S> {
             witnesses: Unsigned::default(),
             last_sent: Default::default(),
             vitals: Vitals::new(now, boot),
+            moves: Moves::default(),
             backpressure: Backpressure::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
             reserve_share: ReserveShare::default(),
             lookups: RunningLookups::default(),
         };
+        if continued == Some(log) {
+            owner.moves.logged_before = &Shards::all() - &owner.shared.cx.shards;
+        }
         owner.keep_leftovers();
-        owner.follower.update_sources(&owner.shared, &mut owner.pulls);
+        owner.follower.update_sources(&mut owner.shared, &mut owner.pulls);
         owner.report_health();
         owner
     }
@@ -208,6 +214,9 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Bequeath(bequest) if is_sibling => self.handle_bequest(from, bequest),
             PeerMessage::Inherited(bequest) if is_sibling => self.handle_inherited(from, bequest),
+            PeerMessage::ReadyToInherit { map_version } if is_sibling => {
+                self.handle_ready_heir(from, map_version)
+            }
             _ if !(shares_shards || is_sibling && handover::is_for_handover(&message)) => {
                 tracing::debug!(?from, "ignoring a node that shares no shard")
             }
@@ -249,6 +258,7 @@ impl<S: Store> Owner<S> {
             | PeerMessage::Directory(_)
             | PeerMessage::Bequeath(_)
             | PeerMessage::Inherited(_)
+            | PeerMessage::ReadyToInherit { .. }
             | PeerMessage::Unlinked { .. }
             | PeerMessage::Watch
             | PeerMessage::Pulse
@@ -358,23 +368,7 @@ impl<S: Store> Owner<S> {
     /// Repair's frames have been waiting at this node for `unread_for`.
     pub fn tick(&mut self, unread_for: Duration) {
         let now = self.shared.cx.now();
-        let mut peers: Vec<NodeId> = self.shared.cx.peers.iter().map(|(node, _)| node).collect();
-        if peers.is_empty() && self.shared.cx.calendar.is_stale() {
-            // A node that is only a gateway has no heartbeats to take the date from, and asks an owner.
-            let shard = Shard(self.shared.cx.random() as u16 % SHARDS);
-            peers.push(self.shared.cx.federation.owner(self.shared.cx.id.relay, shard));
-        }
-        peers.extend(self.source_of_maps());
-        let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
-        for peer in peers {
-            let (shards, batches) =
-                (self.shared.cx.shards.clone(), self.origin.news_for(&self.shared.cx, peer));
-            self.shared.cx.send(
-                peer,
-                Lane::Control,
-                &PeerMessage::Ping { sent_us: now.0, shards, map_version, batches },
-            );
-        }
+        self.send_heartbeats();
         let own_lag = self.shared.cx.own_lag();
         if self.shared.cx.peers.expire(now, own_lag) {
             // It may have died with a batch half sent.
@@ -395,7 +389,9 @@ impl<S: Store> Owner<S> {
         self.ask_for_notes();
         self.backfill.tidy(&mut self.shared);
         self.reserve.tick(&mut self.shared.store, &self.follower);
+        self.review_filling();
         self.review_health();
+        self.ask_for_next_step();
         let heirs = self.offer_kept_shards();
         self.feed
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
@@ -411,6 +407,27 @@ impl<S: Store> Owner<S> {
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(&self.shared.sweep, now) {
             self.feed.end_era(&mut self.shared);
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        let now = self.shared.cx.now();
+        let mut peers: Vec<NodeId> = self.shared.cx.peers.iter().map(|(node, _)| node).collect();
+        if peers.is_empty() && self.shared.cx.calendar.is_stale() {
+            // A node that is only a gateway has no heartbeats to take the date from, and asks an owner.
+            let shard = Shard(self.shared.cx.random() as u16 % SHARDS);
+            peers.push(self.shared.cx.federation.owner(self.shared.cx.id.relay, shard));
+        }
+        peers.extend(self.source_of_maps());
+        let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
+        for peer in peers {
+            let (shards, batches) =
+                (self.shared.cx.shards.clone(), self.origin.news_for(&self.shared.cx, peer));
+            self.shared.cx.send(
+                peer,
+                Lane::Control,
+                &PeerMessage::Ping { sent_us: now.0, shards, map_version, batches },
+            );
         }
     }
 
@@ -433,13 +450,6 @@ impl<S: Store> Owner<S> {
         .into_iter()
         .flatten()
         .min()
-    }
-
-    pub fn handle_federation_changed(&mut self) {
-        self.shared.tell_former_owners();
-        self.shared.cx.peers.update(&self.shared.cx.federation, self.shared.cx.id);
-        self.follower.update_sources(&self.shared, &mut self.pulls);
-        self.run_epochs(|epochs, host| epochs.set_federation(host));
     }
 
     /// Lets the next start continue this one's logs.
@@ -471,6 +481,7 @@ impl<S: Store> Owner<S> {
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
             kept_shards: self.kept_shards(),
+            shards_to_move: self.shared.cx.federation.operator(self.shared.cx.id.relay).plan.shards().len(),
             cached_topics: self.shared.topics.len(),
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),
@@ -519,8 +530,7 @@ impl<S: Store> Owner<S> {
         self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
-        let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
-        self.shared.audiences.links.set_filling(link::Filling { map_version, ..Default::default() });
+        self.shared.audiences.links.set_filling(self.moves.filling(&self.shared.cx));
     }
 
     fn has_room_for_notes(&self) -> bool {

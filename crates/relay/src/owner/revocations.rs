@@ -22,20 +22,25 @@ pub(super) const SUSPENDED: Refusal = Refusal::Later { retry_ms: 200 };
 impl<S: Store> Owner<S> {
     /// A node that may have missed a removal takes and serves none of the group's records until it has asked.
     pub(super) fn check_briefed(&mut self, group: GroupId) -> Result<(), Refusal> {
-        let shared = &mut self.shared;
-        let (peers, now) = (&shared.cx.peers, shared.cx.now());
-        let Some(since) = peers.rejoined_at() else { return Ok(()) };
-        // Repair counts only the peers that answer heartbeats, which one that has just returned does not yet.
-        let is_repaired = || now - since > SILENCE && self.follower.pulled_until(peers, now) >= Some(since);
-        if !shared.epochs.briefing.is_due(since, is_repaired) {
+        let shard = group.shard().0;
+        if !self.is_briefing_due() || self.shared.cx.peers.followed_throughout.contains(&shard) {
             return Ok(());
         }
-        let shard = group.shard().0;
+        let shared = &mut self.shared;
+        let (peers, now) = (&shared.cx.peers, shared.cx.now());
         let heard = peers.heard_relays(&(shard..shard + 1).into(), now);
         if shared.with_epochs(|epochs, host| epochs.is_briefed_on(host, group, heard)) {
             return Ok(());
         }
         Err(Refusal::Later { retry_ms: 50 })
+    }
+
+    pub(super) fn is_briefing_due(&mut self) -> bool {
+        let (peers, now) = (&self.shared.cx.peers, self.shared.cx.now());
+        let Some(since) = peers.rejoined_at() else { return false };
+        // Repair counts only the peers that answer heartbeats, which one that has just returned does not yet.
+        let is_repaired = || now - since > SILENCE && self.follower.pulled_until(peers, now) >= Some(since);
+        self.shared.epochs.briefing.is_due(since, is_repaired)
     }
 }
 

@@ -169,10 +169,14 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn evict_topics(&mut self) {
-        let idle = self.topics.extract_if(.., |_, state| {
+        self.evict_topics_if(|_, state| {
             state.idle_sweeps += 1;
             state.idle_sweeps > MAX_IDLE_SWEEPS
         });
+    }
+
+    pub(super) fn evict_topics_if(&mut self, is_idle: impl FnMut(&Topic, &mut Box<TopicState>) -> bool) {
+        let idle = self.topics.extract_if(.., is_idle);
         let uncounted: Vec<(Topic, Usage)> = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
         uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
         self.further_boards.retain(|board| self.topics.contains_key(&Topic::Board(*board)));

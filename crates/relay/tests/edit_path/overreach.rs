@@ -65,7 +65,14 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     let mut owner = Node::new(config, store, Clock::default());
 
     let since = Some(Mark { boot: 0, sequence: 0, listing_from: Some(vec![1; 70_000]) });
-    let ask = AskChanges { id: 7, shards: Shards::all(), since, stored: None, up_to_now: false };
+    let ask = AskChanges {
+        id: 7,
+        shards: Shards::all(),
+        since,
+        stored: None,
+        up_to_now: false,
+        followed: Default::default(),
+    };
     owner.handle_peer_frame(
         node(1, 0),
         Lane::Control,
@@ -99,7 +106,14 @@ fn a_peer_that_was_long_away_hears_of_each_topic_once() {
     let topics: Vec<Topic> = (0..5_000).map(|_| Topic::Inbox(UserId(rig.rng.random()))).collect();
     let list = |rig: &mut Rig, since: Option<Mark>| {
         let asked_at = rig.now;
-        let ask = AskChanges { id: 7, shards: Shards::all(), since, stored: None, up_to_now: true };
+        let ask = AskChanges {
+            id: 7,
+            shards: Shards::all(),
+            since,
+            stored: None,
+            up_to_now: true,
+            followed: Default::default(),
+        };
         let owner = rig.nodes.get_mut(&id).unwrap();
         owner.handle_peer_frame(
             away,

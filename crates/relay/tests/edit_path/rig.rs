@@ -113,6 +113,7 @@ impl<S: Disk> Rig<S> {
             map_version: 1,
             tenures: Vec::new(),
             lasting_name: None,
+            plan: Default::default(),
             nodes: (0..nodes[relay])
                 .map(|number| NodeInfo {
                     number: number as u16,

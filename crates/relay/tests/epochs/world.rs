@@ -87,6 +87,7 @@ impl World {
                 map_version: 0,
                 tenures: Vec::new(),
                 lasting_name: None,
+                plan: Default::default(),
                 nodes: vec![info].into(),
             }
         });

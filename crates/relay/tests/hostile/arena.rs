@@ -296,6 +296,7 @@ impl Arena {
             PeerMessage::Repair(RepairMessage::AskChanges(ask)) if !self.notes.is_empty() => {
                 let next = Mark { boot: 0, sequence: 0, listing_from: None };
                 let changes = Changes {
+                    is_afresh: false,
                     id: ask.id,
                     holdings: vec![],
                     next,

@@ -336,8 +336,14 @@ impl Attacker {
             2 => {
                 let since = Some(Mark { boot: self.number(), sequence: id, listing_from: Some(self.body()) });
                 let shards = self.number() as u16..self.number() as u16;
-                let ask =
-                    AskChanges { id, shards: shards.into(), stored: since.clone(), since, up_to_now: true };
+                let ask = AskChanges {
+                    id,
+                    shards: shards.into(),
+                    stored: since.clone(),
+                    since,
+                    up_to_now: true,
+                    followed: Default::default(),
+                };
                 PeerMessage::Repair(RepairMessage::AskChanges(ask))
             }
             3 => {

@@ -35,6 +35,8 @@ struct Acceptor {
     lives: Vec<(Incarnation, Shards)>,
     /// Set from a start on a doubtful disk until it signs under a newer one.
     owes_incarnation: bool,
+    /// The same for these alone, which it has gained while it ran.
+    gained: Shards,
     /// Its promises and votes in each group, within that incarnation.
     words: Map<GroupId, (Vec<Promised>, Vec<Choice>)>,
 }
@@ -80,6 +82,12 @@ impl Epochs {
         if acceptor.owes_incarnation {
             self.held.retain(|(_, relay), _| *relay != node.relay);
         }
+    }
+
+    pub fn see_gain(&mut self, node: NodeId, shards: &Shards) {
+        let gained = &mut self.acceptors.entry(node).or_default().gained;
+        *gained = &*gained | shards;
+        self.held.retain(|(group, relay), _| *relay != node.relay || !shards.contains(&group.shard().0));
     }
 
     pub fn see_announcement(&mut self, node: NodeId, shards: Shards) {
@@ -190,7 +198,7 @@ impl Acceptor {
     /// Incarnations are compared shard by shard, so a node may use a number again for other shards.
     fn sign_as(&mut self, node: NodeId, group: GroupId, incarnation: Incarnation) {
         let current = self.lives.last().map_or(Incarnation::default(), |(last, _)| *last);
-        if incarnation != current || self.owes_incarnation {
+        if incarnation != current || self.owes_incarnation || self.gained.contains(&group.shard().0) {
             self.begin_life(node, incarnation);
         }
         assert!(
@@ -210,6 +218,7 @@ impl Acceptor {
             "{:?} may have forgotten its votes, and signs as {incarnation:?} again",
             Place::from(node)
         );
+        self.gained = &self.gained - &announced;
         self.lives.push((incarnation, announced));
         self.owes_incarnation = false;
         self.words.clear();

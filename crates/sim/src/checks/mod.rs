@@ -19,7 +19,7 @@ use tessellate_relay::Boot;
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
+use tessellate_wire::{Federation, NodeId, RelaySet, Shards, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
@@ -176,6 +176,15 @@ impl Checks {
         }
         self.synced.see_start(node.relay);
         self.see_synced(node, contents);
+    }
+
+    /// The checks expect of a node that gains shards as it runs what they do of a lost disk.
+    pub fn see_gain(&mut self, node: NodeId, shards: &Shards) {
+        if !shards.is_empty() {
+            self.epochs.see_gain(node, shards);
+            self.removals.forget(node);
+            self.synced.forgetful.insert(node.relay);
+        }
     }
 
     pub fn see_synced(&mut self, node: NodeId, written: Vec<Written>) {

@@ -2,6 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::Change;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
@@ -18,6 +19,8 @@ pub enum Moves {
     Ranges,
     /// Owners have several, and most keep some while they gain and lose others.
     Scattered,
+    /// Operators sign plans, by which up to a quarter of the shards move.
+    Planned,
 }
 
 impl Moves {
@@ -25,6 +28,9 @@ impl Moves {
         match self {
             Moves::Ranges => &[&[0], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]],
             Moves::Scattered => &[&[0], &[0, 1, 0, 1], &[0, 1, 1, 0], &[0, 2, 1, 2], &[1, 0, 2, 0, 1, 2, 0]],
+            Moves::Planned => {
+                &[&[0], &[0, 0, 0, 1, 0, 0, 0, 0], &[0, 0, 0, 2, 0, 0, 1, 0], &[0, 0, 0, 0, 0, 0, 2, 0]]
+            }
         }
     }
 }
@@ -105,7 +111,15 @@ impl Operators {
             if self.skips_maps {
                 world.sign_idle_map(*relay);
             }
-            world.move_shards(*relay, pick(rng, self.moves.layouts()));
+            let mut owners = pick(rng, self.moves.layouts()).to_vec();
+            if self.moves == Moves::Planned {
+                // So that the fourth place has the first group.
+                let (places, place) = (owners.len(), usize::from(work.groups[0].shard().0 / (SHARDS / 8)));
+                owners.rotate_right((place + 5) % places);
+                world.plan_moves(*relay, &owners);
+            } else {
+                world.move_shards(*relay, &owners);
+            }
         }
         for node in stopped {
             world.tell_map(node);

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use tessellate_relay::Boot;
 use tessellate_wire::admission::{EndorsedTokenKeys, TokenKeys};
 use tessellate_wire::charter::{Amendment, Endorsed};
-use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::nodes::Nodes;
-use tessellate_wire::{Federation, NodeId, PublicKey, RelayId, RelaySigner, SecretKey, Shards};
+use tessellate_wire::{Charter, Federation, NodeId, PublicKey, RelayId, RelaySigner, SecretKey, Shards};
 
 use super::nodes::Machine;
-use super::{Place, World};
+use super::{Place, Step, World};
 
 /// The first `owners` nodes share the shards. If there are `gateways`, only they take devices.
 pub fn first_map(owners: usize, gateways: usize) -> Nodes {
@@ -47,31 +47,60 @@ impl World {
     pub fn move_shards(&mut self, relay: RelayId, owners: &[u16]) {
         self.moved_at[relay.index()] = self.now;
         self.note(format_args!("FAULT the shards of {:?} move to {owners:?}", Place::from(relay)));
-        let charter = Arc::make_mut(&mut self.charter);
+        self.sign_next_map(relay, owners, Operator::set_next_map);
+    }
+
+    /// The same, as a plan that the nodes carry out. Each hears of its steps after a delay of its own.
+    pub fn plan_moves(&mut self, relay: RelayId, owners: &[u16]) {
+        self.note(format_args!("FAULT the shards of {:?} are to move to {owners:?}", Place::from(relay)));
+        self.sign_next_map(relay, owners, Operator::plan_next_map);
+    }
+
+    fn sign_next_map(&mut self, relay: RelayId, owners: &[u16], change: fn(&mut Operator, Vec<NodeInfo>)) {
+        let mut charter = (*self.charter).clone();
         let operator = &mut charter.federation.relays[relay.index()];
-        let new: BTreeSet<_> = owners
-            .iter()
-            .filter(|number| operator.nodes.iter().all(|node| node.number != **number))
-            .collect();
+        let new: BTreeSet<_> =
+            owners.iter().filter(|number| operator.nodes.numbered(**number).is_none()).collect();
         let mut nodes = operator.nodes.to_vec();
         nodes.extend(new.iter().map(|number| gateway(**number)));
         for node in &mut nodes {
             let places = (0..owners.len()).filter(|place| owners[*place] == node.number);
             let parts: Vec<Shards> =
                 places.map(|place| Federation::even_shards(place, owners.len())).collect();
-            let shards = Shards::from_iter(&parts);
-            let before = std::mem::replace(&mut node.shards, shards);
-            if let Some(machine) = self.machines.get_mut(&NodeId { relay, number: node.number }) {
-                machine.unmoved = Some(&machine.unmoved.take().unwrap_or(before) & &node.shards);
-            }
+            node.shards = Shards::from_iter(&parts);
         }
-        operator.set_next_map(nodes);
+        change(operator, nodes);
         charter.sign_map(relay, &self.signers[relay.index()].secret);
+        self.set_newest_charter(charter);
         for node in new.into_iter().map(|number| NodeId { relay, number: *number }) {
             let machine = Machine::new(self.charter.clone(), Boot::Lost, &mut self.rng);
             self.machines.insert(node, machine);
             self.start(node);
         }
+    }
+
+    fn set_newest_charter(&mut self, charter: Charter) {
+        for (node, machine) in &mut self.machines {
+            let before = machine.unmoved.take().unwrap_or_else(|| self.charter.federation.shards_of(*node));
+            machine.unmoved = Some(&before & &charter.federation.shards_of(*node));
+        }
+        self.charter = Arc::new(charter);
+    }
+
+    /// The node has signed a step of its operator's plan.
+    pub(super) fn spread_step(&mut self, signer: NodeId, step: &Charter) {
+        self.charter.check_no_rival_map(step).expect("one version is one map");
+        if let Some(newest) = self.charter.merge(step).expect("a node signs sound maps") {
+            let [before, after] =
+                [&*self.charter, &newest].map(|charter| charter.federation.shards_of(signer));
+            self.note(format_args!("FAULT {:?} gives up {}", Place::from(signer), &before - &after));
+            self.set_newest_charter(newest);
+            for node in self.nodes() {
+                let longest_us = if node.relay == signer.relay { 5_000 } else { 400_000 };
+                self.schedule_in(1_000..longest_us, Step::Map(node));
+            }
+        }
+        self.schedule_in(0..1, Step::Map(signer));
     }
 
     /// Signs a map that moves nothing, as one does that only changes a gateway.
@@ -103,35 +132,37 @@ impl World {
         signers.find(|signer| signer.secret.public() == key).expect("every key is kept").clone()
     }
 
-    /// Gives the node the newest charter. As in production, it restarts if its own shards or key have changed.
+    /// Gives the node the newest charter. As in production, it restarts if its key has changed.
     pub fn tell_map(&mut self, node: NodeId) {
         let charter = self.charter.clone();
         let earlier = std::mem::replace(&mut self.machine(node).charter, charter.clone());
-        let [before, after] =
-            [&earlier, &charter].map(|charter| charter.federation.node(node).expect("nodes stay listed"));
         let unmoved = self.machine(node).unmoved.take();
         let [old_key, new_key] =
             [&earlier, &charter].map(|charter| charter.federation.operator(node.relay).current_key());
-        if before == after && old_key == new_key {
-            if !Arc::ptr_eq(&earlier, &charter) {
-                self.feed_node(node, |core| core.set_charter(charter));
-            }
-            return;
+        let restarts = old_key != new_key && self.is_running(node);
+        if old_key != new_key {
+            self.shut_down(node);
         }
-        let was_running = self.is_running(node);
-        self.shut_down(node);
         if let Some(unmoved) = unmoved {
+            if self.is_running(node) {
+                self.checks.see_gain(node, &(&charter.federation.shards_of(node) - &unmoved));
+            }
             let old = &mut self.machine(node).had_all_along;
             *old = Some(old.as_ref().unwrap_or(&unmoved) & &unmoved);
         }
-        if was_running {
+        if restarts {
             self.start(node);
+        } else if !Arc::ptr_eq(&earlier, &charter) {
+            self.feed_node(node, |core| core.set_charter(charter));
         }
     }
 
     /// Whether the relay has recovered, and none of its nodes still keeps shards for another.
     pub fn has_handed_over(&self, relay: RelayId) -> bool {
-        let is_done = |node| self.status(node).is_some_and(|status| status.kept_shards.is_empty());
+        let is_done = |node| {
+            self.status(node)
+                .is_some_and(|status| status.kept_shards.is_empty() && status.shards_to_move == 0)
+        };
         self.has_recovered(relay) && self.nodes_of(relay.into()).into_iter().all(is_done)
     }
 

@@ -110,6 +110,7 @@ enum Step {
     Flush { node: NodeId, life: u64 },
     Job { node: NodeId, life: u64, job: Box<Job> },
     Bucket { node: NodeId, life: u64, job: Box<BucketJob> },
+    Map(NodeId),
     DeviceSync { device: Dev, life: u64 },
     DeviceLoad { device: Dev, life: u64 },
 }
@@ -184,6 +185,7 @@ impl World {
             map_version: 0,
             tenures: Vec::new(),
             lasting_name: None,
+            plan: Default::default(),
             nodes: maps::first_map(setup.owners[signer.relay.index()], setup.gateways[signer.relay.index()]),
         });
         let map_signatures =
@@ -317,6 +319,7 @@ impl World {
             | Step::Log { node, .. }
             | Step::Flush { node, .. }
             | Step::Bucket { node, .. }
+            | Step::Map(node)
             | Step::Job { node, .. } => Place::Node(*node),
             Step::Socket { socket, direction } => self.sockets[*socket].ends(*direction).1,
             Step::DeviceSync { device, .. } | Step::DeviceLoad { device, .. } => Place::Device(*device),
@@ -346,6 +349,7 @@ impl World {
                 self.feed_node(node, |core| core.handle_job_done(job.run()));
             }
             Step::Bucket { node, life, job } => self.end_bucket_call(node, life == current, *job),
+            Step::Map(node) => self.tell_map(node),
             Step::DeviceSync { device, life } if life == current => self.finish_sync(device),
             Step::DeviceLoad { device, life } if life == current => self.finish_load(device),
             _ => {}

@@ -131,7 +131,9 @@ impl World {
         core.set_processor_share(machine.processor.share.unwrap_or(1.0) as f32);
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+        let step = core.poll_charter();
         machine.processor.charge(signatures_ns() - before_ns);
+        step.iter().for_each(|step| self.spread_step(node, step));
         let outputs = self.spend_turn(node, outputs)?;
         self.carry_out(node, outputs)
     }

@@ -139,6 +139,7 @@ impl World {
             require(status.is_repaired, || format!("{:?} is not repaired", Place::from(node)))?;
             let is_level = status.is_level || !self.checks.liars.is_empty();
             require(is_level, || format!("{:?} has not caught up with every peer", Place::from(node)))?;
+            require(status.shards_to_move == 0, || format!("{:?} has moves planned", Place::from(node)))?;
             require(status.kept_shards.is_empty(), || format!("{:?} still keeps shards", Place::from(node)))?;
         }
         Ok(())

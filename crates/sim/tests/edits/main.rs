@@ -27,6 +27,7 @@ mod late_relays;
 mod leaving;
 mod level;
 mod liars;
+mod live_moves;
 mod lone_copies;
 mod many_boards;
 mod moves;

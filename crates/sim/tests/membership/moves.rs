@@ -1,6 +1,7 @@
 //! Operators who move the same shards at the same time.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, Enrolment};
@@ -390,13 +391,14 @@ fn a_node_that_slept_through_another_owners_votes_does_not_offer_its_own() {
     }
 }
 
-/// The rows that name the group, and its topics.
-fn traces(world: &mut World, node: NodeId, group: GroupId) -> usize {
+/// The keys of the rows that name the group, and of its topics.
+fn traces(world: &mut World, node: NodeId, group: GroupId) -> BTreeSet<Vec<u8>> {
     let store = world.store(node);
     let rows = store.scan(&[]..&[u8::MAX], usize::MAX);
     let names_group = |key: &[u8]| key.windows(32).any(|part| part == group.0);
-    rows.iter().filter(|(key, _)| names_group(key)).count()
-        + store.topics(&[], usize::MAX).iter().filter(|topic| topic.group() == Some(group)).count()
+    let topics = store.topics(&[], usize::MAX).into_iter().filter(|topic| topic.group() == Some(group));
+    let keys = rows.iter().map(|(key, _)| key.to_vec()).filter(|key| names_group(key));
+    keys.chain(topics.map(|topic| topic.key().to_vec())).collect()
 }
 
 #[test]
@@ -414,13 +416,16 @@ fn a_node_frees_the_shards_that_it_has_handed_over_and_refills_them_if_they_retu
     let before = traces(&mut world, node(0, 0), group);
     tell_all(&mut world);
     world.run_for(seconds(30));
-    assert_eq!(traces(&mut world, node(0, 0), group), before, "no heir has them yet");
+    let mut kept = traces(&mut world, node(0, 0), group);
+    // The keeper has also noted how far Ann, whose session was still open, had been sent the board.
+    kept.retain(|key| before.contains(key) || key[0] != b'z');
+    assert_eq!(kept, before, "no heir has them yet");
 
     (0..5).for_each(|seat| world.start(node(seat, 1)));
     world.run_for(seconds(10));
     world.restart(node(0, 0));
     world.run_for(seconds(40));
-    assert_eq!([0, 4].map(|seat| traces(&mut world, node(seat, 0), group)), [0, 0]);
+    assert_eq!([0, 4].map(|seat| traces(&mut world, node(seat, 0), group).len()), [0, 0]);
 
     (0..5).for_each(|seat| world.move_shards(relay(seat), &[0]));
     tell_all(&mut world);
@@ -438,7 +443,7 @@ fn a_node_that_gets_erased_shards_back_copies_them_from_its_peers_again() {
     world.move_shards(relay(0), &[1]);
     tell_all(&mut world);
     world.run_for(seconds(40));
-    assert_eq!(traces(&mut world, node(0, 0), group), 0);
+    assert_eq!(traces(&mut world, node(0, 0), group).len(), 0);
 
     world.wipe(node(0, 1));
     world.move_shards(relay(0), &[0]);
@@ -467,7 +472,7 @@ fn shards_that_an_earlier_release_left_behind_are_handed_over_and_freed() {
 
     world.start(node(0, 1));
     world.run_for(seconds(40));
-    assert_eq!(traces(&mut world, node(0, 0), group), 0);
+    assert_eq!(traces(&mut world, node(0, 0), group).len(), 0);
     assert_whole(&mut world, bob, group);
 }
 

@@ -113,16 +113,12 @@ impl Command {
             Command::ProposeKey { seat } => {
                 let seat = Seat::open(seat)?;
                 seat.ensure_current()?;
-                let (operator, key) = (seat.operator(), seat.keys.newest());
+                let (operator, key) = (seat.settled(), seat.keys.newest());
                 ensure!(
                     key.public() != operator.current_key(),
                     "make the new key first, with `keygen --add`"
                 );
-                propose(
-                    &seat.file.charter.federation,
-                    seat.signer.relay,
-                    Description::sign(operator.clone(), key)?,
-                )
+                propose(&seat.file.charter.federation, seat.signer.relay, Description::sign(operator, key)?)
             }
             Command::ProposeOperator { federation, replace, description } => {
                 let federation = FederationFile::load_signed(&federation)?.charter.federation;

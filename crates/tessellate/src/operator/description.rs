@@ -54,7 +54,15 @@ impl Description {
     /// The operator in a seat that has had no other key.
     pub fn operator(&self) -> Operator {
         let Description { name, key, map_version, nodes, tenures, lasting_name, .. } = self.clone();
-        Operator { name, keys: vec![key], map_version, nodes, tenures, lasting_name }
+        Operator {
+            name,
+            keys: vec![key],
+            map_version,
+            nodes,
+            tenures,
+            lasting_name,
+            plan: Default::default(),
+        }
     }
 
     pub fn checked(self) -> anyhow::Result<Description> {

@@ -115,6 +115,7 @@ impl Command {
                     nodes: nodes.into(),
                     tenures: Vec::new(),
                     lasting_name,
+                    plan: Default::default(),
                 };
                 output::bytes(
                     toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?
@@ -151,7 +152,7 @@ impl Command {
 
 pub fn show_nodes(operator: &Operator) -> anyhow::Result<()> {
     output::lines(operator.lasting_name.iter().map(|name| format!("  lasting name {name}")))?;
-    for NodeInfo { number, trunk_address, shards, .. } in operator.nodes.iter() {
+    for NodeInfo { number, trunk_address, shards, .. } in operator.after_plan().nodes.iter() {
         let duty = if shards.is_empty() { "gateway only".into() } else { format!("shards {shards:?}") };
         output::line(format!("  {}-{number}  {trunk_address}  {duty}", operator.name))?;
     }

@@ -76,7 +76,7 @@ pub enum Command {
 pub struct Change {
     #[command(flatten)]
     seat: SeatFiles,
-    /// The node.toml of each node that gives up shards. It is asked whether the other relays all hold them
+    /// The node.toml of a node that gives up shards. It is asked whether your last change has ended and other relays hold them
     #[arg(long, value_name = "NODE_TOML")]
     ask: Vec<PathBuf>,
     /// Ask no node. Make sure yourself that at least three other relays hold the shards and will keep them
@@ -116,31 +116,49 @@ impl Change {
     ) -> anyhow::Result<()> {
         let mut seat = Seat::open(self.seat)?;
         seat.ensure_current()?;
-        let mut nodes = seat.operator().nodes.to_vec();
+        let before = seat.settled().nodes;
+        let mut nodes = before.to_vec();
         edit(&mut nodes, seat.unused_number())?;
         ensure!(nodes.iter().any(|node| node.device_address.is_some()), "no node would be left for devices");
         let keeps = |old: &&NodeInfo| {
             nodes.iter().any(|new| new.number == old.number && new.shards.covers(&old.shards))
         };
-        let givers = seat.operator().nodes.iter().filter(|old| !old.shards.is_empty() && !keeps(old));
-        for giver in givers.filter(|_| !self.unchecked) {
-            let id = NodeId { relay: seat.signer.relay, number: giver.number };
-            ensure_may_give(&seat.file.charter.federation, id, &self.ask)?;
+        let givers = before.iter().filter(|old| !old.shards.is_empty() && !keeps(old));
+        let givers: Vec<NodeId> =
+            givers.map(|giver| NodeId { relay: seat.signer.relay, number: giver.number }).collect();
+        if !self.unchecked && !givers.is_empty() {
+            ask_givers(&seat.file.charter.federation, &givers, &self.ask)?;
         }
-        seat.publish(nodes)?;
+        let is_dropped =
+            |old: &NodeInfo| !old.shards.is_empty() && nodes.iter().all(|new| new.number != old.number);
+        // A plan would wait for ever for a node that is gone.
+        if self.unchecked && before.iter().any(is_dropped) {
+            seat.publish(nodes)?;
+        } else {
+            seat.publish_plan(nodes)?;
+        }
         output::line(format!("map version {}", seat.operator().map_version))?;
         show_nodes(seat.operator())
     }
 }
 
+/// One is enough, since each node checks again before it gives up any shard.
+fn ask_givers(federation: &Federation, givers: &[NodeId], paths: &[PathBuf]) -> anyhow::Result<()> {
+    let configs = paths.iter().map(|path| NodeFile::load(path)).collect::<Result<Vec<_>, _>>()?;
+    let with_config =
+        |giver: &NodeId| Some((*giver, configs.iter().find(|config| config.number == giver.number)?));
+    let asked: Vec<(NodeId, &NodeFile)> = givers.iter().filter_map(with_config).collect();
+    ensure!(
+        !asked.is_empty(),
+        "{} would give up shards: pass its node.toml with --ask, or --unchecked if it is gone",
+        node_name(federation, givers[0])
+    );
+    asked.into_iter().try_for_each(|(giver, config)| ensure_may_give(federation, giver, config))
+}
+
 /// A moving shard has no vote at this relay until its new owner has recovered, so others should be there to vote.
-fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) -> anyhow::Result<()> {
-    let (name, configs) = (node_name(federation, giver), configs.iter().map(|path| NodeFile::load(path)));
-    let config =
-        configs.collect::<Result<Vec<_>, _>>()?.into_iter().find(|config| config.number == giver.number);
-    let config = config.with_context(|| {
-        format!("{name} would give up shards: pass its node.toml with --ask, or --unchecked if it is gone")
-    })?;
+fn ensure_may_give(federation: &Federation, giver: NodeId, config: &NodeFile) -> anyhow::Result<()> {
+    let name = node_name(federation, giver);
     let fetch = || {
         let report = Report::fetch(config.listen.admin)?;
         ensure!(report.name == name, "{} answered instead", report.name);

@@ -83,20 +83,39 @@ impl Seat {
         self.file.charter.federation.relays[self.signer.relay.index()].lasting_name = name;
     }
 
-    /// Signs `nodes` as the next map, and writes the federation file.
+    /// Signs `nodes` as the next map, and writes the federation file. All shards move at once, as they must from a
+    /// node that is gone.
     pub fn publish(&mut self, nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
+        self.sign_next_map(nodes, Operator::set_next_map)
+    }
+
+    /// The same, but the nodes move the shards a few at a time, while both ends of each move run.
+    pub fn publish_plan(&mut self, nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
+        self.sign_next_map(nodes, Operator::plan_next_map)
+    }
+
+    fn sign_next_map(
+        &mut self,
+        nodes: Vec<NodeInfo>,
+        change: fn(&mut Operator, Vec<NodeInfo>),
+    ) -> anyhow::Result<()> {
         let mut ledger = self.current_ledger()?;
         let numbers = nodes.iter().map(|node| node.number);
         ledger.highest_number = Some(numbers.fold(self.highest_number(&ledger), u16::max));
         ledger.signed_by = Some(self.signer.secret.public());
         let (charter, seat) = (&mut self.file.charter, self.signer.relay);
         let operator = &mut charter.federation.relays[seat.index()];
-        operator.set_next_map(nodes);
-        ledger.map_version = operator.map_version;
+        change(operator, nodes);
+        ledger.map_version = operator.after_plan().map_version;
         charter.check_shape()?;
         charter.sign_map(seat, &self.signer.secret);
         save_federation(&self.paths.federation, &self.file)?;
         self.save(&ledger)
+    }
+
+    /// What a further change starts from. The nodes may have carried out the plan without the file showing it.
+    pub fn settled(&self) -> Operator {
+        self.operator().after_plan()
     }
 
     /// A number is never used twice, so that a dropped node that starts again cannot pass for a new one.
@@ -131,7 +150,7 @@ impl Seat {
     }
 
     fn current_ledger(&self) -> anyhow::Result<Ledger> {
-        let (ledger, found) = (self.ledger()?, self.operator().map_version);
+        let (ledger, found) = (self.ledger()?, self.settled().map_version);
         let retired = self.operator().keys.split_last().map_or(&[][..], |(_, retired)| retired);
         let is_void = ledger.signed_by.is_some_and(|key| retired.contains(&key));
         ensure!(

@@ -166,7 +166,16 @@ pub fn own_obstacle(report: &Report) -> Option<String> {
 }
 
 fn unfinished_duty(report: &Report) -> Option<String> {
-    (!report.is_voting() || !report.core.kept_shards.is_empty()).then(|| state(report))
+    (!report.is_voting() || !report.core.kept_shards.is_empty())
+        .then(|| state(report))
+        .or_else(|| moves(report))
+}
+
+fn moves(report: &Report) -> Option<String> {
+    let left = report.core.shards_to_move;
+    (left > 0).then(|| {
+        format!("{left} shards have yet to move, which needs their old and new owners and three other relays")
+    })
 }
 
 fn waiting_for_peers(report: &Report) -> String {
@@ -267,6 +276,7 @@ fn print_node(report: &Report) -> anyhow::Result<()> {
         ("devices", devices(report)),
         ("disk", format!("{stored} stored, {free} free{full}")),
         ("repair", repair(report)),
+        ("moves", moves(report).unwrap_or("none planned".into())),
         ("safe to restart", safe),
     ];
     output::lines(rows.map(|(label, value)| format!("{label:17}{value}")))

@@ -170,10 +170,10 @@ async fn a_relay_grows_to_four_nodes_and_every_node_restarts_in_turn() {
     let mut relays = Relays::start_with(2, |_| {});
     let (editors, seat) = (Editors::start(&relays).await, seat("washington"));
     for number in [2, 3] {
-        let asks: String =
-            (0..number).map(|giver| format!(" --ask nodes/washington-{giver}/node.toml")).collect();
-        (0..2).for_each(|giver| _ = status_once_safe(&relays, giver));
-        let line = format!("add-node {seat} --node {}{asks}", free_address());
+        let giver = usize::from(number) - 2;
+        status_once_safe(&relays, giver);
+        let line =
+            format!("add-node {seat} --node {} --ask nodes/washington-{giver}/node.toml", free_address());
         operator(&relays.cluster.dir, &line).expect(0);
         let node = start_new_node(&mut relays, &seat, number, &format!("washington-{number}"));
         assert_eq!(status_once_safe(&relays, node)["boot"], "lost");
@@ -199,8 +199,10 @@ fn a_shard_moves_at_no_more_than_two_relays_at_a_time() {
     let unasked = format!("add-node {} --node {}", seat("tokyo"), free_address());
     operator(&dir, &unasked).expect_failure("tokyo-0 would give up shards");
     status_once_safe(&relays, 0);
-    operator(&dir, &add("washington")).expect(0);
-    operator(&dir, &add("frankfurt")).expect(0);
+    for name in ["washington", "frankfurt"] {
+        let at_once = format!("replace-node {} --unchecked --number 0 --node {}", seat(name), free_address());
+        operator(&dir, &at_once).expect(0);
+    }
     operator(&dir, &add("tokyo")).expect_failure("washington-1, frankfurt-1");
     start_new_node(&mut relays, &seat("washington"), 1, "washington-1");
     start_new_node(&mut relays, &seat("frankfurt"), 1, "frankfurt-1");
@@ -249,7 +251,7 @@ async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
     assert_eq!(relays.exit_code(2), Some(0));
 
     let stale = seat.replace("federation.toml", "old.toml");
-    operator(&dir, &format!("rebalance {stale}")).expect_failure("you have signed version 3");
+    operator(&dir, &format!("rebalance {stale}")).expect_failure("you have signed version 89");
     operator(&dir, "merge --federation old.toml nodes/tokyo-0/federation.learned.toml").expect(0);
     operator(&dir, &format!("rebalance {stale} --unchecked")).expect(0);
     operator(&dir, "merge --federation federation.toml old.toml").expect(0);

@@ -35,6 +35,35 @@ fn three_replaced_nodes_stay_until_their_heirs_have_their_shards() {
 }
 
 #[test]
+fn a_node_is_added_given_one_more_shard_and_drained_while_no_node_restarts() {
+    let mut relays = Relays::start_with(2, |_| {});
+    let (alice, dir, seat) = (relays.user("alice"), relays.cluster.dir.clone(), seat("washington"));
+    let group = alice.group_with(&[]);
+    alice.set(&group, "before", "1");
+    let shown = operator(&dir, &format!("add-node {seat} --unchecked --node {}", free_address())).expect(0);
+    assert!(shown.contains("shards 1366..2048,3413..4096"), "{shown}");
+    relays.wait_until(|report| report.edition.map_versions[0] == 2);
+    assert_eq!(
+        relays.node(0).report().unwrap().shards.len(),
+        2048,
+        "nothing moves to a node that is not there"
+    );
+
+    let new = start_new_node(&mut relays, &seat, 2, "washington-2");
+    assert_eq!(status_once_safe(&relays, new)["shards"], "1366..2048,3413..4096");
+    operator(&dir, &format!("move-shards {seat} --unchecked --shards 7 --to 2")).expect(0);
+    relays.wait_until(|report| report.name != "washington-2" || report.shards.contains(&7));
+    status_once_safe(&relays, new);
+    operator(&dir, &format!("drain-node {seat} --number 2 --ask nodes/washington-2/node.toml")).expect(0);
+    assert_eq!(relays.exit_code(new), Some(0));
+    assert_eq!(status_once_safe(&relays, 0)["shards"], json!({ "start": 0, "end": 2048 }));
+    assert_eq!(alice.board(&group), json!({ "before": "1" }));
+    for node in 0..=new {
+        assert!(!std::fs::read_to_string(relays.log(node)).unwrap().contains("StartOver"));
+    }
+}
+
+#[test]
 fn an_operator_can_vouch_for_a_disk_that_its_node_has_disowned() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");
@@ -113,7 +142,7 @@ fn status_waits_for_an_heir_to_take_up_its_map_and_no_number_is_used_twice() {
     operator(&dir, &format!("drain-node {seat} --number 1 --unchecked")).expect(0);
     let status = status_once_safe(&relays, 0);
     assert_eq!(status["shards"], json!({ "start": 0, "end": 4096 }));
-    assert_eq!(status["boot"], "current");
+    assert_eq!(status["boot"], "first");
     assert_eq!(relays.exit_code(1), Some(0));
 
     let nodes = operator(&dir, &format!("add-node {seat} --unchecked --node {}", free_address())).expect(0);
@@ -156,9 +185,7 @@ fn a_lost_ledger_does_not_lead_to_two_maps_of_one_version_unnoticed() {
 fn a_node_that_is_told_to_stop_as_it_starts_over_stops() {
     let mut relays = Relays::start();
     let log = relays.log(0);
-    let line =
-        format!("replace-node {} --unchecked --number 0 --node {}", seat("washington"), free_address());
-    operator(&relays.cluster.dir, &line).expect(0);
+    crate::rotations::rotate(&relays, "washington");
     // Without a pause, since the node has only its store left to close.
     let began = std::time::Instant::now();
     while !std::fs::read_to_string(&log).unwrap().contains("then=StartOver") {
@@ -205,7 +232,11 @@ fn a_full_node_can_give_shards_to_a_new_one() {
     operator(&relays.cluster.dir, &add).expect(0);
     let new = start_new_node(&mut relays, &seat("tokyo"), 1, "tokyo-1");
     status_once_safe(&relays, new);
-    relays.wait_until(|report| report.edition.map_versions[2] == 2 && report.core.kept_shards.is_empty());
+    relays.wait_until(|report| {
+        report.edition.map_versions[2] > 1
+            && report.core.shards_to_move == 0
+            && report.core.kept_shards.is_empty()
+    });
     relays.set_disk_full(2, false);
     status_once_safe(&relays, 2);
     relays.kill([0, 1]);

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::federation::{free_address, seat};
-use crate::harness::{Relays, eventually, operator, status_once_safe};
+use crate::harness::{Relays, eventually, status_once_safe};
+use crate::rotations::rotate;
 
 #[test]
-fn a_node_whose_shards_change_does_not_run_a_release_that_was_staged_meanwhile() {
+fn a_node_whose_key_changes_does_not_run_a_release_that_was_staged_meanwhile() {
     let mut relays = Relays::start();
     let (installed, trace) = (relays.path("tessellate"), relays.path("the staged release ran"));
     symlink(env!("CARGO_BIN_EXE_tessellate"), &installed).unwrap();
@@ -24,8 +24,7 @@ fn a_node_whose_shards_change_does_not_run_a_release_that_was_staged_meanwhile()
 
     let starts = || std::fs::read_to_string(relays.log(0)).unwrap().matches("started").count();
     let before = starts();
-    let line = format!("add-node {} --unchecked --node {}", seat("washington"), free_address());
-    operator(&relays.cluster.dir, &line).expect(0);
+    rotate(&relays, "washington");
     eventually(|| starts() > before || trace.exists());
     assert!(!trace.exists());
     let pid = std::fs::read_to_string(relays.node(0).dir.join("pid")).unwrap();
@@ -45,8 +44,7 @@ fn a_node_outlives_a_hangup_while_it_starts_over() {
     let relays = Relays::start();
     let starts = || std::fs::read_to_string(relays.log(0)).unwrap().matches("started").count();
     let before = starts();
-    let line = format!("add-node {} --unchecked --node {}", seat("washington"), free_address());
-    operator(&relays.cluster.dir, &line).expect(0);
+    rotate(&relays, "washington");
     eventually(|| {
         for _ in 0..1000 {
             relays.signal(0, Signal::HUP);

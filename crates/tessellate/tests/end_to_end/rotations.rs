@@ -9,7 +9,7 @@ use crate::federation::{free_address, seat};
 use crate::harness::{Home, Relays, eventually, operator, status_once_safe};
 
 /// Amends the cluster's own file, which all its nodes watch unless they are given another.
-fn rotate(relays: &Relays, name: &str) {
+pub fn rotate(relays: &Relays, name: &str) {
     let dir = &relays.cluster.dir;
     operator(dir, &format!("keygen --add --keys nodes/{name}-0/operator.keys")).expect(0);
     for sibling in relays.cluster.nodes.iter().filter(|node| node.name == format!("{name}-1")) {

@@ -18,7 +18,7 @@ impl<S: Store> Shared<S> {
         self.bucket.id.is_some()
             && matches!(topic, Topic::Blob(..))
             && peer.relay != self.cx.id.relay
-            && (self.is_map_new()
+            && (self.has_just_gained()
                 || self.cx.peers.keepers().any(|(_, it)| it.is_up && it.shards.contains(&topic.shard().0)))
     }
 
@@ -71,18 +71,14 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn is_inheriting(&mut self) -> bool {
-        self.is_map_new() || self.cx.peers.keepers().any(|(_, keeper)| keeper.is_up)
+        self.has_just_gained() || self.cx.peers.keepers().any(|(_, keeper)| keeper.is_up)
     }
 
-    pub(super) fn await_keepers(&mut self) {
+    pub(in crate::owner) fn await_keepers(&mut self) {
         self.bucket.keepers_awaited_until = self.cx.now() + KEEPER_CALLS_WITHIN;
     }
 
-    fn is_map_new(&mut self) -> bool {
-        let version = self.cx.federation.operator(self.cx.id.relay).map_version;
-        if std::mem::replace(&mut self.bucket.map_version, version) != version {
-            self.await_keepers();
-        }
+    fn has_just_gained(&self) -> bool {
         self.cx.now() < self.bucket.keepers_awaited_until
     }
 }

@@ -47,7 +47,6 @@ pub struct BucketState {
     inventory: Inventory,
     /// When a majority last took this node for the owner of its shards. A newer map may have been signed since.
     confirmed_at: Option<Time>,
-    map_version: u64,
     keepers_awaited_until: Time,
     status: BucketStatus,
 }
@@ -65,7 +64,6 @@ impl<S: Store> Owner<S> {
             id: Some(settings.id),
             cache: Cache::new(settings.cache_bytes),
             uploads: Uploads::open(&shared.store, shared.cx.now()),
-            map_version: shared.cx.federation.operator(shared.cx.id.relay).map_version,
             ..BucketState::default()
         };
         if self.follower.filling.of(&shared.cx.shards) == Fill::Unfilled {

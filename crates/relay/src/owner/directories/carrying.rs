@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tessellate_group::{Mail, Revocation};
 use tessellate_storage::Store;
-use tessellate_wire::{GroupId, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Shards, Time, Topic, UserId};
 
 use super::old_revocations::OldRevocations;
 use crate::epochs::seatings;
@@ -48,6 +48,13 @@ impl Carrying {
         let first = || Due { at: now, number: 0, settled_at: now + CARRYING_WAITS[1] };
         let due = Table::Carrying.values(store).into_iter().map(|user| (user, first()));
         Carrying { due: due.collect(), ..Carrying::default() }
+    }
+
+    /// These shards have moved here, and their groups' seatings have yet to follow.
+    pub fn resume(&mut self, store: &impl Store, shards: &Shards, now: Time) {
+        let stored = Carrying::open(store, now).due.into_iter();
+        self.due.extend(stored.filter(|(user, _)| shards.contains(&Topic::Keys(*user).shard().0)));
+        self.has_all_seatings = false;
     }
 
     /// A record has been added to the user's directory. Even an old one may be uncarried, if every relay has moved it.

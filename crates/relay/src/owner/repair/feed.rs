@@ -51,6 +51,8 @@ pub struct Feed {
 pub struct Listing {
     changes: Changes,
     shards: Shards,
+    /// Those of them that a full listing is of.
+    unfollowed: Shards,
     told: Told,
     /// Topics that `changes.next` is already past.
     todo: Vec<Topic>,
@@ -151,6 +153,8 @@ impl Feed {
             Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
         });
         let known = ask.since.and_then(|mark| Some((self.sequence_of(store, &mark)?, mark.listing_from)));
+        let is_afresh = known.is_none();
+        let unfollowed = if is_afresh { ask.shards.clone() } else { &ask.shards - &ask.followed };
         let (sequence, listing_from) = known.unwrap_or((self.finished, ask.shards.first_key_from(0)));
         let fresh = Told { before: self.finished, complete_at: self.complete_at, topics: Set::default() };
         let told = told.map_or(fresh, |(.., told)| told);
@@ -160,8 +164,18 @@ impl Feed {
             next: Mark { boot: self.rows.boot, sequence, listing_from },
             complete_age_us: Some(told.complete_at.map_or(u64::MAX, |at| (now - at).as_micros() as u64)),
             fill,
+            is_afresh,
         };
-        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
+        Listing {
+            changes,
+            shards: ask.shards,
+            unfollowed,
+            told,
+            todo: Vec::new(),
+            bytes: 0,
+            cost: 0,
+            began: now,
+        }
     }
 
     /// Where a mark stands today. A crash or an old disk may have cut off the rows that it had reached.
@@ -213,6 +227,7 @@ impl Feed {
         let Listing {
             changes: Changes { holdings, next, .. },
             shards,
+            unfollowed,
             told,
             todo,
             bytes,
@@ -232,7 +247,7 @@ impl Feed {
             self.send_listing(shared, to, *listing, is_at_end);
             return None;
         } else if let Some(from) = next.listing_from.take() {
-            (*todo, next.listing_from) = list_all(shared, &from, shards);
+            (*todo, next.listing_from) = list_all(shared, &from, unfollowed);
             todo.retain(|topic| shards.contains(&topic.shard().0));
             ROW_TOPICS * TOPIC_COST
         } else {

@@ -33,6 +33,10 @@ impl Filling {
         }
     }
 
+    pub fn note_arrived(&mut self, store: &mut impl Store, shards: &Shards) {
+        self.unfilled.set(store, &self.unfilled.shards | shards);
+    }
+
     pub fn of(&self, shards: &Shards) -> Fill {
         if self.unfilled.shards.overlaps(shards) {
             Fill::Unfilled

@@ -27,10 +27,12 @@ const PLEDGES_ROW: &[u8] = b"pledges";
 
 pub struct Follower {
     sources: BTreeMap<NodeId, Source>,
-    /// Set until the node has caught up after a start on a disk that may have lost something.
+    /// Set until the node has caught up after a start on a disk that may have lost something, or a gain.
     repairing_since: Option<Time>,
-    /// Set after such a start until every peer's pledges have been copied.
-    lacks_pledges: bool,
+    /// What that is about: all shards after a start, and otherwise those that the node has gained.
+    repairing: Shards,
+    /// The same, until every peer's pledges have been copied.
+    lacks_pledges: Shards,
     /// When a peer last told of batches that this node has missed.
     missed_at: Option<Time>,
     pub filling: Filling,
@@ -40,6 +42,8 @@ pub struct Follower {
 #[derive(Default)]
 struct Source {
     shards: Shards,
+    /// See [`AskChanges::followed`].
+    followed: Shards,
     /// It is a node of this relay that keeps moved shards, and no other relay.
     is_keeper: bool,
     caught_up_at: Option<Time>,
@@ -71,6 +75,14 @@ struct Source {
 }
 
 impl Source {
+    /// It keeps its place in the feed, so that only the further shards are listed in full.
+    fn widened_to(self, shards: Shards) -> Source {
+        let is_listed = self.stored.as_ref().is_some_and(|mark| mark.listing_from.is_none());
+        let followed = if is_listed { &self.shards & &shards } else { &self.followed & &shards };
+        let stored = self.stored.map(|mark| Mark { listing_from: shards.first_key_from(0), ..mark });
+        Source { shards, followed, listed: stored.clone(), stored, ..Source::default() }
+    }
+
     /// Returns whether there was a question.
     fn supersede(&mut self) -> bool {
         let Some(question) = self.question.take() else { return false };
@@ -82,22 +94,36 @@ impl Source {
 
 impl Follower {
     pub fn open(store: &mut impl Store, boot: Boot, filling: Filling, now: Time) -> Follower {
-        if boot.may_have_lost_data() {
-            [&[], PLEDGES_ROW].into_iter().for_each(|id| Table::Repairing.put(store, id, &()));
-        }
-        Follower {
+        let all_if_noted = |id| Table::Repairing.get(store, id).map(|()| Shards::all()).unwrap_or_default();
+        let mut follower = Follower {
             sources: BTreeMap::new(),
             repairing_since: Table::Repairing.get(store, &[]).map(|()| now),
-            lacks_pledges: Table::Repairing.get::<()>(store, PLEDGES_ROW).is_some(),
+            repairing: all_if_noted(&[]),
+            lacks_pledges: all_if_noted(PLEDGES_ROW),
             missed_at: None,
             filling,
+        };
+        if boot.may_have_lost_data() {
+            follower.begin_repair(store, &Shards::all(), now);
         }
+        follower
+    }
+
+    pub fn begin_repair(&mut self, store: &mut impl Store, shards: &Shards, now: Time) {
+        [&[], PLEDGES_ROW].into_iter().for_each(|id| Table::Repairing.put(store, id, &()));
+        self.repairing_since = Some(now);
+        (self.repairing, self.lacks_pledges) = (&self.repairing | shards, &self.lacks_pledges | shards);
+        for source in self.sources.values_mut().filter(|source| source.shards.overlaps(shards)) {
+            (source.caught_up_at, source.listed_at, source.notes) = Default::default();
+        }
+        self.ask_up_to_now();
     }
 
     /// Whether this relay may have held something of the shard that this node lacks, and has not turned away.
     pub fn may_lack(&self, peers: &Peers, shard: Shard) -> bool {
         let has_it = |keeper: &Peer| keeper.can_vote && keeper.shards.contains(&shard.0);
-        self.repairing_since.is_some_and(|since| !self.has_reached(peers, since, |source| source.compared_at))
+        let since = self.repairing_since.filter(|_| self.is_repairing_shard(shard));
+        since.is_some_and(|since| !self.has_reached(peers, since, |source| source.compared_at))
             || self.unfinished_keepers(peers).any(has_it)
     }
 
@@ -113,18 +139,32 @@ impl Follower {
     }
 
     /// The sources whose notes are wanted now. Those come after the records that they are about.
-    pub fn unread_notes(&mut self) -> impl Iterator<Item = (NodeId, &Shards, &mut Reading)> {
-        let lacks_pledges = self.lacks_pledges;
+    pub fn unread_notes(&mut self) -> impl Iterator<Item = (NodeId, Shards, &mut Reading)> {
+        let lacks_pledges = &self.lacks_pledges;
         let is_wanted = move |source: &Source| {
-            (source.is_keeper || lacks_pledges) && source.caught_up_at.is_some() && !source.notes.has_ended()
+            (source.is_keeper || lacks_pledges.overlaps(&source.shards))
+                && source.caught_up_at.is_some()
+                && !source.notes.has_ended()
         };
         let sources = self.sources.iter_mut().filter(move |(_, source)| is_wanted(source));
-        sources.map(|(node, source)| (*node, &source.shards, &mut source.notes))
+        sources.map(move |(node, source)| {
+            let shards =
+                if source.is_keeper { source.shards.clone() } else { &source.shards & lacks_pledges };
+            (*node, shards, &mut source.notes)
+        })
     }
 
     /// Whether the disk may still lack something that it once held.
     pub fn is_repairing(&self) -> bool {
         self.repairing_since.is_some()
+    }
+
+    pub fn is_repairing_shard(&self, shard: Shard) -> bool {
+        self.repairing.contains(&shard.0)
+    }
+
+    pub fn awaits_keeper(&self, peers: &Peers) -> bool {
+        self.unfinished_keepers(peers).next().is_some()
     }
 
     /// Everything that the peer held at this time is here.
@@ -160,7 +200,7 @@ impl Follower {
     /// make an edit saved, so three of the four may all lack one.
     pub fn is_level(&self, peers: &Peers, time: Time) -> bool {
         peers.iter().all(|(node, peer)| self.caught_up_at(node) >= Some(peer.up_since.max(time)))
-            && !self.lacks_pledges
+            && self.lacks_pledges.is_empty()
             && self.unfinished_keepers(peers).next().is_none()
     }
 
@@ -214,23 +254,37 @@ impl Follower {
         }
     }
 
-    pub fn update_sources(&mut self, Shared { cx, store, .. }: &Shared<impl Store>, pulls: &mut Pulls) {
+    pub fn update_sources(&mut self, Shared { cx, store, .. }: &mut Shared<impl Store>, pulls: &mut Pulls) {
         let mut earlier = std::mem::take(&mut self.sources);
-        for (node, peer) in cx.peers.iter().chain(cx.peers.keepers()) {
-            let source =
-                earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
+        for (node, peer) in
+            cx.peers.iter().chain(cx.peers.keepers().filter(|(_, keeper)| !keeper.is_expected))
+        {
+            let (shards, id) = (peer.shards.clone(), encode(&(node, &peer.shards)));
+            let source = match earlier.remove(&node) {
+                Some(source) if source.shards == shards => source,
+                Some(source) if !source.is_keeper => {
+                    Table::Marks.delete(store, &encode(&(node, &source.shards)));
+                    let source = if source.shards.covers(&shards) {
+                        Source { followed: &source.followed & &shards, shards, ..source }
+                    } else {
+                        pulls.add_peer(node);
+                        source.widened_to(shards)
+                    };
+                    source.stored.iter().for_each(|mark| Table::Marks.put(store, &id, mark));
+                    source
+                }
+                _ => {
                     pulls.add_peer(node);
-                    let stored: Option<Mark> = Table::Marks.get(store, &encode(&(node, &peer.shards)));
-                    Source {
-                        shards: peer.shards.clone(),
-                        is_keeper: node.relay == cx.id.relay,
-                        listed: stored.clone(),
-                        stored,
-                        ..Source::default()
-                    }
-                });
+                    let (stored, is_keeper) =
+                        (Table::Marks.get::<Mark>(store, &id), node.relay == cx.id.relay);
+                    Source { shards, is_keeper, listed: stored.clone(), stored, ..Source::default() }
+                }
+            };
             self.sources.insert(node, source);
         }
+        earlier
+            .iter()
+            .for_each(|(node, source)| Table::Marks.delete(store, &encode(&(node, &source.shards))));
         pulls.retain_peers(|peer| self.sources.contains_key(&peer));
     }
 
@@ -260,6 +314,9 @@ impl Follower {
             source.pull_from = now + patience;
         }
         pulls.want_listed(from, in_shards);
+        if changes.is_afresh {
+            source.followed = Shards::default();
+        }
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
         source.is_listing_unfilled |= !self.filling.counts(changes.fill, &source.shards, has_copied_all);
@@ -317,6 +374,7 @@ impl Follower {
                 let ask = AskChanges {
                     id,
                     shards: source.shards.clone(),
+                    followed: source.followed.clone(),
                     since: source.listed.clone(),
                     stored: source.stored.clone(),
                     // A routine listing could leave out the last of what filled the peer.
@@ -326,15 +384,17 @@ impl Follower {
                 cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
             }
         }
-        if self.lacks_pledges && self.sources.values().all(|it| it.is_keeper || it.notes.has_ended()) {
-            self.lacks_pledges = false;
+        let is_read =
+            |it: &Source| it.is_keeper || it.notes.has_ended() || !it.shards.overlaps(&self.lacks_pledges);
+        if !self.lacks_pledges.is_empty() && self.sources.values().all(is_read) {
+            self.lacks_pledges = Shards::default();
             Table::Repairing.delete(store, PLEDGES_ROW);
         }
         if let Some(since) = self.repairing_since
             && self.has_reached(&cx.peers, since, |source| source.filled_at)
         {
             self.filling.note_filled(store, &Shards::all());
-            self.repairing_since = None;
+            (self.repairing_since, self.repairing) = Default::default();
             Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");
         }

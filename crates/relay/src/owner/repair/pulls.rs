@@ -277,6 +277,10 @@ impl Pulls {
             };
             let Some((claimant, holding)) = next else { break };
             let topic = holding.topic;
+            if !shared.cx.peers.get(claimant).is_some_and(|it| it.shards.contains(&topic.shard().0)) {
+                // It has moved since.
+                continue;
+            }
             *allowed = allowed.saturating_sub(shared.peek_cost(&topic));
             let compare = |state: &TopicState, store: &_| {
                 let plan = || (cursor_for(state, store, &holding), state.heads());

@@ -194,7 +194,7 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
         // A node that has lost its disk needs every log at once. So does an heir, which lets its keeper go.
-        let is_trusted = self.follower.is_repairing() || teller == self.shared.cx.id.relay;
+        let is_trusted = self.follower.is_repairing_shard(topic.shard()) || teller == self.shared.cx.id.relay;
         let logs = if is_trusted { 0 } else { self.shared.topic(&topic).logs.len() };
         self.new_logs.admit(topic, log, teller, logs, self.shared.cx.now())
     }

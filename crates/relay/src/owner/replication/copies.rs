@@ -265,10 +265,12 @@ impl Copy {
     pub fn of(cx: &mut Context, from: NodeId, batch: &Batch) -> Option<(Copy, Vec<Place>)> {
         let mut records = Vec::with_capacity(2 * batch.entries.len());
         let mut leaves = Vec::with_capacity(batch.entries.len());
+        // An origin that has yet to hear of a move still needs a receipt for the other entries.
+        let is_for_this_node = batch.entries.iter().any(|entry| cx.owns(entry.topic.shard()));
         for BatchEntry { topic, run, .. } in &batch.entries {
             let first = records.len();
             records.extend(run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (topic, record)));
-            let is_sound = cx.owns(topic.shard()) && run.records.is_well_formed();
+            let is_sound = is_for_this_node && run.records.is_well_formed();
             if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
                 tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
                 return None;

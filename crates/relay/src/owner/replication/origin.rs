@@ -14,7 +14,7 @@ use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Instalment, Lane, PeerMessage, Seal};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
-use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, decode, encode};
+use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Shards, Time, Topic, decode, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
@@ -200,6 +200,24 @@ impl Origin {
             self.log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
         }
         self.log
+    }
+
+    pub fn begin_log(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
+        self.seal_batches(shared, pledges);
+        self.log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
+    }
+
+    /// They get no further receipts for the batches that have their records of these shards.
+    pub fn forget_authors_in(&mut self, shards: &Shards) {
+        for batch in self.sent.values_mut().filter(|batch| !batch.authors.is_empty()) {
+            let Ok(PeerMessage::Batch(Instalment { entries, .. })) = decode(&batch.message) else {
+                unreachable!("this node has encoded it")
+            };
+            let leaves =
+                entries.iter().flat_map(|entry| entry.run.records.iter().map(|_| entry.topic.shard()));
+            let is_theirs: Vec<bool> = leaves.map(|shard| shards.contains(&shard.0)).collect();
+            batch.authors.retain(|author| !author.leaves.iter().any(|leaf| is_theirs[usize::from(*leaf)]));
+        }
     }
 
     /// Returns the log's head after the run.

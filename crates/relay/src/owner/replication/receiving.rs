@@ -144,6 +144,10 @@ impl<S: Store> Owner<S> {
     /// Viewers get a run as soon as it continues its log. Returns what a receipt for it has to wait for.
     fn try_cover(&mut self, copy: &mut Copy, entry: &BatchEntry, place: &mut Place) -> Option<Need> {
         let BatchEntry { topic, run, revoked, builds_on } = entry;
+        if !self.shared.cx.owns(topic.shard()) {
+            copy.leave_out(place);
+            return None;
+        }
         if !place.is_held {
             let is_origins = run.log.relay == copy.origin().relay && !copy.is_outline;
             let absorbed = if self.reserve.turns_away(&mut self.shared, copy.origin().relay, *topic) {
@@ -203,7 +207,9 @@ impl<S: Store> Owner<S> {
 
     fn take_page(&mut self, from: NodeId, answer: &mut Answer, mut page: TopicPage) {
         let topic = page.holding.topic;
-        let Some(had) = answer.take_had(&topic) else { return };
+        let Some(had) = answer.take_had(&topic).filter(|_| self.shared.cx.owns(topic.shard())) else {
+            return;
+        };
         if !page.runs.is_empty() && self.reserve.turns_away(&mut self.shared, from.relay, topic) {
             // Its claim goes back to the backlog, which skips it.
             return;

@@ -75,7 +75,7 @@ impl<S: Store> Owner<S> {
         let is_short_for_sync = owners.len() == RELAYS && !is_routine && enough.len() < MAJORITY;
         let asks_all = is_short_for_sync
             || enough.len() + 1 >= owners.len()
-            || self.follower.is_repairing()
+            || self.follower.is_repairing_shard(topic.shard())
             || cx.random().is_multiple_of(4);
         for &owner in &owners {
             let is_wanted = asks_all || enough.iter().any(|(peer, _)| *peer == owner);

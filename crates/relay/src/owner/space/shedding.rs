@@ -37,19 +37,24 @@ struct Cursor {
 }
 
 impl Shedding {
-    /// Call it before anything reads the store. A shard that has come back must be whole or gone, never half erased.
+    /// Call it before anything reads the store.
     pub fn open(store: &mut impl Store, owned: &Shards) -> Shedding {
         let mut shedding: Shedding = Table::Shedding.get(store, &[]).unwrap_or_default();
-        if let Some(shard) = shedding.first().filter(|shard| owned.contains(shard)) {
-            while shedding.first() == Some(shard) {
-                shedding.erase_page(store, shard);
+        shedding.take_back(store, owned);
+        shedding
+    }
+
+    /// A shard that has come back must be whole or gone, never half erased.
+    pub fn take_back(&mut self, store: &mut impl Store, owned: &Shards) {
+        if let Some(shard) = self.first().filter(|shard| owned.contains(shard)) {
+            while self.first() == Some(shard) {
+                self.erase_page(store, shard);
             }
         }
         let others = |shards: &Range<u16>| (&Shards::from(shards.clone()) - owned).ranges().to_vec();
-        shedding.released = &shedding.released - owned;
-        shedding.unerased = shedding.unerased.iter().flat_map(others).collect();
-        shedding.save(store);
-        shedding
+        self.released = &self.released - owned;
+        self.unerased = self.unerased.iter().flat_map(others).collect();
+        self.save(store);
     }
 
     pub fn begin(&mut self, store: &mut impl Store, shards: &Shards) {

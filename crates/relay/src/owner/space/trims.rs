@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::log::{Head, LogId, covers_base, records_under};
-use tessellate_wire::{BlobId, BoardId, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Shards, Time, Topic};
 
 use super::retention::Dropped;
 use super::snapshot_list::{Snapshot, Snapshots};
@@ -26,6 +26,13 @@ impl Trims {
     /// Grace periods start again after a restart.
     pub fn open(store: &impl Store, now: Time) -> Trims {
         Trims(Table::Trims.values(store).into_iter().map(|(board, blob)| (now, board, blob)).collect())
+    }
+
+    pub fn resume(&mut self, store: &impl Store, shards: &Shards, now: Time) {
+        self.0.retain(|(_, board, _)| !shards.contains(&board.shard().0));
+        self.0.extend(
+            Trims::open(store, now).0.into_iter().filter(|(_, board, _)| shards.contains(&board.shard().0)),
+        );
     }
 
     pub fn schedule(&mut self, shared: &mut Shared<impl Store>, board: BoardId, blob: BlobId) {

@@ -142,7 +142,15 @@ mod tests {
         let (rng, mut numbers) = (&mut Rng::seed_from_u64(1), BTreeSet::from([0]));
         let nodes = vec![NodeInfo { shards: Shards::all(), ..list_of(&numbers).nodes[0].node() }].into();
         let (name, keys) = ("oslo".into(), vec![PublicKey([1; 32])]);
-        let mut map = Operator { name, keys, map_version: 1, nodes, tenures: Vec::new(), lasting_name: None };
+        let mut map = Operator {
+            name,
+            keys,
+            map_version: 1,
+            nodes,
+            tenures: Vec::new(),
+            lasting_name: None,
+            plan: Default::default(),
+        };
         for round in 1..40 {
             let leaving: Vec<u16> = numbers.extract_if(.., |_| rng.random_bool(0.4)).collect();
             let gone: BTreeSet<u16> = leaving.into_iter().filter(|_| rng.random_bool(0.2)).collect();

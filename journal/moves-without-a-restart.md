@@ -1,0 +1,44 @@
+# Moves without a restart
+
+## The problem
+
+A node whose shards changed restarted. That dropped its devices, and a node that had gained anything then lagged for all its shards, as if its disk were lost. `add-node` also took shards from their owner before the new node could even be set up, since `init-node` needs the map.
+
+## Changing shards in a running node
+
+Reopening the owner in place would have been safe and short, but it is a restart for all but the sockets. Instead, the moved shards alone get what a restart gave them. Going through what a restart did by accident found these:
+
+| A restart | Now |
+|---|---|
+| Forgot batches in flight | A keeper passes on no receipts for them, and signs for no parked entry. Its heir may have copied its pledges already. |
+| Began a fresh log | Only if a shard returns in which the present log may have been written. A log for each step would have given a busy board dozens. |
+| Asked peers for each group's epoch, and bore no witness | Only for the gained shards. |
+| Forgot keepers | A keeper that offered the same shards a second time would have counted as copied. |
+| Gave the keeper a head start | The map names the keeper, and the heir awaits it until it counts as silent. |
+| Read unfinished trims, fences and revocations | They are read again for shards that come back unerased. |
+
+Two costs would have come with every step. A peer whose shared shards grew was listed in full, which makes a long move quadratic. It now keeps its place in the feed and lists only the new shards. And a batch with one entry for a moved shard was ignored whole, so the other entries lost a receipt until their origin had the map.
+
+An heir still begins a new life for all its shards, and so compares the fingerprints of all its groups at each step. A life for each shard would avoid that, but changes what votes list, and the promises on votes were to stay as they are.
+
+## Who takes the steps
+
+| Option | Why not |
+|---|---|
+| The command signs a map for each step, and waits | It must run for hours, and reach the nodes. `add-node` must return before the new node exists. |
+| One map, and the heir takes its shards up gradually | Peers send a shard's batches and votes to whoever the map names, so the keeper could not go on serving. |
+| Nodes sign whatever step suits them | Two nodes, or a node and the operator, could sign different maps as one version. |
+
+The map carries a plan, from which each further version follows by a fixed rule. Any node that signs a version signs the same bytes, and the operator's next map is numbered after the last step, so the operator's file may stay as it was. A node may skip versions, which tenures already allowed for. That is how the pace follows the data although steps are fixed: up to 256 shards at once while they are nearly empty, and 16 otherwise.
+
+A map that is signed before the plan has ended makes the rest move at once. That is also the way out when a node of the plan has died. `drain-node` and `replace-node` with `--unchecked` make no plan, since the node may be gone.
+
+## Devices
+
+The gateway cloned and encoded the whole charter for every session in one turn. Each message is now encoded once, and a device with the right keys gets only the maps that it lacks. Open sessions get them at 256 KiB a tick, and not for the steps of a plan. New keys and features still go to all at once, because receipts depend on them.
+
+A session is restarted only if it has used a moved shard: once to another relay's owner, and once back to the heir. Gateways open those links ahead of the step. A device still counts these restarts against its relay, and leaves after five in a run.
+
+## Measured
+
+MEASURED
