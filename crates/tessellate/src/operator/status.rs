@@ -171,7 +171,7 @@ fn unfinished_duty(report: &Report) -> Option<String> {
         .or_else(|| moves(report))
 }
 
-fn moves(report: &Report) -> Option<String> {
+pub fn moves(report: &Report) -> Option<String> {
     let left = report.core.shards_to_move;
     (left > 0).then(|| {
         format!("{left} shards have yet to move, which needs their old and new owners and three other relays")

@@ -37,6 +37,20 @@ fn apply(relays: &Relays, relay: &str, options: &str) -> Outcome {
     operator(&relays.cluster.dir, format!("{}{wait} {options}", apply_line(relays, relay)).trim())
 }
 
+fn kill_apply_at(relays: &Relays, progress: &str) {
+    let mut command = tessellate();
+    command
+        .current_dir(&relays.cluster.dir)
+        .arg("operator")
+        .args(apply_line(relays, "washington").split(' '));
+    let mut running =
+        command.args(["--wait", &PATIENCE.as_secs().to_string()]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(running.stdout.take().unwrap()).lines();
+    let has_got_there = lines.any(|line| line.unwrap().starts_with(progress));
+    running.kill().and_then(|()| running.wait()).unwrap();
+    assert!(has_got_there);
+}
+
 #[test]
 fn a_relay_grows_and_shrinks_although_the_command_is_killed_and_another_relay_is_down() {
     let mut relays = Relays::start();
@@ -53,17 +67,7 @@ fn a_relay_grows_and_shrinks_although_the_command_is_killed_and_another_relay_is
     );
     assert_eq!(relays.node(0).report().unwrap().edition.map_versions, [1; 5]);
 
-    let mut command = tessellate();
-    command
-        .current_dir(&relays.cluster.dir)
-        .arg("operator")
-        .args(apply_line(&relays, "washington").split(' '));
-    let mut running =
-        command.args(["--wait", &PATIENCE.as_secs().to_string()]).stdout(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(running.stdout.take().unwrap()).lines();
-    let has_moved = lines.any(|line| line.unwrap().starts_with("step 3 of 4"));
-    running.kill().and_then(|()| running.wait()).unwrap();
-    assert!(has_moved);
+    kill_apply_at(&relays, "step 3 of 4");
     apply(&relays, "washington", "").expect(0);
     let shares = [0, first, second].map(|node| relays.node(node).report().unwrap().shards.len());
     assert_eq!(shares, [1366, 1365, 1365]);
@@ -102,6 +106,26 @@ fn no_shard_moves_while_two_relays_are_down_and_a_silent_node_is_written_off_onl
     assert!(apply(&relays, "washington", "--gone 0").expect(0).starts_with("  1. write off washington-0"));
     relays.kill([3, 4]);
     alice.ok(&["group", "rotate", &group]);
+}
+
+#[test]
+fn either_end_of_a_move_can_be_lost_half_way() {
+    for (lost, left) in [(0, 1), (1, 0)] {
+        let mut relays = Relays::start();
+        let alice = relays.user("alice");
+        let group = alice.group_with(&[]);
+        alice.set(&group, "a", "1");
+        let nodes = [0, start_spare(&mut relays, "washington", 1)];
+        write_list(&relays, "washington", "", &nodes);
+        kill_apply_at(&relays, "step 3 of 3");
+        eventually(|| relays.node(nodes[1]).report().is_ok_and(|report| !report.shards.is_empty()));
+        relays.kill([nodes[lost]]);
+        write_list(&relays, "washington", "", &[nodes[left]]);
+        apply(&relays, "washington", &format!("--gone {lost}")).expect(0);
+        relays.kill([3, 4]);
+        alice.ok(&["group", "rotate", &group]);
+        assert_eq!(alice.board(&group), json!({ "a": "1" }));
+    }
 }
 
 #[test]

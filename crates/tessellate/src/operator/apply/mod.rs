@@ -15,11 +15,12 @@ use tessellate_wire::federation::NodeInfo;
 use self::node_list::NodeList;
 use self::steps::Step;
 use super::fleet::{Answer, Fleet, Whereabouts, ask_each};
-use super::status::{POLL, obstacle_to_move, own_obstacle};
+use super::status::{POLL, moves, obstacle_to_move, own_obstacle};
 use crate::output;
 
 /// A wait is explained once it has lasted so long, and again whenever its cause has changed.
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
+const CAUSES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -59,7 +60,7 @@ impl Arguments {
         if let Some(Answer { name, .. }) = gone.iter().find(|answer| answer.outcome.is_ok()) {
             bail!("{name} still answers, and can hand its shards over; leave out --gone");
         }
-        let (map, unused) = (fleet.seat.operator(), fleet.seat.unused_number()?);
+        let (map, unused) = (fleet.seat.settled(), fleet.seat.unused_number()?);
         for number in list.nodes.iter().map(|entry| entry.number) {
             ensure!(
                 number >= unused || map.nodes.numbered(number).is_some(),
@@ -67,7 +68,7 @@ impl Arguments {
             );
         }
         let gone = gone.iter().map(|answer| answer.node.number).collect();
-        let steps = steps::plan(map, &list, &gone)?;
+        let steps = steps::plan(fleet.seat.operator(), &list, &gone)?;
         (1..)
             .zip(&steps)
             .for_each(|(nth, step)| output::progress(format!("{nth:3}. {}", step.describe(&map.name))));
@@ -84,8 +85,7 @@ impl Run {
         for (nth, step) in (1..).zip(steps) {
             self.take(step)
                 .with_context(|| format!("stopped at step {nth}; the same command goes on from there"))?;
-            let version = self.fleet.seat.operator().map_version;
-            output::progress(format!("step {nth} of {} is in map {version}", steps.len()));
+            output::progress(format!("step {nth} of {} is signed", steps.len()));
         }
         self.wait_until_clear(own_obstacle)
             .context("every step is taken, but the nodes have not finished")?;
@@ -94,11 +94,21 @@ impl Run {
     }
 
     fn take(&mut self, step: &Step) -> anyhow::Result<()> {
-        self.wait_until_clear(|report| obstacle(step, report))?;
-        let (mut map, nodes) = (self.fleet.seat.operator().clone(), self.nodes());
+        // A further map makes all planned moves at once. So it waits for them, unless they are waiting for it.
+        let are_moves_stuck = self.fleet.seat.operator().nodes.iter().any(|node| {
+            let listed = self.list.entry(node.number).map(|entry| entry.node().trunk_address);
+            self.gone.contains(&node.number) || listed.is_some_and(|address| address != node.trunk_address)
+        });
+        self.wait_until_clear(|report| {
+            moves(report).filter(|_| !are_moves_stuck).or_else(|| obstacle(step, report))
+        })?;
+        let (mut map, nodes) = (self.fleet.seat.settled(), self.nodes());
         step.change(&mut map, &self.list)?;
         self.fleet.seat.set_lasting_name(map.lasting_name);
-        self.fleet.seat.publish(map.nodes.to_vec())?;
+        match step {
+            Step::Move { .. } => self.fleet.seat.publish_plan(map.nodes.to_vec())?,
+            _ => self.fleet.seat.publish(map.nodes.to_vec())?,
+        }
         // The next wait offers it again, to all but a node that has just been dropped.
         ask_each(&self.fleet.caller(), &nodes, Caller::offer_charter);
         Ok(())
@@ -107,7 +117,7 @@ impl Run {
     /// Until every node answers, has the newest map and shows no obstacle.
     fn wait_until_clear(&self, obstacle: impl Fn(&Report) -> Option<String>) -> anyhow::Result<()> {
         let (caller, nodes, start) = (self.fleet.caller(), self.nodes(), Instant::now());
-        let version = self.fleet.seat.operator().map_version;
+        let (version, last) = (self.fleet.seat.operator().map_version, self.fleet.seat.settled().map_version);
         let version_at = |report: &Report| report.edition.map_versions[report.id.relay.index()];
         let ask = |caller: &Caller, node: &NodeInfo| {
             let report = caller.report(node)?;
@@ -119,9 +129,10 @@ impl Run {
         };
         let (mut explained, mut explained_at) = (String::new(), start);
         loop {
-            let answers = ask_each(&caller, &nodes, ask);
+            let mut answers = ask_each(&caller, &nodes, ask);
+            answers.sort_by_key(|answer| answer.outcome.is_ok());
             let is_overtaken =
-                answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > version);
+                answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > last);
             ensure!(!is_overtaken, "another command has changed your map meanwhile");
             let causes = answers.iter().filter_map(|Answer { node, name, outcome }| match outcome {
                 Ok(report) => Some(format!("{name}: {}", obstacle(report)?)),
@@ -130,7 +141,7 @@ impl Run {
                     Some(format!("{name}: {error:#} (pass --gone {} if it is lost for good)", node.number))
                 }
             });
-            let causes = Vec::from_iter(causes).join("; ");
+            let causes = Vec::from_iter(causes.take(CAUSES_SHOWN)).join("; ");
             if causes.is_empty() {
                 return Ok(());
             }
@@ -147,7 +158,8 @@ impl Run {
     fn nodes(&self) -> Vec<NodeInfo> {
         let is_leaving =
             |node: &&NodeInfo| self.list.entry(node.number).is_none() && !self.gone.contains(&node.number);
-        let leaving = self.fleet.seat.operator().nodes.iter().filter(is_leaving).cloned();
+        let map = self.fleet.seat.settled();
+        let leaving = map.nodes.iter().filter(is_leaving).cloned();
         self.list.nodes.iter().map(|entry| entry.node()).chain(leaving).collect()
     }
 }

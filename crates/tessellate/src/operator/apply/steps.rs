@@ -30,10 +30,15 @@ pub enum Step {
 
 /// `gone` are nodes of the map that are not in the list.
 pub fn plan(present: &Operator, list: &NodeList, gone: &BTreeSet<u16>) -> anyhow::Result<Vec<Step>> {
-    let (mut map, mut steps) = (present.clone(), Vec::new());
+    let (mut map, mut steps) = (present.after_plan(), Vec::new());
     while let Some(step) = next_step(&map, list, gone) {
         step.change(&mut map, list)?;
         steps.push(step);
+    }
+    // Moves that were signed earlier would drop them, but not without their help.
+    let write_off = Step::WriteOff(gone.clone());
+    if !gone.is_empty() && !steps.contains(&write_off) {
+        steps.insert(0, write_off);
     }
     Ok(steps)
 }
