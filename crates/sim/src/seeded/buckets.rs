@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tessellate_wire::{GroupId, RelayId, Rng};
+use tessellate_wire::{BlobId, GroupId, RelayId, Rng};
 
 use super::{pick, some};
 use crate::checks::PLAINTEXT;
@@ -12,6 +12,8 @@ use crate::{Dev, World, ms};
 pub struct Buckets {
     rng: Rng,
     pub relays: Vec<RelayId>,
+    /// It holds [`PLAINTEXT`].
+    pub attachment: Option<BlobId>,
 }
 
 impl Buckets {
@@ -19,14 +21,16 @@ impl Buckets {
         let mut rng = Rng::seed_from_u64(seed);
         rng.set_stream(43);
         let share = pick(&mut rng, &[0.0, 0.0, 0.0, 0.0, 0.5, 1.0]);
-        Buckets { relays: some(&mut rng, &RelayId::ALL, share), rng }
+        Buckets { relays: some(&mut rng, &RelayId::ALL, share), rng, attachment: None }
     }
 
     /// An attachment is due for the buckets while the faults last.
     pub fn begin(seed: u64, founder: Dev, group: GroupId, world: &mut World) -> Buckets {
         let mut buckets = Buckets::of(seed);
         if !buckets.relays.is_empty() {
-            _ = world.act(founder, |core| core.add_attachment(group.first_board(), PLAINTEXT.as_bytes()));
+            buckets.attachment = world
+                .act(founder, |core| core.add_attachment(group.first_board(), PLAINTEXT.as_bytes()))
+                .ok();
             world.run_for(ms(buckets.rng.random_range(3_000..6_000)));
         }
         buckets

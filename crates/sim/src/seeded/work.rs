@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, InviteLink, LinkTerms, Role};
-use tessellate_wire::{BoardId, GroupId, RelayId, Rng, Topic, UserId};
+use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Rng, Topic, UserId};
 
 use super::boards::Boards;
 use super::{Plan, erasing, pick};
@@ -21,6 +21,8 @@ pub struct Work {
     boards: Boards,
     /// The content of each. A large one is added and read in pieces.
     attachment: Vec<u8>,
+    /// The only one that is always small.
+    pub buckets_attachment: Option<BlobId>,
     links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
     /// The share of steps that are tasks and not edits.
@@ -64,6 +66,7 @@ impl Work {
             attachment: PLAINTEXT
                 .repeat(if seed % 8 == 7 { 900_000 / PLAINTEXT.len() } else { 1 })
                 .into_bytes(),
+            buckets_attachment: None,
             links: Vec::new(),
             tasks: plan.tasks.clone(),
             task_share: if plan.absence_from.is_some() { 0.4 } else { 0.25 },
@@ -148,7 +151,9 @@ impl Work {
             _ => None,
         });
         for (board, blob) in saved.collect::<Vec<_>>() {
-            if let Some(end) = self.attachment.get(600_000..) {
+            let expected =
+                if self.buckets_attachment == Some(blob) { PLAINTEXT.as_bytes() } else { &self.attachment };
+            if let Some(end) = expected.get(600_000..) {
                 let read = world.read_range(self.latecomer, board, blob, 600_000..u64::MAX);
                 assert!(
                     read.as_deref() == Ok(end),
@@ -158,7 +163,7 @@ impl Work {
             let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(board, blob));
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));
-                fetch(world).is_ok_and(|content| content.as_deref() == Some(&self.attachment))
+                fetch(world).is_ok_and(|content| content.as_deref() == Some(expected))
             });
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
             world.await_copies(Topic::Blob(board, blob));
