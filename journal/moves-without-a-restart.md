@@ -41,13 +41,14 @@ A session is restarted only if it has used a moved shard: once to another relay'
 
 ## Measured
 
-The target, 20 ms more at seen p99 under `workday`, is not shown. Both runs were debug builds on a machine with a load of 150 to 220, and the lab called them void.
+The target, 20 ms more at seen p99 under `workday`, is not shown. All three runs were debug builds on a machine with a load of 110 to 220, and the lab called them void.
 
 | Run | Move | Seen p99 before, during | Reported at the end |
 |---|---|---|---|
 | A tenth of `workday`, adding a third node | 224 shards in 60 s | 10 s, 30 s | 100 violations, 75 of them of progress |
 | A fiftieth, draining one of three | 1,366 shards in 18 s | 1,466 ms, 1,442 ms | Three devices of the group of 300 were still behind |
+| The same, as the load fell | 1,366 shards in 15 s | 1,958 ms, 1,081 ms | Nothing about any device |
 
-The violations are not traced. A run with no move, under yet more load, could not set that group up at all.
+The lab also counts a drained node's exit as a violation. The others are not traced. Two runs with no move, under yet more load, had violations too.
 
 In the simulator, 150 fresh seeds of each of the three kinds of `moving_seeds` passed.
