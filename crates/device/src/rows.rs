@@ -72,7 +72,7 @@ pub(crate) enum Table {
     LostEdits = b'^',
     /// By board: what it owes to snapshots, and how far an objection to those has come.
     Footing = b'Z',
-    /// By board: the part of its cursor that snapshots have retired.
+    /// By board: the part of its cursor that snapshots have retired. With the number 0: its rootless grafts.
     Retired = b'Y',
     /// By board: marks a board that holds rival copies of some Yjs ids.
     Dispute = b'`',

@@ -102,11 +102,18 @@ pub struct Holds {
     /// On a board with branches, the logs that are trimmed to their ends. One may be the start of a story that goes on
     /// under another name, which nobody can tell any more.
     pub emptied: Vec<LogId>,
+    /// On such a board, where those stories begin into which no snapshot leads. The signer has nothing of their starts.
+    pub rootless: Vec<(LogId, u64)>,
     /// If not, it says only that the signer holds no more. A slow disk has yet to take the rest.
     pub is_durable: bool,
 }
 
 impl Holds {
+    /// How many of a log's first records the signer has in no form.
+    pub fn lost_of(&self, log: LogId) -> u64 {
+        self.rootless.iter().find(|(story, _)| *story == log).map_or(0, |(_, base)| *base)
+    }
+
     fn leaf(&self) -> Hash {
         Hash::of("tessellate holds", self)
     }

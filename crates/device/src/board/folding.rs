@@ -195,6 +195,10 @@ impl Folding {
         let mut start = Cursor::default();
         bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed).0));
         if self.notice.is_none() {
+            // To cover a graft is to vouch for its start.
+            covers.retain(|(log, _)| {
+                !log.is_graft() || start.has_read((*log, head_of(&offers.trimmed, *log).position))
+            });
             let mut furthest = Cursor::at(covers, false);
             // The board loads a snapshot whose mark is new to it, and so knows the retired logs.
             let (marks, named): (Heads, Heads) = start.heads().into_iter().partition(is_mark);

@@ -154,6 +154,9 @@ impl Journal {
         }
         if confirmed != self.stored_cursor {
             rows.put(Table::Cursor.of_topic(topic), &confirmed);
+            if confirmed.iter().any(|(log, _)| log.is_graft()) {
+                rows.put(Cursor::key_of_rootless(self.board), &cursor.rootless());
+            }
             self.stored_cursor = confirmed;
         }
     }

@@ -106,13 +106,13 @@ impl Offers {
             };
             let Some(is_believed) = choice.is_believed(core, feed.topic, witnesses) else { return true };
             if is_believed {
-                let notice = &choice.notice;
+                let notice = &choice.notice.clone();
                 match Snapshot::fetch(core, content.board, notice, Purpose::Load) {
                     Fetched::Ready(snapshot) => {
                         content.loaded.truncate(REMEMBERED_LOADS - 1);
                         content.loaded.push_front(notice.blob);
                         content.footing.change(core, content.board, |footing| footing.note_merged(notice));
-                        snapshot.merge_into(core, content, feed, notice, &self.trimmed)
+                        snapshot.merge_into(core, content, feed, notice, self)
                     }
                     Fetched::NotYet => return true,
                     Fetched::Unusable => {}
@@ -160,8 +160,7 @@ impl Offers {
 
     /// Checks no signature, since it is asked in every turn of a wait.
     fn may_help<D>(&self, content: &Content<D>, feed: &Feed) -> bool {
-        let mut notices = self.notices.iter().filter_map(|record| decode(parse_authored(record)?.body).ok());
-        notices.any(|notice| self.worth(&notice, content, feed) > Worth::Nothing)
+        self.unchecked_notices().any(|notice| self.worth(&notice, content, feed) > Worth::Nothing)
     }
 
     fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
@@ -170,7 +169,9 @@ impl Offers {
             // A lie may have made the device step back in a retired log.
             covers.extend(self.trimmed.iter().filter(|(log, _)| head_of(&notice.covers, *log).position == 0));
         }
-        let saves = feed.cursor.distance_to(&reach(&covers, &self.trimmed, feed).0);
+        let skips =
+            |covers: &Heads| [reach(covers, &self.trimmed, feed).0, self.rootless_under(covers)].concat();
+        let saves = feed.cursor.distance_to(&skips(&covers));
         let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
         // The records under it may hold content that has been deleted since, or stand for oversized edits.
         let is_first = saves > 0 && feed.cursor.heads().is_empty();
@@ -179,10 +180,7 @@ impl Offers {
             mark_in(&notice.covers).is_some_and(|(log, head)| !feed.cursor.has_read((log, head.position)));
         // Of rivals, it may have kept other content than the records under it do.
         let is_later_start = !content.loaded.contains(&notice.blob)
-            && content
-                .dispute
-                .as_ref()
-                .is_some_and(|dispute| dispute.began_before(reach(&notice.covers, &self.trimmed, feed).0));
+            && content.dispute.as_ref().is_some_and(|dispute| dispute.began_before(skips(&notice.covers)));
         if (is_only_start && saves > 0)
             || is_later_start
             || has_new_mark
@@ -194,6 +192,19 @@ impl Offers {
         } else {
             Worth::Nothing
         }
+    }
+
+    /// The grafts that begin at no head of any snapshot on offer, if this one covers as much of another story.
+    fn rootless_under(&self, covers: &Heads) -> Heads {
+        let is_rooted = |log: LogId, base: Head| {
+            self.unchecked_notices().any(|notice| ends_at(&notice.covers, log, base))
+        };
+        let grafts = self.trimmed.iter().copied().filter(|(log, _)| log.is_graft());
+        grafts.filter(|&(log, base)| covers_base(covers, log, base) && !is_rooted(log, base)).collect()
+    }
+
+    fn unchecked_notices(&self) -> impl Iterator<Item = SnapshotNotice> {
+        self.notices.iter().filter_map(|record| decode(parse_authored(record)?.body).ok())
     }
 
     fn choose<S: Store, D>(&self, core: &mut Core<S>, content: &Content<D>, feed: &Feed) -> Option<Choice> {
@@ -271,9 +282,11 @@ impl Snapshot {
         content: &mut Content<D>,
         feed: &mut Feed,
         notice: &SnapshotNotice,
-        trimmed: &Heads,
+        offers: &Offers,
     ) {
-        let ((reach, renaming), cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        let ((covered, renaming), cursor) = (reach(&self.covers, &offers.trimmed, feed), &mut feed.cursor);
+        let rootless = offers.rootless_under(&self.covers);
+        let reach: Heads = [&covered[..], &rootless].concat();
         let is_base = content.skipped.distance_to(&cursor.heads()) == 0;
         self.pending.rename(&renaming);
         // A log that is not followed holds other records here, which other fences cover.
@@ -289,7 +302,8 @@ impl Snapshot {
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
         content.replica.assemblies.absorb(self.fragments);
         content.replica.absorb(&self.streams, self.pending);
-        cursor.skip_to(&reach);
+        cursor.skip_to(&covered);
+        cursor.skip_to_rootless(&rootless);
         if self.retired.mark().is_some() {
             let is_followed = |(log, _): &(LogId, Head)| cursor.position(*log) > 0;
             let retired: Heads =
@@ -297,7 +311,7 @@ impl Snapshot {
             cursor.retire(retired);
             cursor.store_retired(&mut core.context.rows, content.board);
         }
-        content.residue.handle_loaded(&mut core.context, notice, &reach);
+        content.residue.handle_loaded(&mut core.context, notice, &covered);
         content.skipped.skip_to(&reach);
         content.note_snapshot(core, reach, cursor, is_base);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
@@ -311,7 +325,7 @@ pub(super) fn snapshot_merged(board: BoardId, streams: Vec<(StreamKey, u64)>) ->
     Event::SnapshotMerged { board, streams: streams.collect() }
 }
 
-/// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
+/// How far a snapshot takes a reader: to what it covers, and into the stories that begin at those heads.
 /// Where the relay has told another story, only to where that relay's log begins.
 /// The logs go by the relay's names, to which the renaming leads from the author's.
 pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
@@ -325,9 +339,12 @@ pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Ren
         |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
     // Stories that part after the snapshot all begin at its head.
     let onward = trimmed.iter().filter(|(log, base)| {
-        log.is_graft() && covers_base(covers, *log, *base)
-            || head_of(covers, *log).position == 0
-                && covers.iter().any(|(other, head)| head == base && other.is_family_of(*log))
+        (log.is_graft() || head_of(covers, *log).position == 0) && ends_at(covers, *log, *base)
     });
     (covers.iter().filter(is_followed).chain(onward).copied().collect(), renaming)
+}
+
+/// Whether a snapshot covers some story of the log up to exactly this head.
+fn ends_at(covers: &Heads, log: LogId, head: Head) -> bool {
+    covers.iter().any(|(story, end)| *end == head && story.is_family_of(log))
 }

@@ -53,6 +53,8 @@ struct Log {
     confirmed: Head,
     /// The chain hash after each record beyond `confirmed`.
     trail: VecDeque<Hash>,
+    /// How many of a graft's first records were skipped on a relay's word, with no snapshot that ends there.
+    unproven: u64,
 }
 
 impl Relation {
@@ -63,7 +65,7 @@ impl Relation {
 
 impl Cursor {
     pub fn at(heads: Heads, keeps_trail: bool) -> Cursor {
-        let logs = heads.into_iter().map(|(id, confirmed)| Log { id, confirmed, trail: VecDeque::new() });
+        let logs = heads.into_iter().map(|(id, confirmed)| Log::at(id, confirmed));
         Cursor { logs: logs.collect(), retired: BTreeMap::new(), keeps_trail }
     }
 
@@ -71,7 +73,16 @@ impl Cursor {
     pub fn stored<S: Store>(rows: &Rows<S>, board: BoardId) -> Cursor {
         let mut cursor = Cursor::at(rows.get(&Table::Cursor.of_board(board)).unwrap_or_default(), true);
         cursor.retire(rows.get::<Heads>(&Table::Retired.of_board(board)).unwrap_or_default());
+        if cursor.logs.iter().any(|log| log.id.is_graft()) {
+            let bases: Vec<Place> = rows.get(&Cursor::key_of_rootless(board)).unwrap_or_default();
+            bases.into_iter().for_each(|(log, base)| cursor.log_mut(log).unproven = base);
+        }
         cursor
+    }
+
+    /// Where [`Cursor::rootless`] is stored.
+    pub fn key_of_rootless(board: BoardId) -> Vec<u8> {
+        Table::Retired.numbered(Topic::Board(board), 0)
     }
 
     /// Call it in the turn in which the cursor is stored.
@@ -95,6 +106,11 @@ impl Cursor {
         self.retired.values().map(|log| (log.id, log.confirmed)).filter(|head| !is_mark(head))
     }
 
+    /// The grafts whose starts nothing accounts for, with their bases.
+    pub fn rootless(&self) -> Vec<Place> {
+        self.logs.iter().filter(|log| log.unproven > 0).map(|log| (log.id, log.unproven)).collect()
+    }
+
     pub fn keeps_trail(&self) -> bool {
         self.keeps_trail
     }
@@ -108,7 +124,7 @@ impl Cursor {
         for (id, confirmed) in heads {
             if self.log(id).is_none_or(|log| log.head() == confirmed) {
                 self.logs.retain(|log| log.id != id);
-                self.retired.insert(id, Log { id, confirmed, trail: VecDeque::new() });
+                self.retired.insert(id, Log::at(id, confirmed));
             }
         }
     }
@@ -160,19 +176,21 @@ impl Cursor {
         }
     }
 
-    /// Whether the device has read up to a witness's head, under whichever name its own relay uses.
-    /// `witnessed` are the heads of all witnesses in the round.
-    pub fn covers(&self, log: LogId, head: Head, witnessed: &[&Heads]) -> bool {
-        self.matches(log, head)
-            || self.relation(log, head) == Relation::Confirmed && self.is_rightly_named(log, witnessed)
+    /// Whether a witness's head lies in the confirmed part of the log of that name. It may yet end a shorter story of a
+    /// liar's. `witnessed` are the heads of all witnesses in the round.
+    pub fn covers_by_name(&self, log: LogId, head: Head, witnessed: &[&Heads]) -> bool {
+        self.relation(log, head) == Relation::Confirmed && self.is_rightly_named(log, witnessed)
     }
 
-    /// The same by hash alone. A head that is covered only by name may end a shorter story of a liar's.
-    pub fn matches(&self, log: LogId, head: Head) -> bool {
+    /// Whether the device has all of a witness's log, under whichever name its own relay uses.
+    /// The witness has `lost` so many of its first records, and has no snapshot of them.
+    pub fn matches(&self, log: LogId, head: Head, lost: u64) -> bool {
         // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
         let stands_for =
             |own: LogId| own.is_kin_of(log) && (!own.is_graft() || log.is_branch() || own.is_family_of(log));
-        self.relation(log, head) == Relation::Read || self.logs_with(head).any(stands_for)
+        let has_start = |own: &LogId| self.log(*own).is_none_or(|own| own.unproven <= lost);
+        (self.relation(log, head) == Relation::Read && has_start(&log))
+            || self.logs_with(head).filter(has_start).any(stands_for)
     }
 
     /// Whether the head may lie in a story whose hashes are forgotten.
@@ -272,13 +290,13 @@ impl Cursor {
             log.trail.is_empty() || (head.position <= log.confirmed.position && head != log.confirmed);
         log.trail = VecDeque::new();
         if is_wrong {
-            log.confirmed = Head::START;
+            *log = Log::at(id, Head::START);
         }
     }
 
     /// Takes it on trust that the log is read up to `head`, which may be its start.
     pub fn jump(&mut self, id: LogId, head: Head) {
-        *self.log_mut(id) = Log { id, confirmed: head, trail: VecDeque::new() };
+        *self.log_mut(id) = Log::at(id, head);
     }
 
     /// Jumps in each log in which `heads` is ahead.
@@ -286,6 +304,15 @@ impl Cursor {
         for &(log, head) in heads {
             if self.relation(log, head) == Relation::Ahead {
                 self.jump(log, head);
+            }
+        }
+    }
+
+    /// The same for the bases of grafts that are no snapshot's heads.
+    pub fn skip_to_rootless(&mut self, bases: &Heads) {
+        for &(id, base) in bases {
+            if self.relation(id, base) == Relation::Ahead {
+                *self.log_mut(id) = Log { unproven: base.position, ..Log::at(id, base) };
             }
         }
     }
@@ -317,7 +344,7 @@ impl Cursor {
         let index = self.logs.iter().position(|log| log.id == id).unwrap_or_else(|| {
             self.logs.reserve_exact(1);
             let retired = self.retired.remove(&id);
-            self.logs.push(retired.unwrap_or(Log { id, confirmed: Head::START, trail: VecDeque::new() }));
+            self.logs.push(retired.unwrap_or(Log::at(id, Head::START)));
             self.logs.len() - 1
         });
         &mut self.logs[index]
@@ -325,6 +352,10 @@ impl Cursor {
 }
 
 impl Log {
+    fn at(id: LogId, confirmed: Head) -> Log {
+        Log { id, confirmed, trail: VecDeque::new(), unproven: 0 }
+    }
+
     fn head(&self) -> Head {
         let position = self.confirmed.position.saturating_add(self.trail.len() as u64);
         Head { position, hash: *self.trail.back().unwrap_or(&self.confirmed.hash) }

@@ -2,6 +2,7 @@
 
 use tessellate_wire::device::Request;
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::receipt::Holds;
 use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{Refusal, Set, Topic};
 
@@ -154,10 +155,20 @@ impl Feed {
     pub fn reread_unproven(&mut self, held: &Heads, witnessed: &[&Heads]) {
         for &(log, head) in held {
             if self.cursor.relation(log, head) == Relation::Confirmed
-                && !self.cursor.covers(log, head, witnessed)
+                && !self.cursor.covers_by_name(log, head, witnessed)
             {
                 self.step_back(log, head);
                 self.target.iter_mut().for_each(|target| target.push((log, head)));
+            }
+        }
+    }
+
+    /// Unreads each rootless graft of whose start the own relay has more, so that the device gets that too.
+    pub fn reread_rooted(&mut self, own: &Holds) {
+        for (log, base) in self.cursor.rootless() {
+            if head_of(&own.heads, log).position > 0 && own.lost_of(log) < base {
+                self.cursor.jump(log, Head::START);
+                (self.has_retreated, self.has_conflicted) = (true, true);
             }
         }
     }

@@ -187,7 +187,13 @@ impl Witnesses {
         let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
         let (context, epoch) = (&mut core.context, epoch.flatten());
         self.handle_first_heads(context, feed);
+        let question = self.round.as_ref().map(|round| round.question);
         let has_succeeded = self.advance_round(context, feed, epoch, is_complete, awaits_epoch);
+        // Only between rounds, so that the own relay cannot keep one from ending.
+        if let Some(ended) = question.filter(|_| self.round.is_none()) {
+            let own = context.holdings.newest(feed.topic, ended).find(|it| Some(it.relay) == context.relay());
+            own.iter().for_each(|own| feed.reread_rooted(&own.holds));
+        }
         self.claim
             .take_if(|(relay, _)| is_complete && has_read_newest(&context.holdings, feed, epoch, *relay));
         // The key that a record waits for may come in an epoch which only fresh answers would show.

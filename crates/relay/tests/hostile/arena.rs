@@ -202,6 +202,7 @@ impl Arena {
             heads,
             snapshots: vec![],
             emptied: vec![],
+            rootless: vec![],
             is_durable: true,
         };
         let asker = peer::Asker { session: 0, pace: link::Pace::Now };

@@ -145,7 +145,7 @@ fn an_edit_is_saved_although_no_witness_answers() {
 }
 
 /// Relay 0 is cut off with a saved edit. Its other signer has told a longer story since, which Bob has read.
-fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
+pub fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
     let mut world = world(5, 20);
     let ([ann, bob, _, dan, eve], group) = team(&mut world);
     write(&mut world, eve, group, 2);
@@ -186,30 +186,6 @@ fn a_sync_tells_of_a_returning_relays_edit_whose_place_the_others_have_trimmed()
     world.run_for(Duration::from_secs(1));
     assert!(crate::synced::has_when_synced(&mut world, bob, group, 5).is_some());
     assert_eq!(world.device(bob).board_status(group.first_board()).claimed_by, Some(relay(0)));
-}
-
-/// A known issue: Bob skips to a graft's base if a snapshot covers as many records of any story of that log.
-#[test]
-#[should_panic(expected = "synced without the saved edit")]
-fn a_liar_cannot_pass_off_its_shorter_story_as_trimmed() {
-    let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
-    let held = crate::liars::logs_at(&mut world, relay(0), group);
-    let (log, end) = held.into_iter().find(|(log, _)| log.relay == relay(4)).unwrap();
-    move_to(&mut world, bob, relay(4));
-    world.tamper(move |packet| {
-        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, trimmed, .. }) =
-            &mut packet.message
-            && (packet.from.relay(), packet.to) == (Some(relay(4)), bob.into())
-        {
-            [heads, trimmed].into_iter().for_each(|named| named.push((log.graft(&end.hash), end)));
-        }
-        Fate::Deliver
-    });
-    crate::claims::keep_records_at(&mut world, &[0]);
-    crate::claims::keep_records_at(&mut world, &[1, 2, 3, 4]);
-    world.heal();
-    world.run_for(Duration::from_secs(1));
-    crate::synced::has_when_synced(&mut world, bob, group, 10);
 }
 
 /// Its head looks the same to Bob, and its routine repair has yet to come to this board.

@@ -19,6 +19,7 @@ mod full_disks;
 mod full_downlinks;
 mod full_networks;
 mod gestures;
+mod grafts;
 mod guests;
 mod history;
 mod last_sent;

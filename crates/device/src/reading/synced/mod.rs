@@ -43,9 +43,10 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn reading(&self, holds: &Holds) -> Reading {
-        let is_read = |log, head| match self.needs_hashes && self.cursor.keeps_trail() {
-            true => self.cursor.matches(log, head),
-            false => self.cursor.covers(log, head, self.witnessed),
+        let goes_by_name = !self.needs_hashes || !self.cursor.keeps_trail();
+        let is_read = |log, head| {
+            self.cursor.matches(log, head, holds.lost_of(log))
+                || goes_by_name && self.cursor.covers_by_name(log, head, self.witnessed)
         };
         let of_head = |&(log, head): &(LogId, Head)| match is_read(log, head) {
             true => Reading::Read,

@@ -51,12 +51,13 @@ impl<S: Store> Owner<S> {
         self.absorb_from(*topic, run.log.relay, run, digests)
     }
 
-    /// A run is found by the hash at its end, which also matches if the log here begins inside it. A snapshot holds
-    /// what is trimmed from a board. Nothing holds intents that were skipped at a cut.
+    /// A run is found by the hash at its end, which also matches if the log here begins inside it. Nothing need hold
+    /// what lies before that: intents are skipped at a cut, and a board's base may be a liar's word.
     pub(super) fn begins_under_cut(&mut self, topic: &Topic, run: &Run) -> bool {
         let is_cut =
             |span: &LogSpan| span.log.is_family_of(run.log) && span.base.position > run.after.position;
-        matches!(topic, Topic::Intents(_)) && self.shared.topic(topic).logs.iter().any(is_cut)
+        matches!(topic, Topic::Intents(_) | Topic::Board(_))
+            && self.shared.topic(topic).logs.iter().any(is_cut)
     }
 
     /// For a run that one relay vouches for in another's log. It adds nothing here: only a pull may do that.

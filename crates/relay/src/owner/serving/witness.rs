@@ -1,7 +1,7 @@
 //! Signed statements of what each relay holds, with which a device checks that nothing is withheld.
 
 use smallvec::SmallVec;
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
@@ -135,9 +135,14 @@ impl<S: Store> Owner<S> {
         // Devices ask about intents only to hear of the epoch.
         if (is_whole || matches!(topic, Topic::Intents(_))) && self.shared.cx.owns(topic.shard()) {
             self.settle_fences(&topic);
-            let (epoch, heads, emptied) = self.shared.peek(&topic, |state, store| {
+            let (epoch, heads, emptied, has_branches) = self.shared.peek(&topic, |state, store| {
                 let emptied = state.logs.iter().filter(|span| span.base == span.head && state.has_branches());
-                (state.epoch(), tips(state, store, &topic), emptied.map(|span| span.log).collect())
+                (
+                    state.epoch(),
+                    tips(state, store, &topic),
+                    emptied.map(|span| span.log).collect(),
+                    state.has_branches(),
+                )
             });
             // Most routine questions are about idle boards, whose rows would have to be read.
             let is_long = asker.pace != Pace::Lazy || heads.len() > MAX_NAMED_LOGS;
@@ -150,7 +155,8 @@ impl<S: Store> Owner<S> {
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
             // An editor may be waiting to hear of the epoch.
             let is_durable = !matches!(topic, Topic::Intents(_));
-            let holds = Holds { topic, nonce, epoch, heads, snapshots, emptied, is_durable };
+            let rootless = if has_branches { self.shared.rootless_stories(topic) } else { Vec::new() };
+            let holds = Holds { topic, nonce, epoch, heads, snapshots, emptied, rootless, is_durable };
             // A sync's fourth witness need only say that it has no more, so a slow disk must not hold that up.
             if matches!((topic, haste), (Topic::Board(_), Haste::Hurried))
                 && self.shared.when_synced.is_slow(self.shared.cx.now())
@@ -186,7 +192,13 @@ fn tips(state: &TopicState, store: &impl Store, topic: &Topic) -> Heads {
             // Not only its kin: what is a log of its own here may be a branch at the reader's relay.
             let mut longer = (state.logs.iter())
                 .filter(|span| span.log.relay == log.relay && span.head.position > head.position);
-            !longer.any(|span| hash_at(store, topic, span, head.position) == Some(head.hash))
+            // A graft may begin at this very head on a liar's word.
+            let has_start = |span: &LogSpan| {
+                !span.log.is_graft()
+                    || state.span(*log).is_some_and(|inner| span.base.position <= inner.base.position)
+            };
+            !longer
+                .any(|span| has_start(span) && hash_at(store, topic, span, head.position) == Some(head.hash))
         });
     }
     heads

@@ -107,7 +107,9 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn trimmed_for(&mut self, device: DeviceId, topic: Topic) -> Heads {
         let Topic::Board(board) = topic else { return self.topic(&topic).trimmed() };
         let joined = self.history(board).joined(device);
-        self.trimmed_since(joined, board)
+        let mut starts = self.trimmed_since(joined, board);
+        self.root_grafts(joined, board, &mut starts);
+        starts
     }
 
     /// The same for whoever has joined in this epoch.
@@ -132,9 +134,19 @@ impl<S: Store> Shared<S> {
             return Map::default();
         }
         let snapshots = self.snapshots_of(board);
-        let mut offered = self.on_offer(&topic, &snapshots);
-        offered.retain(|one| !self.is_hidden_since(joined, board, one.notice.blob));
+        let offered = self.on_offer_since(joined, board, &snapshots);
         Stories { store: &self.store, topic, logs }.reach_of(&offered)
+    }
+
+    pub(super) fn on_offer_since<'a>(
+        &mut self,
+        joined: u64,
+        board: BoardId,
+        snapshots: &'a Snapshots,
+    ) -> Vec<&'a Snapshot> {
+        let mut offered = self.on_offer(&Topic::Board(board), snapshots);
+        offered.retain(|one| !self.is_hidden_since(joined, board, one.notice.blob));
+        offered
     }
 
     pub(super) fn lacks_hidden_records(&mut self, board: BoardId) -> bool {

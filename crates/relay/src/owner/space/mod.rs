@@ -7,6 +7,7 @@ mod cuts;
 mod endorsements;
 pub mod erasing;
 pub mod erasures;
+mod grafts;
 pub mod history;
 pub mod joins;
 mod objections;

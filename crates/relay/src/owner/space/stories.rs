@@ -47,6 +47,18 @@ impl<S: Store> Stories<'_, S> {
         self.logs.iter().filter(|span| self.is_forked(span.log)).map(reach).collect()
     }
 
+    /// The first head, from this position on, at which one of these snapshots leads into the log.
+    pub fn entry_to(&self, span: &LogSpan, from: u64, snapshots: &[&Snapshot]) -> Option<Head> {
+        let entry = |one: &&Snapshot| {
+            let family = one.covers().iter().filter(|(log, _)| log.is_family_of(span.log));
+            let mut ends: Vec<Head> = family.map(|(_, end)| *end).collect();
+            ends.retain(|end| (from..=span.head.position).contains(&end.position));
+            ends.sort_by_key(|end| end.position);
+            ends.into_iter().take(self.logs.len()).find(|end| self.passes(span, *end))
+        };
+        snapshots.iter().filter_map(entry).min_by_key(|end| end.position)
+    }
+
     /// Whether a reader of `new`, which covers `reach` here, has no need of `old`.
     pub fn supersedes(&self, new: &Snapshot, reach: &Heads, old: &Snapshot) -> bool {
         if new.replaces(old) {
@@ -68,11 +80,11 @@ impl<S: Store> Stories<'_, S> {
             && old.covers().iter().filter(|head| !is_mark(head)).all(is_reached)
     }
 
-    fn is_forked(&self, log: LogId) -> bool {
+    pub fn is_forked(&self, log: LogId) -> bool {
         self.logs.iter().any(|span| span.log.is_branch() && span.log.is_family_of(log))
     }
 
-    fn passes(&self, span: &LogSpan, head: Head) -> bool {
+    pub fn passes(&self, span: &LogSpan, head: Head) -> bool {
         passes_through(self.store, &self.topic, span, head)
     }
 }

@@ -1,0 +1,195 @@
+//! A graft's base proves nothing unless it is a snapshot's head, and honest grafts hold up no reader.
+
+use std::time::Duration;
+
+use tessellate_device::membership::Role;
+use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Record;
+use tessellate_wire::repair::{Holding, RepairMessage};
+use tessellate_wire::{GroupId, Hash, RelayId, Topic};
+
+use crate::claims::keep_records_at;
+use crate::liars::{logs_at, swallow_last_edit, tell};
+use crate::lone_copies::with_a_saved_edit_under_a_trim;
+use crate::snapshots::{await_trim, trimmed_at, world, write};
+use crate::synced::has_when_synced;
+use crate::{add_member, await_key, meter, move_to, team};
+
+fn liars_log_at(world: &mut World, seat: usize, group: GroupId) -> (LogId, Head) {
+    logs_at(world, relay(seat), group).into_iter().find(|(log, _)| log.relay == relay(4)).unwrap()
+}
+
+/// Relay 4 tells its devices of a graft that is trimmed to its end.
+fn name_to_devices(world: &mut World, graft: (LogId, Head)) {
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, trimmed, .. }) =
+            &mut packet.message
+            && packet.from.relay() == Some(relay(4))
+        {
+            for named in [heads, trimmed] {
+                named.retain(|(log, _)| *log != graft.0);
+                named.push(graft);
+            }
+        }
+        Fate::Deliver
+    });
+}
+
+/// Relay 4 gets relay 1 to take this run as a graft, which the others then copy.
+fn plant(world: &mut World, group: GroupId, run: Run) {
+    let (topic, log) = (Topic::Board(group.first_board()), run.log);
+    let end = run.after.followed_by(&Record::digests(run.records.iter().map(|record| (&topic, record))));
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message
+            && packet.from.relay() == Some(relay(4))
+        {
+            for page in pages.iter_mut().filter(|page| page.holding.topic == topic) {
+                page.trimmed.push((log, run.after));
+                page.holding.heads.push((log, end));
+                page.runs.extend((end != run.after).then(|| run.clone()));
+            }
+        }
+        Fate::Deliver
+    });
+    let [from, to] = [4, 1].map(|seat| world.federation().owner(relay(seat), group.shard()).into());
+    let prompt = RepairMessage::Prompt(Holding { topic, epoch: None, heads: vec![(log, end)] });
+    world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Repair(prompt)) });
+    let has_it = |world: &mut World, seat| logs_at(world, relay(seat), group).contains(&(log, end));
+    world.run_until("relay 1 has the graft", |world| has_it(world, 1));
+    world.stop_tampering();
+    world.run_until("the others have it", |world| (2..5).all(|seat| has_it(world, seat)));
+}
+
+/// Relay 0 is back, and bears witness to records that it can neither give nor take.
+fn heal_but_for_records(world: &mut World) {
+    keep_records_at(world, &[0]);
+    keep_records_at(world, &[1, 2, 3, 4]);
+    world.heal();
+    world.run_for(Duration::from_secs(1));
+}
+
+#[track_caller]
+fn claimant_of_a_sync(world: &mut World, device: Dev, group: GroupId) -> Option<RelayId> {
+    assert!(has_when_synced(world, device, group, 10).is_some());
+    world.device(device).board_status(group.first_board()).claimed_by
+}
+
+/// Relays 0 and 4 have logs, which every relay has trimmed.
+fn with_a_trimmed_log() -> (World, [Dev; 5], GroupId, LogId) {
+    let mut world = world(1, 20);
+    let (devices, group) = team(&mut world);
+    write(&mut world, devices[0], group, 3);
+    write(&mut world, devices[4], group, 30);
+    await_trim(&mut world, group);
+    let (log, _) = liars_log_at(&mut world, 4, group);
+    (world, devices, group, log)
+}
+
+#[test]
+fn a_liar_cannot_pass_off_its_shorter_story_as_trimmed() {
+    let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
+    let (log, end) = liars_log_at(&mut world, 0, group);
+    move_to(&mut world, bob, relay(4));
+    name_to_devices(&mut world, (log.graft(&end.hash), end));
+    heal_but_for_records(&mut world);
+    assert_eq!(claimant_of_a_sync(&mut world, bob, group), Some(relay(0)));
+    world.run_for(Duration::from_secs(10));
+    world.restart(bob);
+    assert_eq!(claimant_of_a_sync(&mut world, bob, group), Some(relay(0)));
+
+    world.stop_tampering();
+    await_key(&mut world, bob, group, "saved");
+    assert_eq!(claimant_of_a_sync(&mut world, bob, group), None);
+}
+
+#[test]
+fn no_snapshot_covers_a_made_up_graft_that_honest_relays_have_taken() {
+    let (mut world, bob, group) = with_a_saved_edit_under_a_trim();
+    let (log, end) = liars_log_at(&mut world, 0, group);
+    plant(&mut world, group, Run { log: log.graft(&end.hash), after: end, records: Records::default() });
+    for device in world.devices().into_iter().take(4) {
+        assert_eq!(claimant_of_a_sync(&mut world, device, group), None);
+    }
+    let trimmed = trimmed_at(&mut world, relay(1), group);
+    write(&mut world, bob, group, 60);
+    world.run_until("there is a new snapshot", |world| trimmed_at(world, relay(1), group) > trimmed + 30);
+    heal_but_for_records(&mut world);
+    let ann = world.devices()[0];
+    let reader = add_member(&mut world, ann, group, 2, Role::Viewer);
+    world.open(reader, group);
+    assert_eq!(claimant_of_a_sync(&mut world, reader, group), Some(relay(0)));
+    world.stop_tampering();
+    await_key(&mut world, reader, group, "saved");
+}
+
+#[test]
+fn a_relay_signs_for_no_edit_under_a_made_up_graft() {
+    let (mut world, [.., eve], group, log) = with_a_trimmed_log();
+    let records = swallow_last_edit(&mut world, eve, group, "late");
+    let digest = Record::digest(&Topic::Board(group.first_board()), records.iter().next().unwrap());
+    let end = Head::START.next(&digest);
+    plant(&mut world, group, Run { log: log.graft(&end.hash), after: end, records: Records::default() });
+    let [signed, declined] = [true, false].map(|is_signed| {
+        meter(&mut world, move |packet| {
+            matches!(&packet.message, Message::Peer(PeerMessage::Receipt(it)) if it.statement.except.is_empty() == is_signed).into()
+        })
+    });
+    tell(&mut world, relay(1), group, Run { log, after: Head::START, records });
+    world.run_until("relay 1 has answered", |_| signed.get() + declined.get() > 0);
+    assert_eq!(signed.get(), 0);
+}
+
+#[test]
+fn a_rootless_graft_is_read_and_holds_up_no_sync_although_a_liar_has_moved_its_base() {
+    let (mut world, [ann, bob, _, dan, eve], group, _) = with_a_trimmed_log();
+    // Another story of the liar's own log would have to wait for minutes.
+    let (log, _) =
+        logs_at(&mut world, relay(1), group).into_iter().find(|(log, _)| log.relay == relay(0)).unwrap();
+    let records = swallow_last_edit(&mut world, dan, group, "grafted");
+    let after = Head { position: 2, hash: Hash([1; 32]) };
+    let graft = log.graft(&after.hash);
+    world.kill(eve);
+    plant(&mut world, group, Run { log: graft, after, records });
+    for reader in [ann, bob] {
+        assert_eq!(claimant_of_a_sync(&mut world, reader, group), None);
+        assert!(world.board(reader, group).contains_key("grafted"));
+    }
+
+    let end = logs_at(&mut world, relay(1), group).into_iter().find(|(log, _)| *log == graft).unwrap();
+    name_to_devices(&mut world, end);
+    world.start(eve);
+    assert!(has_when_synced(&mut world, eve, group, 60).is_some());
+    assert!(world.board(eve, group).contains_key("grafted"));
+}
+
+/// Later snapshots know each story by one name, if at all, and the one at which they parted is long gone.
+#[test]
+fn newcomers_at_every_relay_sync_on_stories_that_parted_several_snapshots_ago() {
+    let (mut world, [ann, bob, cat, dan, eve], group, _) = with_a_trimmed_log();
+    let (log, after) = liars_log_at(&mut world, 4, group);
+    world.distrust(relay(4));
+    for (records, peers) in [(dan, "dan", [0, 1]), (eve, "eve", [2, 3])]
+        .map(|(author, key, peers)| (swallow_last_edit(&mut world, author, group, key), peers))
+    {
+        peers.into_iter().for_each(|peer| {
+            tell(&mut world, relay(peer), group, Run { log, after, records: records.clone() })
+        });
+    }
+    await_key(&mut world, ann, group, "eve");
+    assert!(logs_at(&mut world, relay(0), group).iter().any(|(log, _)| log.is_graft()));
+    world.kill(relay(4));
+    for writer in [ann, bob, cat] {
+        write(&mut world, writer, group, 30);
+        world.run_for(Duration::from_secs(20));
+    }
+    for seat in 0..4 {
+        let reader = add_member(&mut world, ann, group, seat, Role::Viewer);
+        world.open(reader, group);
+        assert_eq!(claimant_of_a_sync(&mut world, reader, group), None);
+        assert_eq!(world.board(reader, group), world.board(ann, group));
+    }
+}
