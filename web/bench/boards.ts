@@ -83,7 +83,7 @@ async function timeSync(page: Page, board: string, startsDevice: boolean): Promi
 }
 
 /** Adds whole Excalidraw rectangles, waits until they are saved, and returns how long each call took. */
-function drawShapes(page: Page, count: number, gapMs: number): Promise<number[]> {
+export function drawShapes(page: Page, count: number, gapMs: number): Promise<number[]> {
   return page.evaluate(
     async ({ count, gapMs }) => {
       const samples = [];
@@ -101,7 +101,7 @@ function drawShapes(page: Page, count: number, gapMs: number): Promise<number[]>
         const start = performance.now();
         map.set(id, shape);
         samples.push(performance.now() - start);
-        await new Promise((resolve) => setTimeout(resolve, gapMs));
+        if (gapMs) await new Promise((resolve) => setTimeout(resolve, gapMs));
       }
       await provider.whenSaved();
       return samples;

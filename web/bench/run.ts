@@ -13,6 +13,7 @@ import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
 import { measureSpaces } from './spaces.js';
 import { measureStore } from './store.js';
+import { measureVersions } from './versions.js';
 
 const SECTIONS = {
   size: measureSize,
@@ -26,6 +27,7 @@ const SECTIONS = {
   history: measureLongHistory,
   store: measureStore,
   file: measureLargeFile,
+  versions: measureVersions,
 };
 
 const chosen = process.argv.slice(2);

@@ -90,6 +90,8 @@ pub(crate) struct Board<D> {
     sync_began_in: Option<u64>,
     /// The date before which no automatic version is due.
     pub version_due_s: u64,
+    /// It was edited while it was not synced, and so could get none.
+    pub owes_version: bool,
 }
 
 /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
@@ -556,6 +558,7 @@ impl<D: Document> Board<D> {
             is_sync_new: true,
             sync_began_in: None,
             version_due_s: 0,
+            owes_version: false,
         };
         board.resync();
         board

@@ -308,7 +308,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if board.is_synced() && !was_synced {
             self.review_refused(id);
             self.ask_for_date(id);
-            self.thin_versions(id);
+            self.review_versions(id);
         }
         self.rebuild_if_tainted(id);
         self.note_unwatched_news(id);

@@ -25,14 +25,11 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Call it before each edit of the app's.
     pub(in crate::device) fn make_version_if_due(&mut self, id: BoardId) {
         let context = &mut self.core.context;
-        let (Some(board), Some(date)) = (self.boards.get_mut(&id), context.calendar.date()) else { return };
-        if !context.config.makes_versions
-            || date < board.version_due_s
-            || !board.is_synced()
-            || id.key == BoardKey::INDEX
-        {
-            return;
-        }
+        let is_wanted = context.config.makes_versions && id.key != BoardKey::INDEX;
+        let Some(board) = self.boards.get_mut(&id).filter(|_| is_wanted) else { return };
+        let date = context.calendar.date().filter(|_| board.is_synced());
+        board.owes_version = date.is_none();
+        let Some(date) = date.filter(|date| *date >= board.version_due_s) else { return };
         let automatic = board.catalogue().versions.into_values().filter(|it| it.name.is_none());
         let due_s = automatic
             .filter(|it| it.unix_s < date + HOUR_S)
@@ -53,8 +50,15 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// Call it when the board has become synced too, since a quiet one gets no new version.
-    pub(in crate::device) fn thin_versions(&mut self, id: BoardId) {
+    /// Call it when the board has become synced. A quiet one gets no new version, and must be thinned all the same.
+    pub(in crate::device) fn review_versions(&mut self, id: BoardId) {
+        if self.shown_board(id).is_some_and(|board| board.owes_version) {
+            self.make_version_if_due(id);
+        }
+        self.thin_versions(id);
+    }
+
+    fn thin_versions(&mut self, id: BoardId) {
         let date =
             self.core.context.calendar.date().filter(|_| self.core.standing(id.group) == Standing::Writer);
         let surplus = date.map(|date| surplus(&self.catalogue(id), date)).unwrap_or_default();

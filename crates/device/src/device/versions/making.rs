@@ -109,9 +109,12 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             return;
         };
+        let is_leaving = self.core.membership.group(id.group).is_some_and(|info| info.is_leaving);
         match (self.core.standing(id.group), self.outbox.upload(topic)) {
             (Standing::Reader | Standing::Out, _) => {}
             (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
+            // An edit now would be refused, and reported as lost work.
+            _ if is_leaving => return,
             (Standing::Writer, Upload::Refused) => {
                 self.refused_versions.insert(entry.id);
                 self.end_version(id, blob);

@@ -26,6 +26,22 @@ fn a_board_that_a_member_erases_is_restored_as_it_was_left_after_its_records_are
 }
 
 #[test]
+fn a_board_that_is_edited_only_offline_gets_a_version_at_the_next_sync_and_then_no_more() {
+    let mut world = world(4, |_| {});
+    let ([ann], group) = team(&mut world);
+    pass_hours(&mut world, 2);
+    world.isolate(ann);
+    world.restart(ann);
+    world.set(ann, group, "made", "offline");
+    world.settle();
+    pass_hours(&mut world, 2);
+    sync(&mut world, ann, group);
+    world.settle();
+    let [version] = &list(&mut world, ann, group)[..] else { panic!("it has not got one version") };
+    assert_eq!(view(&mut world, ann, group, version.id)["made"], "offline");
+}
+
+#[test]
 fn writers_that_edit_at_the_same_moments_get_one_version_an_hour_between_them() {
     let mut world = world(2, |_| {});
     let (writers, group) = team::<5>(&mut world);
