@@ -16,8 +16,8 @@ const DAY_S: u64 = 24 * HOUR_S;
 const KEPT: [(u64, u64); 3] = [(DAY_S, 1), (30 * DAY_S, DAY_S), (90 * DAY_S, 7 * DAY_S)];
 /// A version whose maker has not finished its upload by then is given up.
 const UPLOADED_WITHIN_S: u64 = 7 * DAY_S;
-/// A board of over 1.8 MB waits longer than an hour, up to a day.
-const BYTES_PER_S: u64 = 512;
+/// A board that compresses to over 0.9 MB waits longer than an hour, up to a day.
+const BYTES_PER_S: u64 = 256;
 /// Writers that are at work when the hour ends take turns within this, so that the first is heard by the others.
 const SPREAD_S: u64 = 300;
 

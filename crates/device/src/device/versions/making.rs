@@ -12,6 +12,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 use super::{Device, VersionError};
 use crate::blob::{self, MAX_BLOB_BYTES};
 use crate::board::Board;
+use crate::compression::compress;
 use crate::context::{Context, Standing};
 use crate::device::boards::check_size;
 use crate::document::{Catalogue, Entry};
@@ -65,7 +66,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (blob, entry) = self.find_version(id, version)?;
         let last_joined = self.core.membership.last_joined(&mut self.core.context, id.group);
         let Some(epoch) = last_joined.filter(|_| blob.version_epoch() < last_joined) else { return Ok(true) };
-        let Some(content) = self.version_content(id, blob)? else { return Ok(false) };
+        let Some(content) = self.compressed_version(id, blob)? else { return Ok(false) };
         self.disclose_attachments(id, &entry, epoch);
         self.begin_upload(id, epoch, content, entry);
         Ok(true)
@@ -139,6 +140,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (Some(synced_in), Some(state)) = (synced_in, self.board_state(id)) else { return Ok(None) };
         let (content, unix_s) = (state.encode_version(), self.core.context.calendar.best_guess());
         check_size("a version", &content, MAX_BLOB_BYTES)?;
+        let content = compress(&content, self.core.context.config.compression_level);
         let version = VersionId(self.core.context.rng.random());
         let entry = Entry {
             is_uploaded: false,

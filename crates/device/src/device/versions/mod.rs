@@ -12,9 +12,10 @@ use tessellate_wire::{BlobId, BoardId, Topic, UserId};
 use super::Device;
 use crate::blob::{self, Availability};
 use crate::board::Board;
+use crate::compression::expand;
 use crate::document::{Catalogue, Entry};
 use crate::membership::Role;
-use crate::{Document, EditId, Error, Store, VersionId};
+use crate::{BadUpdate, Document, EditId, Error, Store, VersionId};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Version {
@@ -24,6 +25,7 @@ pub struct Version {
     /// The user who named it, by its own word.
     pub author: Option<UserId>,
     pub unix_s: u64,
+    /// Compressed, as it counts against the quota.
     pub bytes: u64,
     /// Whether some of the group's members have joined too late to see it.
     pub is_closed_to_newcomers: bool,
@@ -121,6 +123,11 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn version_content(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
+        let Some(compressed) = self.compressed_version(id, blob)? else { return Ok(None) };
+        Ok(Some(expand(&compressed).ok_or(BadUpdate::from("the version cannot be expanded"))?))
+    }
+
+    fn compressed_version(&mut self, id: BoardId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(id, blob);
         if self.downloads.contains_key(&topic) {
             return Ok(None);
