@@ -240,7 +240,9 @@ impl Driver {
     fn carry_out(&mut self, now: Instant) {
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
+                Output::Peer { to, lane, frame, is_awaited } => {
+                    self.parts.trunks.send_with(now, to, lane, frame, is_awaited)
+                }
                 Output::Job(job) => self.parts.jobs.submit(job),
                 Output::Bucket(job) => self.parts.jobs.submit_to_bucket(job),
                 Output::Device { session, frame } => self.parts.devices.send(session, frame),

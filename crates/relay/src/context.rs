@@ -15,6 +15,7 @@ use tessellate_wire::{
     Clock, Features, Federation, GroupId, NodeId, RelaySigner, Release, Rng, Shard, Shards, Time, UserId,
 };
 
+use crate::beats::Haste;
 use crate::calendar::Calendar;
 use crate::heavy_hitters::HeavyHitters;
 use crate::peers::Peers;
@@ -57,9 +58,22 @@ pub struct Context {
     pub to_nodes: Meter<PeerMessage>,
     pub heavy_users: HeavyHitters<UserId>,
     pub heavy_groups: HeavyHitters<GroupId>,
-    pub frames: BTreeMap<(NodeId, Lane), Vec<u8>>,
+    pub frames: BTreeMap<(NodeId, Lane), OpenFrame>,
     /// Those that leave in this turn, and wait for no beat.
     pub hurried: BTreeSet<(NodeId, Lane)>,
+}
+
+#[derive(Default)]
+pub struct OpenFrame {
+    bytes: Vec<u8>,
+    /// Some message in it is more than [`Haste::Unhurried`].
+    is_awaited: bool,
+}
+
+impl OpenFrame {
+    fn close(self, (to, lane): (NodeId, Lane)) -> Output {
+        Output::Peer { to, lane, frame: self.bytes.into(), is_awaited: self.is_awaited }
+    }
 }
 
 impl Context {
@@ -82,16 +96,21 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, lane: Lane, message: &PeerMessage) {
-        self.send_with(to, lane, |frame| encode_into(message, frame));
+        self.send_with(to, lane, message, Haste::Hurried);
     }
 
-    pub fn send_encoded(&mut self, to: NodeId, lane: Lane, message: &Bytes) {
+    pub fn send_with(&mut self, to: NodeId, lane: Lane, message: &PeerMessage, haste: Haste) {
+        self.append(to, lane, haste, |frame| encode_into(message, frame));
+    }
+
+    pub fn send_encoded(&mut self, to: NodeId, lane: Lane, message: &Bytes, haste: Haste) {
         if message.len() < FULL_FRAME_BYTES {
-            return self.send_with(to, lane, |frame| frame.extend_from_slice(message));
+            return self.append(to, lane, haste, |frame| frame.extend_from_slice(message));
         }
         self.to_nodes.count(message);
-        let frames = self.frames.remove(&(to, lane)).map(Bytes::from).into_iter().chain([message.clone()]);
-        self.outputs.extend(frames.map(|frame| Output::Peer { to, lane, frame }));
+        self.outputs.extend(self.frames.remove(&(to, lane)).map(|earlier| earlier.close((to, lane))));
+        let is_awaited = haste > Haste::Unhurried;
+        self.outputs.push_back(Output::Peer { to, lane, frame: message.clone(), is_awaited });
     }
 
     pub fn hurry(&mut self, to: NodeId, lane: Lane) {
@@ -101,20 +120,26 @@ impl Context {
     /// Hands the driver the frames that pass `is_due`.
     pub fn flush(&mut self, is_due: impl Fn(NodeId, Lane) -> bool) {
         let due = self.frames.extract_if(.., |(to, lane), _| is_due(*to, *lane));
-        self.outputs.extend(due.map(|((to, lane), frame)| Output::Peer { to, lane, frame: frame.into() }));
+        self.outputs.extend(due.map(|(way, frame)| frame.close(way)));
     }
 
-    fn send_with(&mut self, to: NodeId, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) {
-        let frame = self.frames.entry((to, lane)).or_default();
-        let earlier_bytes = frame.len();
+    fn append(&mut self, to: NodeId, lane: Lane, haste: Haste, write: impl FnOnce(&mut Vec<u8>)) {
+        let OpenFrame { bytes: frame, is_awaited } = self.frames.entry((to, lane)).or_default();
+        *is_awaited |= haste > Haste::Unhurried;
+        let (earlier_bytes, is_awaited) = (frame.len(), *is_awaited);
         write(frame);
         self.to_nodes.count(&frame[earlier_bytes..]);
         if frame.len() >= FULL_FRAME_BYTES {
-            let mut frame = Bytes::from(self.frames.remove(&(to, lane)).unwrap_or_default());
+            let mut frame = Bytes::from(self.frames.remove(&(to, lane)).unwrap_or_default().bytes);
             if frame.len() > MAX_FRAME_BYTES && earlier_bytes > 0 {
-                self.outputs.push_back(Output::Peer { to, lane, frame: frame.split_to(earlier_bytes) });
+                self.outputs.push_back(Output::Peer {
+                    to,
+                    lane,
+                    frame: frame.split_to(earlier_bytes),
+                    is_awaited,
+                });
             }
-            self.outputs.push_back(Output::Peer { to, lane, frame });
+            self.outputs.push_back(Output::Peer { to, lane, frame, is_awaited });
         }
     }
 }

@@ -55,7 +55,8 @@ pub enum Output {
     /// Close the connection after the frames so far.
     Close { session: SessionId },
     /// Dial the node if need be. Drop the frame if it cannot be reached.
-    Peer { to: NodeId, lane: Lane, frame: Bytes },
+    /// Unless it `is_awaited`, a lost packet may cost it a round trip, so it needs no parity.
+    Peer { to: NodeId, lane: Lane, frame: Bytes, is_awaited: bool },
     /// Run this off the main thread, then call [`Node::handle_job_done`].
     Job(Job),
     /// The same, with [`Node::handle_bucket_done`]. It must end, if only by a timeout.

@@ -160,10 +160,10 @@ impl Link {
         self.push(Instant::now(), Channel::Link, encode(message).into());
     }
 
-    pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes) {
+    pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes, is_awaited: bool) {
         self.has_output = true;
         self.last_used = now;
-        if !self.live.push(lane, &frame) {
+        if !self.live.push(lane, &frame, is_awaited) {
             self.push(now, Channel::Lane(lane), frame);
         }
     }

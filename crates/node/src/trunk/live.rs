@@ -1,7 +1,7 @@
 //! Chooses, turn by turn, how a link's live frames travel.
 //!
-//! A stream is cheapest, and is used where a loss is rare or quickly mended. Otherwise frames go as
-//! datagrams with parity. Datagrams outrank every stream, so a congested link goes back to streams,
+//! A stream is cheapest, and is used where a loss is rare, is quickly mended or keeps nobody waiting. Otherwise
+//! frames go as datagrams with parity. Datagrams outrank every stream, so a congested link goes back to streams,
 //! where consensus comes first.
 //!
 //! A large consensus frame shares that parity. One of its many packets is often lost, and a removal waits for
@@ -30,6 +30,8 @@ const CONTROL_MARK: [u8; 4] = [0; 4];
 pub struct Live {
     /// This turn's frames, if they go as datagrams.
     parcel: Vec<u8>,
+    /// A packet leaves in this turn anyway.
+    has_frames: bool,
     uses_parity: bool,
     loss: LossMeter,
     sender: Sender,
@@ -40,7 +42,8 @@ pub struct Live {
 impl Live {
     /// Whether it took the frame. If not, the frame belongs on a stream.
     #[must_use]
-    pub fn push(&mut self, lane: Lane, frame: &[u8]) -> bool {
+    pub fn push(&mut self, lane: Lane, frame: &[u8], is_awaited: bool) -> bool {
+        self.has_frames = true;
         let mark: &[u8] = match lane {
             Lane::Live if !frame.is_empty() => &[],
             Lane::Control if frame.len() >= LARGE_CONTROL_BYTES => &CONTROL_MARK,
@@ -48,6 +51,7 @@ impl Live {
         };
         let length = length_prefix(frame);
         let fits = self.uses_parity
+            && is_awaited
             && self.parcel.len() + mark.len() + length.len() + frame.len() <= MAX_PARCEL_BYTES;
         if fits {
             self.parcel.extend_from_slice(mark);
@@ -98,13 +102,13 @@ impl Live {
         self.uses_parity =
             connection.min_rtt() > SHORT_ROUND_TRIP && !self.loss.is_negligible() && !is_congested;
 
-        let mut datagrams = Vec::new();
-        self.sender.close_due_block(now, !self.parcel.is_empty(), &self.loss, &mut datagrams);
+        let (mut datagrams, has_frames) = (Vec::new(), std::mem::take(&mut self.has_frames));
+        self.sender.close_due_block(now, has_frames, &self.loss, &mut datagrams);
         if !self.parcel.is_empty() {
             let parcel = std::mem::take(&mut self.parcel).into();
             self.sender.send(now, parcel, datagram_bytes, &self.loss, &mut datagrams);
         }
-        let report = self.receiver.due_report(now, !datagrams.is_empty());
+        let report = self.receiver.due_report(now, has_frames || !datagrams.is_empty());
         datagrams.extend(report.map(|have| Bytes::from(encode(&Datagram::Have(have)))));
         for datagram in datagrams {
             // One that no longer fits the path, or the buffer, is mended like any other loss.

@@ -145,13 +145,18 @@ impl Trunks {
 
     /// Queues a frame, and dials if need be. Drops it if the peer stays out of reach or the lane is full.
     pub fn send(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes) {
+        self.send_with(now, to, lane, frame, true);
+    }
+
+    /// Only a frame that `is_awaited` can get parity.
+    pub fn send_with(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes, is_awaited: bool) {
         match self
             .chosen
             .get(&to)
             .and_then(|handle| self.links.get_mut(handle))
             .filter(|link| !link.is_over())
         {
-            Some(link) => link.send(now, lane, frame),
+            Some(link) => link.send(now, lane, frame, is_awaited),
             None => self.dials.entry(to).or_insert_with(|| Dial::new(now)).hold(now, lane, frame),
         }
     }
@@ -367,7 +372,7 @@ impl Trunks {
         let held = self.dials.remove(&peer);
         let link = self.link(handle);
         for (lane, frame) in held.into_iter().flat_map(Dial::into_frames) {
-            link.send(now, lane, frame);
+            link.send(now, lane, frame, true);
         }
     }
 

@@ -575,7 +575,7 @@ impl<S: Store> Owner<S> {
                 self.handle_peer(to, message);
                 continue;
             }
-            self.shared.cx.send(to, lane, &message);
+            self.shared.cx.send_with(to, lane, &message, haste);
             if haste >= Haste::Hurried && !hurried.contains(&(to, lane)) {
                 hurried.push((to, lane));
             }

@@ -58,6 +58,28 @@ fn records_are_saved_delivered_and_copied_across_unequal_shard_maps_under_loss()
 }
 
 #[test]
+fn a_batch_without_viewers_is_awaited_only_at_the_nearest_peer_that_is_up() {
+    let mut rig = rig([1; 5]);
+    let (near, far) = (node(1, 0), node(2, 0));
+    rig.far = vec![far];
+    [3, 4].into_iter().for_each(|relay| drop(rig.kill(node(relay, 0))));
+    let writer = rig.connect(node(0, 0), 1);
+    // For each peer, the records in frames that were not awaited, and in those that were.
+    let write = |rig: &mut Rig| {
+        rig.run_ms(10_000);
+        rig.batched.clear();
+        let digest = rig.submit(writer, keys(1), 50, false);
+        rig.run_ms(400);
+        assert!(rig.saved(writer, 2).contains(&digest));
+        [near, far]
+            .map(|peer| [false, true].map(|is_awaited| rig.batched.remove(&(peer, is_awaited)).unwrap_or(0)))
+    };
+    assert_eq!(write(&mut rig), [[0, 1], [1, 0]]);
+    rig.kill(near);
+    assert_eq!(write(&mut rig), [[0, 0], [0, 1]]);
+}
+
+#[test]
 fn a_busy_crowd_gets_every_record_once_in_few_runs_from_where_each_joined() {
     let mut rig = Rig::new(1, [1; 5], Limits { sessions_per_device: 500, ..Limits::default() });
     let writers: Vec<_> = (0..2).map(|relay| rig.connect(node(relay, 0), 1)).collect();

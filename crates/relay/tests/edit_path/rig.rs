@@ -45,6 +45,10 @@ pub struct Rig<S = MemoryStore> {
     pub queue: Option<(NodeId, u64)>,
     /// In the batches that were held up so.
     pub queued_records: usize,
+    /// Every frame to or from these takes longer.
+    pub far: Vec<NodeId>,
+    /// The records batched for each node, by whether their frame was awaited.
+    pub batched: BTreeMap<(NodeId, bool), usize>,
     /// The frames that reached no node, with their senders.
     pub undelivered: Vec<(NodeId, Bytes)>,
     pub largest_frame: usize,
@@ -145,6 +149,8 @@ impl<S: Disk> Rig<S> {
             cut: vec![],
             queue: None,
             queued_records: 0,
+            far: Vec::new(),
+            batched: BTreeMap::new(),
             undelivered: vec![],
             largest_frame: 0,
             signatures_in_jobs: 0,
@@ -343,7 +349,8 @@ impl<S: Disk> Rig<S> {
                         node.handle_device_written(session, if client.is_reading { frame.len() } else { 0 });
                     }
                 }
-                Output::Peer { to, lane, frame } => {
+                Output::Peer { to, lane, frame, is_awaited } => {
+                    *self.batched.entry((to, is_awaited)).or_default() += batched_records(&frame);
                     let is_lost = lane == Lane::Live && self.rng.random_bool(self.loss);
                     let mut jitter_us =
                         if lane == Lane::Sessions { 0 } else { self.rng.random_range(0..15_000) };
@@ -352,6 +359,9 @@ impl<S: Disk> Rig<S> {
                     {
                         jitter_us = wait_us;
                         self.queued_records += batched_records(&frame);
+                    }
+                    if self.far.contains(&id) || self.far.contains(&to) {
+                        jitter_us += 50_000;
                     }
                     self.sent += 1;
                     if !is_lost && !self.cut.contains(&(id, to)) && !self.cut.contains(&(to, id)) {

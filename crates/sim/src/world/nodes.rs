@@ -150,7 +150,7 @@ impl World {
             match output {
                 Output::Device { session, frame } => self.send_down(node, session, Some(&frame)),
                 Output::Close { session } => self.send_down(node, session, None),
-                Output::Peer { to, lane, frame } => self.send_to_peer(node, to, lane, &frame),
+                Output::Peer { to, lane, frame, .. } => self.send_to_peer(node, to, lane, &frame),
                 Output::Bucket(job) => self.call_bucket(node, life, job),
                 Output::Job(job) => {
                     self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) })

@@ -50,15 +50,15 @@ impl Sender {
     }
 
     /// Call it before the turn's `send`, so that no piece shares a packet with its own parity.
-    /// Parity that can go with a parcel goes early, and saves a system call.
+    /// Parity that can go with a frame goes early, and saves a system call.
     pub fn close_due_block(
         &mut self,
         now: Instant,
-        has_parcel: bool,
+        has_company: bool,
         loss: &LossMeter,
         out: &mut Vec<Bytes>,
     ) {
-        let age = if has_parcel { BLOCK_AGE / 2 } else { BLOCK_AGE };
+        let age = if has_company { BLOCK_AGE / 2 } else { BLOCK_AGE };
         if self.block_started.is_some_and(|started| now >= started + age) {
             self.close_block(loss, out);
         }

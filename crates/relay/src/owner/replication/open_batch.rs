@@ -20,6 +20,8 @@ pub struct OpenBatch {
     pub number: u32,
     /// The places of the entries that have gone ahead, and to which relays. No further records join those.
     pub forwarded: Vec<(u16, RelaySet)>,
+    /// The relays with viewers of records that have not gone ahead.
+    pub awaited_at: RelaySet,
     /// Without their records, and each with its log's head after it.
     entries: Vec<(BatchEntry, Head)>,
     leaves: Vec<Leaf>,
@@ -58,6 +60,7 @@ impl OpenBatch {
             peers,
             number,
             forwarded: Vec::new(),
+            awaited_at: RelaySet::default(),
             entries: Vec::with_capacity(expected.leaves),
             leaves: Vec::with_capacity(expected.leaves),
             records: Vec::with_capacity(expected.bytes),

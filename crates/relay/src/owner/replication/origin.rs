@@ -162,7 +162,7 @@ impl Origin {
                         true => &batch.message,
                         false => batch.outline.get_or_insert_with(|| outline_of(&batch.message, &batch.tree)),
                     };
-                    cx.send_encoded(*peer, Lane::Live, message);
+                    cx.send_encoded(*peer, Lane::Live, message, Haste::Hurried);
                 }
             }
         }
@@ -248,8 +248,12 @@ impl Origin {
         let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
         let index = self.batch_with_room(shared, pledges, topic, digests.len(), is_repeat);
-        let viewed = self.peers_with_viewers(shared, index, &topic, run);
+        let with_viewers = shared.audiences.relays_with_viewers(&topic);
+        let viewed = self.peers_to_forward_to(&shared.cx, index, with_viewers, run);
         let batch = &mut self.open[index];
+        for relay in with_viewers.iter().filter(|relay| viewed.iter().all(|peer| peer.relay != *relay)) {
+            batch.awaited_at.insert(relay);
+        }
         if viewed.is_empty() {
             let likely = shared.topic(&topic).likely_entry;
             shared.topic(&topic).likely_entry = batch.push(entry, &run.records, head, leaves, likely);
@@ -261,24 +265,23 @@ impl Origin {
         let forward = Instalment { batch: batch.number, forwarded: vec![place], entries, seal: None };
         let message = encode(&PeerMessage::Batch(forward)).into();
         for peer in viewed {
-            shared.cx.send_encoded(peer, Lane::Live, &message);
+            shared.cx.send_encoded(peer, Lane::Live, &message, Haste::Urgent);
             shared.cx.hurry(peer, Lane::Live);
         }
         head
     }
 
     /// Those of an open batch's peers that are to get the run ahead of it.
-    fn peers_with_viewers<S>(
+    fn peers_to_forward_to(
         &self,
-        shared: &Shared<S>,
+        cx: &Context,
         index: usize,
-        topic: &Topic,
+        viewed: RelaySet,
         run: &Run,
     ) -> SmallVec<[NodeId; 4]> {
         if !self.is_forwarding || self.open[index].is_repeat || run.records.0.len() > MAX_FORWARD_BYTES {
             return SmallVec::new();
         }
-        let (viewed, cx) = (shared.audiences.relays_with_viewers(topic), &shared.cx);
         let is_live = |node: &NodeId| {
             let round_trip =
                 cx.peers.get(*node).filter(|peer| !peer.is_behind).and_then(|peer| peer.round_trip());
@@ -381,7 +384,7 @@ impl Origin {
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
         let peers = shared.cx.peers.enough_of(batch.peers.iter().copied());
         let (size, number, forwarded) = (batch.size(), batch.number, std::mem::take(&mut batch.forwarded));
-        let is_repeat = batch.is_repeat;
+        let (is_repeat, awaited_at) = (batch.is_repeat, batch.awaited_at);
         let (entries, leaves) = batch.close();
         self.last_size = size;
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
@@ -398,7 +401,7 @@ impl Origin {
         let is_far = |relay: &RelayId| {
             peers.iter().any(|(peer, own)| peer.relay == *relay && *own >= nearest + UNHURRIED_SYNC / 2)
         };
-        let hurried = shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
+        let hurried: RelaySet = shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
         let taken = shared.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried, is_outline: false };
         let sealed = if is_repeat { sealed.into_outline(tree.leaves()) } else { sealed };
@@ -423,7 +426,9 @@ impl Origin {
                 || rest.is_some()
             {
                 *sent_at = Some(now);
-                shared.cx.send_encoded(*peer, Lane::Live, rest.as_ref().unwrap_or(&message));
+                let is_awaited = hurried.contains(peer.relay) || awaited_at.contains(peer.relay);
+                let haste = if is_awaited { Haste::Urgent } else { Haste::Unhurried };
+                shared.cx.send_encoded(*peer, Lane::Live, rest.as_ref().unwrap_or(&message), haste);
             } else {
                 progress.missed += 1;
             }

@@ -15,6 +15,7 @@ use tessellate_wire::shorthand::name_of;
 use tessellate_wire::{BoardId, NodeId, Refusal, RelayId, Topic};
 
 use super::cursors::{Cursors, State};
+use crate::beats::Haste;
 use crate::epochs::Caller;
 use crate::owner::shared::Shared;
 
@@ -142,7 +143,10 @@ impl<S: Store> Shared<S> {
     fn tell(&mut self, relay: RelayId, board: BoardId, message: PresenceMessage) {
         let owner = self.cx.federation.owner(relay, board.shard());
         if self.cx.peers.round_trip(owner).is_some() {
-            self.cx.send(owner, Lane::Live, &PeerMessage::Presence(message));
+            // The next state makes up for one that is late.
+            let is_state = matches!(message, PresenceMessage::State { .. });
+            let haste = if is_state { Haste::Unhurried } else { Haste::Hurried };
+            self.cx.send_with(owner, Lane::Live, &PeerMessage::Presence(message), haste);
         }
     }
 }

@@ -80,7 +80,12 @@ impl<S: Store> Owner<S> {
         for &owner in &owners {
             let is_wanted = asks_all || enough.iter().any(|(peer, _)| *peer == owner);
             if is_wanted && cx.peers.round_trip(owner).is_some() {
-                cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
+                cx.send_with(
+                    owner,
+                    Lane::Live,
+                    &PeerMessage::AskWitness { asker, topic, nonce },
+                    haste_of(asker),
+                );
             }
         }
         let is_storing = |owner: &&NodeId| match **owner == cx.id {
@@ -152,7 +157,7 @@ impl<S: Store> Owner<S> {
                 Topic::Board(group) if asker.pace != Pace::Lazy => self.shared.confirmed_snapshots(group),
                 _ => Vec::new(),
             };
-            let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
+            let haste = haste_of(asker);
             // An editor may be waiting to hear of the epoch.
             let is_durable = !matches!(topic, Topic::Intents(_));
             let rootless = if has_branches { self.shared.rootless_stories(topic) } else { Vec::new() };
@@ -181,6 +186,10 @@ impl<S: Store> Owner<S> {
         }
         self.shared.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }
+}
+
+fn haste_of(asker: Asker) -> Haste {
+    if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried }
 }
 
 /// The heads, less any that lies inside another story here. A reader that has only that longer story has
