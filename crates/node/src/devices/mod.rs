@@ -190,7 +190,7 @@ impl Devices {
     fn order(&mut self, session: SessionId, order: Order) {
         self.ordered_calls += 1;
         let hash = foldhash::quality::FixedState::default().hash_one(session) as usize;
-        self.orders[hash % self.desks.len()].push((session, order));
+        desk::add(&mut self.orders[hash % self.desks.len()], session, order);
     }
 
     fn is_relieved(&self) -> bool {
