@@ -31,10 +31,8 @@ pub const LINGER: Duration = Duration::from_secs(2);
 pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
 /// The main thread carries out orders that no helper has taken.
 pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
-/// The writes of a turn that has taken so long go to a helper.
+/// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
-/// It is decided afresh whether helpers take every socket.
-pub const DEMAND_EVERY: Duration = Duration::from_millis(50);
 /// A request to the bucket fails, if it has no connection by then, or has not ended.
 pub const BUCKET_CONNECTS: Duration = Duration::from_secs(5);
 pub const BUCKET_CALL: Duration = Duration::from_secs(30);

@@ -37,10 +37,6 @@ impl Helpers {
         (0..count).map(start).collect::<io::Result<_>>().map(Helpers)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Up to this many will each go round all the desks. Returns how many will.
     pub fn wake(&self, count: usize) -> usize {
         // A bell that has been rung and not heard yet needs no second ring.

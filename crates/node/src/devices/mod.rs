@@ -1,12 +1,11 @@
 //! Devices' connections, from the end of their handshakes on.
 //!
-//! They are dealt out to banks. The main thread serves those itself while it has the time, since waking a thread costs
-//! as much as several writes. Otherwise it wakes helpers, and they wake it when they have read something.
+//! They are dealt out to banks. The main thread serves those itself while a turn has few calls, since waking a thread
+//! costs as much as several writes. Otherwise it wakes helpers, and they wake it when they have read something.
 
 mod bank;
 mod chasing;
 mod connection;
-mod demand;
 mod desk;
 mod handshake;
 mod helpers;
@@ -32,7 +31,6 @@ use tessellate_wire::limits::CHASE_AFTER;
 use bank::{Bank, Notice, Order, Outcome};
 use chasing::WriteNumber;
 use connection::Connection;
-use demand::Demand;
 use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
 pub use listener::Accepted;
@@ -45,11 +43,8 @@ use crate::timers::{COLLECT_AFTER, HELP_OVERDUE, LINGER, LONG_TURN};
 const READS_PER_TURN: usize = 2_048;
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 4;
-/// What one thread does in about a millisecond and a half. A call is an order, or [`BYTES_PER_CALL`] more of a write.
-const BURST_CALLS: usize = 192;
-/// While demand is high. So few leave each helper idle for half of the time.
+/// Its wake-up then adds about a tenth to their cost. A call is an order, or [`BYTES_PER_CALL`] more of a write.
 const CALLS_PER_HELPER: usize = 32;
-const CALLS_PER_WAKE_UP: usize = 16;
 const BYTES_PER_CALL: usize = 8 << 10;
 /// A buffer of messages that has grown beyond this is given back.
 const KEPT_FRAME_BYTES: usize = 1 << 20;
@@ -63,7 +58,8 @@ pub struct Devices {
     /// For each desk whose outcome has yet to be collected, when its oldest waiting order was left.
     awaited: Vec<Option<Instant>>,
     helpers: Helpers,
-    demand: Demand,
+    /// Helpers have been woken for the last orders. They take all of them, so that the main thread is free for the core.
+    is_helped: bool,
     /// The core has been told something since the end of its turn.
     has_news: bool,
     tools: Tools,
@@ -86,7 +82,7 @@ impl Devices {
             orders: (0..banks).map(|_| Vec::new()).collect(),
             ordered_calls: 0,
             awaited: vec![None; banks],
-            demand: Demand::new(Instant::now()),
+            is_helped: false,
             has_news: false,
             tools: Tools::new(),
             outcome: Outcome::default(),
@@ -134,12 +130,12 @@ impl Devices {
             self.order(session, Order::Read { has_hung_up });
         }
         self.unread = unread;
-        self.hand_over(|calls| calls / BURST_CALLS);
+        self.hand_over(CALLS_PER_HELPER);
     }
 
-    /// Joins in the reads unless they are left to helpers, and passes on all that has been read.
+    /// Does the reads unless they are left to helpers, and passes on all that has been read.
     pub fn finish_reading<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
-        self.go_round(core, now, !self.is_relieved());
+        self.go_round(core, now, !self.is_helped);
         // Meanwhile helpers have finished most of the desks that were passed over.
         self.collect(core, now);
     }
@@ -166,12 +162,8 @@ impl Devices {
             self.order(session, Order::Chase(write));
         }
         let is_late = now.elapsed() > LONG_TURN;
-        let most_calls = if is_late { CALLS_PER_WAKE_UP } else { BURST_CALLS };
-        // Helpers take all the writes if they take any, so that the main thread is free for the end of its sync.
-        let is_helped =
-            self.hand_over(|calls| if calls > most_calls { calls.div_ceil(BURST_CALLS) } else { 0 });
-        self.go_round(core, now, !is_helped && !self.is_relieved());
-        self.demand.note_turn(now, Instant::now());
+        self.hand_over(if is_late { CALLS_PER_HELPER / 2 } else { CALLS_PER_HELPER });
+        self.go_round(core, now, !self.is_helped);
     }
 
     fn has_unread(&self) -> bool {
@@ -193,23 +185,15 @@ impl Devices {
         desk::add(&mut self.orders[hash % self.desks.len()], session, order);
     }
 
-    fn is_relieved(&self) -> bool {
-        self.demand.is_high && !self.helpers.is_empty()
-    }
-
-    /// Leaves the orders at their desks, and returns whether all the helpers were woken that they call for.
-    /// While demand is low, `for_burst` says how many that is for so many calls.
-    fn hand_over(&mut self, for_burst: impl FnOnce(usize) -> usize) -> bool {
+    /// Leaves the orders at their desks, and wakes as many helpers as they fill.
+    fn hand_over(&mut self, calls_per_helper: usize) {
         let (calls, now) = (std::mem::take(&mut self.ordered_calls), Instant::now());
         for (index, orders) in self.orders.iter_mut().enumerate().filter(|(_, orders)| !orders.is_empty()) {
             if self.desks[index].leave(orders) {
                 self.awaited[index] = Some(now);
             }
         }
-        let wanted = if self.is_relieved() { calls.div_ceil(CALLS_PER_HELPER) } else { for_burst(calls) };
-        let woken = self.helpers.wake(wanted);
-        self.demand.note_handed_over(if woken > 0 { calls } else { 0 });
-        woken >= wanted.max(1)
+        self.is_helped = self.helpers.wake(calls / calls_per_helper) > 0;
     }
 
     fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {
