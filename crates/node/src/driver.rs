@@ -58,6 +58,8 @@ pub struct Driver {
     space: DiskSpace,
     share: ShareGauge,
     has_unread_inputs: bool,
+    /// The input that ended the last rest, for the next turn.
+    interruption: Option<Input>,
     leaving: Option<Leaving>,
     /// When the map dropped this node, if that was since its start.
     dropped_at: Option<Instant>,
@@ -113,6 +115,7 @@ impl Driver {
             space: DiskSpace::default(),
             share: ShareGauge::open(),
             has_unread_inputs: true,
+            interruption: None,
             leaving: None,
             dropped_at: None,
             turns: 0,
@@ -132,13 +135,13 @@ impl Driver {
             }
             let now = Instant::now();
             self.take_turn(now, &events);
-            self.rest(now);
             if let Some(exit) = self.exit() {
                 self.parts.trunks.close(Instant::now(), exit == Exit::Stop);
                 // Dropping the store waits for its last sync.
                 drop(self.core.stop());
                 return Ok(exit);
             }
+            self.rest(now);
         }
     }
 
@@ -159,14 +162,8 @@ impl Driver {
     fn rest(&mut self, last_turn: Instant) {
         let beat = self.started + (self.core.next_beat() - Time(0));
         let soon = beat.min(last_turn + Duration::from_micros(self.parts.home.config.tuning.turn_us.into()));
-        while self.exit().is_none() {
-            let left = soon.checked_duration_since(Instant::now());
-            let Some(input) = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok()) else { return };
-            let turn = Instant::now();
-            self.core.set_clock(clock(self.started, turn));
-            self.handle_input(turn, input);
-            self.end_turn(turn);
-        }
+        let left = soon.checked_duration_since(Instant::now());
+        self.interruption = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok());
     }
 
     fn time(&self, instant: Instant) -> Time {
@@ -174,7 +171,7 @@ impl Driver {
     }
 
     fn wait(&self) -> Duration {
-        if self.has_unread_inputs {
+        if self.has_unread_inputs || self.interruption.is_some() {
             return Duration::ZERO;
         }
         let now = Instant::now();
@@ -207,7 +204,8 @@ impl Driver {
 
     fn end_turn(&mut self, now: Instant) {
         // Last, so that a sync which ended during the reads is answered in this turn.
-        let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
+        let inputs = self.interruption.take().into_iter().chain(self.parts.inputs.try_iter());
+        let inputs: Vec<Input> = inputs.take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
         if let Some(step) = self.core.poll_charter() {
