@@ -33,6 +33,10 @@ const WANTED_CHUNKS: usize = 16;
 pub(crate) const FULL_CHUNKS_FROM_BYTES: usize = WANTED_CHUNKS * PLAINTEXT_BYTES;
 /// A second at 64 kbit/s. Smaller ones would cost more in signatures and receipts than they can save.
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
+/// A stream's pages are opened so many chunks a turn, since a keystroke waits for the turn.
+const CHUNKS_PER_TURN: usize = 4;
+/// Over a page. No further one is fetched for a stream while more wait to be opened.
+const UNOPENED_CHUNKS: usize = 24;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
 /// The same if witnesses agree. One that is further away has had time to differ.
@@ -333,19 +337,24 @@ impl Download {
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, runs: &[Run]) {
-        self.unopened.take().into_iter().for_each(|page| _ = self.open(core, board, page));
+        let (topic, cursor) = (self.feed.topic, &self.feed.cursor);
+        let guessed = self.seeking.as_mut().and_then(|seeking| seeking.handle_page(&topic, cursor, runs));
+        let must_open = |_: &mut Page| self.seeking.is_none() || guessed.is_some();
+        self.unopened.take_if(must_open).into_iter().for_each(|page| _ = self.open(core, board, page));
         if self.is_deleted(&core.context.rows) {
             return;
         }
         let (after, came_at) = (self.feed.cursor.heads(), core.context.now());
-        let (topic, cursor) = (self.feed.topic, &self.feed.cursor);
-        if let Some(arrivals) = self.seeking.as_mut().and_then(|it| it.handle_page(&topic, cursor, runs)) {
+        if let Some(arrivals) = guessed {
             let has_helped = self.open(core, board, Page { after, came_at, arrivals });
             return self.feed.end_fetch(&mut core.context, has_helped, None);
         }
-        let page = Page { after, came_at, arrivals: self.feed.handle_page(runs).0 };
+        let arrivals = self.feed.handle_page(runs).0;
+        let (come, mut page) =
+            (arrivals.len(), self.unopened.take().unwrap_or(Page { after, came_at, arrivals: Vec::new() }));
+        page.arrivals.extend(arrivals);
         let missing = self.count.map_or(0, |count| count as usize - self.held.len());
-        if self.failures == 0 && (1..missing).contains(&page.arrivals.len()) {
+        if self.failures == 0 && (1..missing).contains(&come) {
             self.unopened = Some(page);
             return self.feed.end_fetch(&mut core.context, true, None);
         }
@@ -377,7 +386,7 @@ impl Download {
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) -> Progress {
         let topic = self.feed.topic;
         let is_later_turn = |page: &mut Page| core.context.is_due(topic, Time(page.came_at.0 + 1));
-        self.unopened.take_if(is_later_turn).into_iter().for_each(|page| _ = self.open(core, board, page));
+        self.unopened.take_if(is_later_turn).into_iter().for_each(|page| self.open_some(core, board, page));
         let context = &mut core.context;
         if self.is_deleted(&context.rows) {
             Progress::NotFound
@@ -394,11 +403,28 @@ impl Download {
             context.absent_blobs.insert(topic, Absence { until, reachable, witnesses });
             Progress::NotFound
         } else {
-            if self.seeking.as_mut().is_none_or(|seeking| seeking.aim(&self.held)) {
+            let unopened = self.unopened.as_ref().map_or(0, |page| page.arrivals.len());
+            if self.seeking.as_mut().is_none_or(|it| unopened < it.aim(&self.held).min(UNOPENED_CHUNKS)) {
                 let guess = self.seeking.as_ref().and_then(|seeking| seeking.guess(&self.feed.cursor));
                 self.feed.fetch(context, guess.as_ref());
             }
             Progress::Fetching
+        }
+    }
+
+    fn open_some<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, mut page: Page) {
+        let is_stepwise = self.seeking.is_some()
+            && page.arrivals.len() > CHUNKS_PER_TURN
+            && !self.is_deleted(&core.context.rows);
+        if is_stepwise
+            && page.arrivals[..CHUNKS_PER_TURN].iter().all(|it| self.take_chunk(core, board, &it.record))
+        {
+            page.arrivals.drain(..CHUNKS_PER_TURN);
+            page.came_at = core.context.now();
+            core.context.agenda.wake(self.feed.topic, Time(page.came_at.0 + 1));
+            self.unopened = Some(page);
+        } else {
+            self.open(core, board, page);
         }
     }
 

@@ -28,14 +28,15 @@ pub(crate) struct Seeking {
 }
 
 impl Seeking {
-    /// Returns whether any wanted chunk is missing.
-    pub fn aim(&mut self, held: &BTreeSet<u64>) -> bool {
-        let missing = self.wanted.values().filter_map(|range| range.clone().find(|it| !held.contains(it)));
-        let Some(sought) = missing.min() else { return false };
+    /// Returns how many wanted chunks are missing.
+    pub fn aim(&mut self, held: &BTreeSet<u64>) -> usize {
+        let missing =
+            BTreeSet::from_iter(self.wanted.values().cloned().flatten().filter(|it| !held.contains(it)));
+        let Some(&sought) = missing.first() else { return 0 };
         if std::mem::replace(&mut self.sought, sought) != sought {
             self.misses = 0;
         }
-        true
+        missing.len()
     }
 
     /// Where to fetch from, unless that is the `cursor`, which goes in order.

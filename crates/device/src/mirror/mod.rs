@@ -43,7 +43,7 @@ pub struct Mirror {
     recent: VecDeque<(Key, usize)>,
     wanted: RefCell<Load>,
     loading: Load,
-    /// The prefixes of content that has been asked about since the last load.
+    /// The prefixes of content and chunks that have been asked about since the last load.
     in_use: RefCell<BTreeSet<Key>>,
 }
 
@@ -141,6 +141,7 @@ impl Mirror {
 
     /// Takes the database's rows in those ranges, and after them every change that it may have lacked when they were read.
     pub fn fill(&mut self, changes: Vec<Change>) {
+        self.drop_unused_chunks();
         self.drop_unused_contents();
         let mut found = BTreeMap::new();
         let doomed = self.doomed.iter().cloned().map(Change::DeleteAll);
@@ -159,6 +160,17 @@ impl Mirror {
         self.contents.extend(contents);
         // The database has lost these, unless they were deleted. The core treats that as it does any damage.
         values.iter().for_each(|key| _ = self.rows.remove(key));
+    }
+
+    /// A transfer may want more in every turn, so that no turn ends without a load.
+    fn drop_unused_chunks(&mut self) {
+        if !self.has_all_keys {
+            let in_use = self.in_use.get_mut();
+            let (mut used, unused) = self.recent.drain(..).partition(|(key, _)| covers(in_use, key));
+            self.recent = unused;
+            self.forget_all_but(RECENT_BYTES);
+            self.recent.append(&mut used);
+        }
     }
 
     fn drop_unused_contents(&mut self) {
@@ -191,9 +203,14 @@ impl Mirror {
     /// Asks for them if not.
     fn has_keys(&self, prefix: &[u8]) -> bool {
         if prefix.is_empty() {
-            return Table::CONTENT.iter().filter(|table| !self.has_keys(&table.key())).count() == 0;
+            return Table::CONTENT
+                .iter()
+                .chain(&[Table::Chunk])
+                .filter(|table| !self.has_keys(&table.key()))
+                .count()
+                == 0;
         }
-        if !self.has_all_keys && is_content_key(prefix) {
+        if !self.has_all_keys && (is_content_key(prefix) || prefix.starts_with(&Table::Chunk.key())) {
             self.in_use.borrow_mut().insert(prefix.to_vec());
         }
         let is_known = self.knows_keys(prefix);

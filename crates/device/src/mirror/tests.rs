@@ -122,3 +122,21 @@ fn a_turn_that_fails_deletes_nothing() {
     rows.flush();
     assert_eq!(rows.store.take_changes(), []);
 }
+
+#[test]
+fn chunks_are_dropped_though_every_turn_wants_more_unless_they_are_still_asked_for() {
+    let topic = tessellate_wire::Topic::of_group(tessellate_wire::GroupId([0; 32]));
+    let key = |index| Table::Chunk.numbered(topic, index);
+    let rows = (0..40).map(|index| (key(index), vec![0; 1 << 20])).collect();
+    let mut database = Database { rows, ..Database::default() };
+    let mut mirror = database.start();
+    for index in 1..40 {
+        assert_eq!(
+            [0, index - 1, index].map(|it| mirror.is_at_hand(&key(it))),
+            [index > 1, index > 1, false]
+        );
+        database.end_turn(&mut mirror);
+        database.load(&mut mirror);
+    }
+    assert!(mirror.rows.values().flatten().count() <= (RECENT_BYTES >> 20) + 3);
+}

@@ -27,8 +27,8 @@ use crate::{EditId, EditState, Edits, Event, Store, merge_updates};
 
 /// Nothing in a submission is saved before all of it has arrived.
 pub(crate) const SUBMIT_BYTES: usize = 16 * 1024;
-/// A store that has to load an attachment's chunks is asked for this many at once.
-const READ_AHEAD_CHUNKS: usize = 32;
+/// A store that has to load an attachment's chunks is asked for this many at once. One turn may seal them all.
+const READ_AHEAD_CHUNKS: usize = 8;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
 const BURST_EDITS: usize = 8;
 /// However small the window. Below this, a record's signatures and receipts outweigh its edits.
