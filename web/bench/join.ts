@@ -48,7 +48,7 @@ async function timeJoin({ board, link }: { board: string; link?: string }): Prom
   return performance.now() - start;
 }
 
-async function makeUsers(world: World, count: number): Promise<string[]> {
+export async function makeUsers(world: World, count: number): Promise<string[]> {
   const names = Array.from({ length: count }, (_, index) => `member-${index}`);
   const users: string[] = [];
   const work = async () => {

@@ -9,6 +9,7 @@ import { measureJoin } from './join.js';
 import { measureLargeFile } from './large-file.js';
 import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
+import { measureRosters } from './rosters.js';
 import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
 import { measureSpaces } from './spaces.js';
@@ -28,6 +29,7 @@ const SECTIONS = {
   store: measureStore,
   file: measureLargeFile,
   versions: measureVersions,
+  rosters: measureRosters,
 };
 
 const chosen = process.argv.slice(2);

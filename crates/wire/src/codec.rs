@@ -160,7 +160,7 @@ macro_rules! byte_string {
 
         impl ::std::fmt::Display for $name {
             fn fmt(&self, f: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
-                self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+                f.write_str(&$crate::codec::to_hex(&self.0))
             }
         }
 
@@ -175,6 +175,13 @@ macro_rules! byte_string {
 /// A copied secret without the line breaks and the byte-order mark that editors and mail programs add.
 pub fn without_spaces(text: &str) -> String {
     text.chars().filter(|letter| !letter.is_whitespace() && *letter != '\u{feff}').collect()
+}
+
+#[doc(hidden)]
+pub fn to_hex(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("two digits for each byte");
+    String::from_utf8(digits).expect("digits are text")
 }
 
 #[doc(hidden)]

@@ -81,8 +81,9 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// Stores what open boards have read since they were last stored. Call it before the last turn.
+    /// Stores what groups and open boards have read since they were last stored. Call it before the last turn.
     pub fn checkpoint(&mut self) {
+        self.core.membership.write_states_now();
         self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core));
     }
 

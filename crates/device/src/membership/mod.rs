@@ -129,6 +129,11 @@ impl Membership {
         deadlines.into_iter().flatten().min().filter(|_| self.is_connected)
     }
 
+    /// Has the next turn write the states that wait for a lull.
+    pub(crate) fn write_states_now(&mut self) {
+        self.groups.touch_where(|group| group.weight() > 0).for_each(Group::write_state_now);
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.shared.events.pop_front()
     }

@@ -180,6 +180,12 @@ impl Member {
     fn follow_with_keys(&mut self, step: &Step) -> bool {
         let device = self.identity.device();
         let own_update = step.decision.updates.get(&device).and_then(|update| self.update_seed(update));
+        // Checking the step has unpacked it, and its stored form is about to be outdated.
+        if let Mls::Packed(_, unpacked) = &mut self.mls
+            && let Some(keyed) = unpacked.take()
+        {
+            self.mls = Mls::Keyed(keyed);
+        }
         let Mls::Keyed(keyed) = &mut self.mls else { return false };
         step.fresh.is_none()
             && !step.decision.rekeyed.contains(&device)

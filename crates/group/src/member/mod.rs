@@ -6,6 +6,8 @@ mod rehearsal;
 mod rejoining;
 mod seeds;
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use rehearsal::Rehearsal;
 pub use seeds::Roots;
@@ -48,6 +50,8 @@ pub enum Status {
 #[derive(Clone)]
 enum Mls {
     Keyed(Box<Keyed>),
+    /// The same as it was stored. Reading the roster or a content key does not unpack it.
+    Packed(Bytes, OnceLock<Box<Keyed>>),
     Public(Box<Public>),
     Gone,
 }
@@ -125,7 +129,7 @@ impl Member {
 
     pub fn status(&self) -> Status {
         match self.mls {
-            Mls::Keyed(_) => Status::Active,
+            Mls::Keyed(_) | Mls::Packed(..) => Status::Active,
             Mls::Public(_) => Status::LockedOut,
             Mls::Gone => Status::Removed,
         }
@@ -152,6 +156,7 @@ impl Member {
     pub fn encode(&mut self) -> Vec<u8> {
         let mls = match &mut self.mls {
             Mls::Keyed(keyed) => StoredMls::Keyed(keyed.encode().into()),
+            Mls::Packed(bytes, _) => StoredMls::Keyed(bytes.clone()),
             Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
             Mls::Gone => StoredMls::Gone,
         };
@@ -161,7 +166,7 @@ impl Member {
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Member, Error> {
         let ((roster, mls, keys, pending), root) = stored::read_with_tail(bytes)?;
         let mls = match mls {
-            StoredMls::Keyed(bytes) => Mls::Keyed(Box::new(Keyed::from_bytes(identity, &bytes)?)),
+            StoredMls::Keyed(bytes) => Mls::Packed(bytes, OnceLock::new()),
             StoredMls::Public(bytes) => Mls::Public(Box::new(Public::from_bytes(&bytes)?)),
             StoredMls::Gone => Mls::Gone,
         };
@@ -185,7 +190,7 @@ impl Member {
 
     fn leaves(&self) -> Result<Leaves<'_>, Error> {
         match &self.mls {
-            Mls::Keyed(keyed) => Ok(keyed.leaves()),
+            Mls::Keyed(_) | Mls::Packed(..) => Ok(self.keyed()?.leaves()),
             Mls::Public(public) => Ok(public.leaves()),
             Mls::Gone => Err(Error::NotMember),
         }
@@ -194,6 +199,12 @@ impl Member {
     fn keyed(&self) -> Result<&Keyed, Error> {
         match &self.mls {
             Mls::Keyed(keyed) => Ok(keyed),
+            Mls::Packed(bytes, unpacked) => match unpacked.get() {
+                Some(keyed) => Ok(keyed),
+                None => {
+                    Keyed::from_bytes(&self.identity, bytes).map(|it| &**unpacked.get_or_init(|| it.into()))
+                }
+            },
             Mls::Public(_) => Err(Error::LockedOut),
             Mls::Gone => Err(Error::NotMember),
         }

@@ -271,6 +271,10 @@ impl Group {
         self.replica.as_ref().is_some_and(|replica| !replica.committer.has_turn()) && self.wishes.is_empty()
     }
 
+    pub fn write_state_now(&mut self) {
+        self.replica.iter_mut().for_each(|replica| replica.write_now());
+    }
+
     pub fn unload(&mut self) {
         self.replica = None;
     }

@@ -13,8 +13,6 @@ use crate::membership::timers::LULL;
 use crate::membership::{Error, Host};
 use crate::rows::Table;
 
-/// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
-const EPOCHS_PER_WRITE: u64 = LATEST_EPOCHS / 2;
 /// From this many seats on, writing the state takes longer than following an epoch. So it waits until no epoch has
 /// come for one to two lulls, or until an epoch that it needs might be dropped.
 const SLOW_TO_WRITE_SEATS: usize = 256;
@@ -117,11 +115,17 @@ impl Replica {
         self.stored_epoch = None;
     }
 
-    /// Writes the state if that is due, and returns when it will be.
+    /// The device is about to stop, so no lull is waited for.
+    pub fn write_now(&mut self) {
+        self.stored_epoch.take_if(|stored| *stored < self.member.epoch());
+    }
+
+    /// Writes the state if that is due, and returns when it will be. A load would have to follow unwritten epochs again,
+    /// which for a large commit takes seconds.
     pub fn store(&mut self, host: &mut dyn Host) -> Option<Time> {
         let (epoch, now) = (self.member.epoch(), host.clock().now);
         let unwritten = self.stored_epoch.map_or(LATEST_EPOCHS, |stored| epoch - stored);
-        if unwritten < EPOCHS_PER_WRITE {
+        if unwritten == 0 {
             return None;
         }
         if unwritten < LATEST_EPOCHS && self.seats >= SLOW_TO_WRITE_SEATS {
