@@ -15,7 +15,7 @@ and time, and writing a large group's state on each epoch costs megabytes for a 
 - **A state is written every eighth epoch,** and the certified epochs since are replayed on loading. The device keeps those
   epochs anyway, to hand to a relay that is behind and to notice a fork. It is written at once when it holds a secret
   that replay would not give (a pending commit or key update), and when the device's own leaf changes, so that a rotation
-  really does retire the old key on disk.
+  really does retire the old key on disk. Replaying turned out to cost seconds, so it is [now written sooner](reading-a-roster.md).
 - **A guest's state is never stored.** The holder of an invite link or recovery key follows the group in that seat for a second
   or so. After a crash it either finds its own Welcome or starts again, which needs no second stored format.
 

@@ -49,3 +49,12 @@ The memory is what the peaks of all processes of both devices add to their size 
 | Again, from the disk | 11 s, 174 MB | 21 s, 116 MB |
 
 That misses the target of 150 MB. In Node.js 128 MB of the uploader's figure were LevelDB's tables, which it maps into memory and the system can take back. It allows no fewer than 64 open ones.
+
+The command line, in a development build under a load of over 100, added that file in 78 s and got it in 45 s. Its whole process peaked at 40 and 36 MB.
+
+## Keystrokes meanwhile
+
+In the run above, the slowest of about 1,000 to 1,900 keystrokes took 298 ms beside the upload in Node.js and 520 ms beside the download. In Chromium they took 365 and 188 ms.
+By the times of the whole, sealing 32 chunks or opening a page took about 100 ms, and each was one turn. A turn now loads 8 chunks to seal, and opens 4 of a stream's page. We have no figure for that, since the load had passed 200 by then.
+
+Smaller loads made a hole likelier: the mirror of the store dropped chunks only after a turn that wanted no more. An upload that never filled its window would have kept them all. It now drops them at each load too.
