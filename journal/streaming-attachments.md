@@ -55,6 +55,8 @@ The command line, in a development build under a load of over 100, added that fi
 ## Keystrokes meanwhile
 
 In the run above, the slowest of about 1,000 to 1,900 keystrokes took 298 ms beside the upload in Node.js and 520 ms beside the download. In Chromium they took 365 and 188 ms.
-By the times of the whole, sealing 32 chunks or opening a page took about 100 ms, and each was one turn. A turn now loads 8 chunks to seal, and opens 4 of a stream's page. We have no figure for that, since the load had passed 200 by then.
+By the times of the whole, sealing 32 chunks or opening a page took about 100 ms, and each was one turn. A turn now loads 8 chunks to seal, and opens 4 of a stream's page.
+One run of 300 MB under a load of 80 to 100 then gave 123 and 116 ms in Node.js, and 75 and 82 ms in Chromium. It had a quarter as many keystrokes, so the 99th percentiles compare better: from 124 to 328 ms before, and from 62 to 111 after.
+That run added as much memory as the one of 1,000 MB, so memory does not grow with the file.
 
 Smaller loads made a hole likelier: the mirror of the store dropped chunks only after a turn that wanted no more. An upload that never filled its window would have kept them all. It now drops them at each load too.
