@@ -503,6 +503,7 @@ impl<D: Document> Board<D> {
         // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
         let has_gaps = self.state().is_some_and(BoardState::has_gaps);
         if was_synced
+            && !self.feed.has_retreated
             && (!self.is_synced || (is_witnessed && has_gaps))
             && !is_loading
             && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
@@ -600,6 +601,10 @@ impl<D: Document> Board<D> {
         if std::mem::take(&mut self.feed.has_retreated) {
             self.full.iter_mut().for_each(|full| full.handle_retreat(&self.feed, outbox));
             self.feed.has_conflicted = false;
+            // What the witnesses had agreed to may be unread again, with records that the sync was waiting on.
+            if self.witnesses.is_synced && !self.is_synced {
+                self.witnesses.resync();
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::log::{Head, Records, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
@@ -142,6 +143,51 @@ fn a_sync_waits_for_a_signer_of_a_removed_writers_edit_that_three_other_relays_h
     world.stop_tampering();
     world.start(relay(1));
     assert_eq!(has_when_synced(&mut world, cat, group, 30), Some(true));
+}
+
+/// The first witnesses are from before the removal, so the sync goes on while further ones confirm the fences.
+#[test]
+fn a_liar_cannot_end_a_sync_by_making_it_unread_a_removed_writers_edit() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let cat = add_member(&mut world, ann, group, 4, Role::Viewer);
+    world.set(bob, group, "key", "1");
+    world.run_for(Duration::from_secs(20));
+    let (log, _) = crate::liars::logs_at(&mut world, relay(4), group)[0];
+    world.distrust(relay(4));
+    let page = Rc::new(Cell::new(None));
+    let held = page.clone();
+    world.tamper(move |packet| match crate::message_to(packet, cat) {
+        Some(ToDevice::Page { topic: Topic::Board(_), .. }) => {
+            held.set(Some(packet.clone()));
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.open(cat, group);
+    world.run_for(ms(500));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_for(ms(500));
+    let questions = crate::meter(&mut world, move |packet| {
+        matches!(crate::request_from(packet, cat), Some(Request::AskWitnesses { topic: Topic::Board(_), .. }))
+            .into()
+    });
+    world.inject(page.take().unwrap());
+    world.run_until("Cat asks again", |_| questions.get() > 0);
+    assert!(!is_synced(&world, cat, group) && !world.board(cat, group).contains_key("key"));
+    // The first takes back only what is unconfirmed.
+    for _ in 0..2 {
+        crate::liars::show(
+            &mut world,
+            cat,
+            group,
+            Run { log, after: Head::START, records: Records::one(b"x") },
+        );
+    }
+    world.run_within(Duration::from_secs(2), |world| is_synced(world, cat, group));
+    world.stop_tampering();
+    world.run_until("it is synced", |world| is_synced(world, cat, group));
+    assert!(world.board(cat, group).contains_key("key"));
 }
 
 fn fill_three(world: &mut World, group: GroupId) {
