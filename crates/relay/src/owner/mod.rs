@@ -47,7 +47,7 @@ pub use serving::downlinks::LinkNumber;
 use serving::listings::hand_over_listing;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
-use serving::witness::Unsigned;
+use serving::witness::{Prompted, Unsigned};
 pub use shared::Shared;
 use space::allowances::Allowances;
 pub use space::allowances::charge_token;
@@ -87,6 +87,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     witnesses: Unsigned,
+    prompted: Prompted,
     last_sent: serving::last_sent::Expiry,
     pub vitals: Vitals,
     pub moves: Moves,
@@ -143,6 +144,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
+            prompted: Prompted::default(),
             last_sent: Default::default(),
             vitals: Vitals::new(now, boot),
             moves: Moves::default(),

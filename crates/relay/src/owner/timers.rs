@@ -100,3 +100,5 @@ pub const LONGEST_DEBT: Duration = MONTH.saturating_mul(6);
 pub const ON_DEVICES_DISK_AFTER: Duration = Duration::from_secs(300);
 /// A removed device can no longer fetch what it was last sent.
 pub const LAST_SENT_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A peer may be prompted again to copy a board. Devices wait longer than this before they ask again.
+pub const PROMPT_EVERY: Duration = Duration::from_millis(100);

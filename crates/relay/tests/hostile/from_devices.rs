@@ -344,3 +344,14 @@ fn an_invalid_first_epoch_reaches_no_other_relay() {
         assert_eq!(frames.any(|(_, frame)| codec::messages(&frame).any(is_creation)), is_valid);
     }
 }
+
+/// The answer repeats that list, and so would not fit its frame.
+#[test]
+fn a_question_about_fenced_edits_in_countless_logs_is_refused() {
+    let mut arena = Arena::new(1, Limits::default());
+    let (client, _) = connect(&mut arena.rig, 0, 2);
+    let (board, after) = (arena.group.first_board(), vec![(arena.made_up_head().0, u64::MAX); 50_000]);
+    arena.request(client, Request::AskFenced { board, from: Vec::new(), covers_all: true, after });
+    arena.rest();
+    assert!(matches!(arena.refusals(client)[..], [Refusal::Malformed(_)]));
+}

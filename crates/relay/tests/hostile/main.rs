@@ -8,6 +8,7 @@ mod device;
 mod from_devices;
 mod from_peers;
 mod metered;
+mod prompts;
 #[allow(dead_code)]
 #[path = "../edit_path/rig.rs"]
 mod rig;

@@ -36,6 +36,9 @@ impl<S: Store> Shared<S> {
         if self.access(board.group, caller.device) == Access::Write {
             return Ok(());
         }
+        if self.is_overlong(&Topic::Board(board), after.len()) {
+            return Err(Refusal::Malformed("the board has fewer logs".into()));
+        }
         from.truncate(MAX_STREAMS);
         let mut fenced = Fenced::default();
         if self.wrote_in(board, caller.device, 0) {

@@ -11,11 +11,12 @@ use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::retired::{MAX_NAMED_LOGS, is_mark};
-use tessellate_wire::{NodeId, RelaySet, RelaySigner, Topic};
+use tessellate_wire::{Map, NodeId, RelaySet, RelaySigner, Time, Topic};
 
 use crate::beats::Haste;
 use crate::owner::Owner;
 use crate::owner::durable::WhenSynced;
+use crate::owner::timers::PROMPT_EVERY;
 use crate::owner::topics::{TopicState, hash_at};
 
 /// Statements that wait for a sync, so that they can share a signature.
@@ -23,6 +24,24 @@ use crate::owner::topics::{TopicState, hash_at};
 pub struct Unsigned {
     hurried: Vec<(NodeId, Asker, Holds)>,
     routine: Vec<(NodeId, Asker, Holds)>,
+}
+
+/// The relays that have just been prompted about each topic. Every member may ask for that, and at any rate.
+#[derive(Default)]
+pub struct Prompted {
+    since: Time,
+    relays: Map<Topic, RelaySet>,
+}
+
+impl Prompted {
+    /// Returns those of the relays that have not.
+    fn add(&mut self, topic: Topic, relays: RelaySet, now: Time) -> RelaySet {
+        if now - self.since >= PROMPT_EVERY {
+            *self = Prompted { since: now, relays: Map::default() };
+        }
+        let prompted = self.relays.entry(topic).or_default();
+        relays.iter().filter(|relay| prompted.insert(*relay)).collect()
+    }
 }
 
 impl Unsigned {
@@ -116,6 +135,10 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn prompt(&mut self, topic: Topic, relays: RelaySet) {
+        let relays = self.prompted.add(topic, relays, self.shared.cx.now());
+        if relays.is_empty() {
+            return;
+        }
         let (epoch, heads) = self.shared.peek(&topic, |state, _| (state.epoch(), state.heads()));
         let prompt = PeerMessage::Repair(RepairMessage::Prompt(Holding { topic, epoch, heads }));
         let cx = &mut self.shared.cx;
