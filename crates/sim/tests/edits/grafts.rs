@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_device::membership::Role;
-use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
@@ -13,7 +13,7 @@ use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
 use crate::claims::keep_records_at;
 use crate::liars::{logs_at, swallow_last_edit, tell};
-use crate::lone_copies::with_a_saved_edit_under_a_trim;
+use crate::lone_copies::{with_a_saved_edit_in_a_shorter_story, with_a_saved_edit_under_a_trim};
 use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::synced::has_when_synced;
 use crate::{add_member, await_key, meter, move_to, team};
@@ -192,4 +192,17 @@ fn newcomers_at_every_relay_sync_on_stories_that_parted_several_snapshots_ago() 
         assert_eq!(claimant_of_a_sync(&mut world, reader, group), None);
         assert_eq!(world.board(reader, group), world.board(ann, group));
     }
+}
+
+#[test]
+fn an_edit_under_a_made_up_graft_arrives_while_relays_still_keep_what_they_have_trimmed() {
+    let mut setup = Setup::new(5);
+    (setup.limits.snapshot_after_records, setup.limits.keep_trimmed_s) = (20, 24 * 3600);
+    let (mut world, bob, group) = with_a_saved_edit_in_a_shorter_story(World::with(setup));
+    world.run_for(Duration::from_secs(30));
+    let (log, end) = liars_log_at(&mut world, 0, group);
+    plant(&mut world, group, Run { log: log.graft(&end.hash), after: end, records: Records::default() });
+    crate::pin(&mut world, bob, relay(1));
+    world.heal();
+    await_key(&mut world, bob, group, "saved");
 }

@@ -146,7 +146,14 @@ fn an_edit_is_saved_although_no_witness_answers() {
 
 /// Relay 0 is cut off with a saved edit. Its other signer has told a longer story since, which Bob has read.
 pub fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
-    let mut world = world(5, 20);
+    let (mut world, bob, group) = with_a_saved_edit_in_a_shorter_story(world(5, 20));
+    world.run_until("the others have trimmed", |world| {
+        (1..5).all(|seat| trimmed_at(world, relay(seat), group) > 10)
+    });
+    (world, bob, group)
+}
+
+pub fn with_a_saved_edit_in_a_shorter_story(mut world: World) -> (World, Dev, GroupId) {
     let ([ann, bob, _, dan, eve], group) = team(&mut world);
     write(&mut world, eve, group, 2);
     world.run_for(Duration::from_secs(2));
@@ -170,9 +177,6 @@ pub fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
     world.start(liar);
     move_to(&mut world, dan, relay(4));
     write(&mut world, dan, group, 40);
-    world.run_until("the others have trimmed", |world| {
-        (1..5).all(|seat| trimmed_at(world, relay(seat), group) > 10)
-    });
     (world, bob, group)
 }
 

@@ -720,3 +720,36 @@ fn a_guest_who_has_begun_to_read_goes_on_at_a_relay_that_is_cut_off() {
 fn a_guest_begins_to_read_at_a_relay_that_is_cut_off_and_has_missed_nothing() {
     cut_off_just_after_a_join(false);
 }
+
+/// The add has room to name the renewals of only 32 boards.
+#[test]
+fn relays_that_are_cut_off_just_after_an_add_give_no_deleted_text_of_a_large_space() {
+    for cut_off in [3..5, 4..5] {
+        let mut world = world(1);
+        let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+        let boards: Vec<_> = (0..40).map(|number| nth_board(group, number)).collect();
+        boards.iter().for_each(|board| world.open(ann, *board));
+        for value in [SECRET, "for everyone"] {
+            boards.iter().for_each(|board| _ = world.set(ann, *board, "note", value));
+            world.run_for(ms(15_000));
+        }
+        for board in &boards {
+            withhold_records(&mut world, *board, cut_off.clone().map(relay).collect());
+        }
+        world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+        world.run_until("it has joined", |world| world.is_member(guest, group));
+        crate::move_to(&mut world, guest, relay(4));
+        crate::pin(&mut world, guest, relay(4));
+        for behind in cut_off.clone() {
+            (0..cut_off.start).for_each(|other| world.cut(relay(behind), relay(other)));
+        }
+        world.run_for(ms(500));
+        world.stop_tampering();
+        boards.iter().for_each(|board| world.open(guest, *board));
+        world.run_for(ms(30_000));
+        assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it at {cut_off:?}");
+        world.heal();
+        boards.iter().for_each(|board| await_key(&mut world, guest, *board, "note"));
+        assert!(!world.has_ever_stored(guest, SECRET), "the guest reads it in the end");
+    }
+}
