@@ -17,3 +17,6 @@ We let those edits wait behind the unsaved ones ([the patch](scripts-that-fail-i
 The healthy relays put requests off because they think that they have lost the majority, and ask for each group's epoch. Letting a starved peer be silent for 2 s more, [as was tried before](starved-node-saves-slowly.md), gave 9 such runs of 48 against 8.
 
 `editors_carry_on_through_such_restarts_in_every_run` is expected to fail.
+
+Its two passing twins took the median of three runs. With 20 of 60 runs over the limit, any change of bytes on the wire failed each of them about one time in four, and that had already shaped two designs. It would as often have passed a median that was really over the limit.
+They now take the median of 25 runs, which include those three, against the same limit.

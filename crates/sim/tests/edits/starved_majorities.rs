@@ -54,8 +54,9 @@ fn editors_carry_on_through_such_restarts_in_every_run() {
     }
 }
 
+/// Up to a third of single runs take longer, so the median of only a few would be a matter of luck.
 fn assert_editors_carry_on_through_restarts(founds_alone: bool) {
-    let stall = median_of::<3>(|seed| stall_through_restarts(Setup { founds_alone, ..Setup::new(seed) }));
+    let stall = median_of::<25>(|seed| stall_through_restarts(Setup { founds_alone, ..Setup::new(seed) }));
     assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
 }
 
