@@ -20,3 +20,7 @@ The healthy relays put requests off because they think that they have lost the m
 
 Its two passing twins took the median of three runs. With 20 of 60 runs over the limit, any change of bytes on the wire failed each of them about one time in four, and that had already shaped two designs. It would as often have passed a median that was really over the limit.
 They now take the median of 25 runs, which include those three, against the same limit.
+
+**It has grown worse.** At 5c75452a, 18 of 50 runs waited 3 s or more, and the worst 8 s. Even the median of 25 was over the limit on one commit shortly before. The longest waits now follow the wipe.
+In one trace the empty node asked a starved peer for the board, and kept that pull for 6 s while the healthy peer's batches waited for it. [Giving such a pull up](pull-from-a-starved-peer.patch) took that run from 8 s to 3.4, but all runs only from 18 to 14, so it is not in the code.
+Two other traces had their history at once. In one of those, a device stayed for 4 s at a starved relay.
