@@ -48,6 +48,11 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Spaces on devices](spaces-on-devices.md)
 - [What a share waits for](what-a-share-waits-for.md)
 - [Many boards in the outbox](many-boards-in-the-outbox.md)
+- [Compressing large content](compression.md)
+- [Why deleting a subdocument leaves its content](deleting-subdocuments.md)
+- [Large edits as fragments](fragments.md)
+- [Room in a full group, without promises](room-without-promises.md)
+- [Versions](versions.md)
 
 ## Consensus
 
@@ -103,6 +108,12 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A move in one round trip](a-move-in-one-round-trip.md)
 - [Taking dormant groups to a new relay](dormant-groups.md)
 - [Send once](send-once.md)
+- [Changing the token key, and limiting a token](limits-on-tokens.md)
+- [Links that rest](links-that-rest.md)
+- [Moves without a restart](moves-without-a-restart.md)
+- [Attachments in object storage](object-storage.md)
+- [One command for a relay](one-command-for-a-relay.md)
+- [Sets of shards](sets-of-shards.md)
 
 ## Failures, before the chooser and flow control
 
@@ -142,6 +153,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [What a node keeps in memory](what-a-node-keeps-in-memory.md)
 - [Cursors as patches](patched-cursors.md)
 - [The figures of 0.6, beside 0.5](figures-of-0.6.md)
+- [A tenth of the peak on 0.6](a-tenth-of-the-peak-on-0.6.md)
 
 ## The app and the package
 
@@ -156,6 +168,9 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Deleting a shape takes it out of the document](deleting-shapes.md)
 - [Encrypting a device's store](encrypting-a-store.md)
 - [Shredding in a browser](shredding-in-a-browser.md)
+- [One set of codes, and a diagnosis in the core](codes-and-diagnosis.md)
+- [A first look at a roster](reading-a-roster.md)
+- [Attachments stream](streaming-attachments.md)
 
 ## Testing
 
@@ -264,6 +279,10 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Two stories opened a board's past to newcomers](bugs/two-stories-open-the-past.md)
 - [The package did not start from esbuild's bundle, or from another origin](bugs/worker-not-found.md)
 - [A rebuild hides a removed writer's saved edits](bugs/rebuild-hides-saved-edits.md)
+- [A made-up graft hid a saved edit](bugs/made-up-graft-hides-a-saved-edit.md)
+- [A relay signed for a skipped intent in an outline](bugs/receipt-for-an-outline-across-a-cut.md)
+- [A path with long slots passes for a narrow line (open)](bugs/slotted-path-passes-for-narrow.md)
+- [Two new requests had no bounds](bugs/unbounded-prompts-and-fenced-pages.md)
 
 ### The command line
 
@@ -355,6 +374,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Two costs of copying a deleted shape back](bugs/undone-deletion-beats-an-old-edit.md)
 - [A wrong snapshot that raced the new round made its loss permanent](bugs/wrong-snapshot-races-the-new-round.md)
 - [A list never synced while an unproven board was open](bugs/list-never-syncs-beside-an-open-board.md)
+- [A newcomer reloaded one snapshot for ever](bugs/story-hidden-past-any-offered-snapshot.md)
+- [A sync ended after its reader had stepped back](bugs/sync-ends-after-a-step-back.md)
 
 ### Removal, revocation and consensus
 
