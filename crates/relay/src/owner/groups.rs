@@ -1,7 +1,7 @@
 //! What a busy group's boards share: its members and its quota.
 
 use tessellate_storage::Store;
-use tessellate_wire::{DeviceId, GroupId, Topic};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Topic};
 
 use super::shared::Shared;
 use super::space::closed_boards::Search;
@@ -55,6 +55,17 @@ impl<S: Store> Shared<S> {
             self.topics.entry(topic).and_modify(|state| state.group.standing = Some(standing));
         }
         self.group(group).standing = Some(standing);
+    }
+
+    /// A cached blob keeps the standing that it was loaded with. These are loaded again when they are next needed.
+    pub(super) fn evict_unstored_blobs(&mut self, group: GroupId) {
+        let blobs = self.unstored_blobs.range((group.first_board(), BlobId::Short([0; _]))..);
+        for &(board, blob) in blobs.take_while(|(board, _)| board.group == group) {
+            let topic = Topic::Blob(board, blob);
+            if self.topics.get(&topic).is_some_and(|state| state.logs.is_empty()) {
+                self.topics.swap_remove(&topic);
+            }
+        }
     }
 
     pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {

@@ -11,7 +11,7 @@ use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{BoardId, GroupId, Refusal, Topic};
+use tessellate_wire::{BlobId, BoardId, GroupId, Refusal, Topic};
 
 use super::bucket::BucketState;
 use super::durable::WhenSynced;
@@ -38,6 +38,8 @@ pub struct Shared<S> {
     pub(super) last_topic: usize,
     /// Those in the cache.
     pub(super) further_boards: BTreeSet<BoardId>,
+    /// Cached blobs that the store lacked when they were loaded, so that erasing their group could miss them.
+    pub(super) unstored_blobs: BTreeSet<(BoardId, BlobId)>,
     pub(super) sweep: Sweep,
     pub(super) heavy_reads: HeavyReads,
     pub(super) rewrites: Rewrites,
@@ -60,6 +62,7 @@ impl<S: Store> Shared<S> {
         let erasures = Erasures::open(&store);
         Shared {
             further_boards: BTreeSet::new(),
+            unstored_blobs: BTreeSet::new(),
             sweep: Sweep::open(&store, cx.now()),
             cx,
             store,

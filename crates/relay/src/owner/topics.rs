@@ -180,6 +180,7 @@ impl<S: Store> Shared<S> {
         let uncounted: Vec<(Topic, Usage)> = idle.map(|(topic, state)| (topic, state.uncounted)).collect();
         uncounted.into_iter().for_each(|(topic, usage)| self.settle_usage(topic, usage));
         self.further_boards.retain(|board| self.topics.contains_key(&Topic::Board(*board)));
+        self.unstored_blobs.retain(|(board, blob)| self.topics.contains_key(&Topic::Blob(*board, *blob)));
         self.topics.shrink_to(self.topics.len() * 2);
     }
 
@@ -193,6 +194,11 @@ impl<S: Store> Shared<S> {
 
     fn keep_topic(&mut self, topic: &Topic, state: TopicState) -> usize {
         self.further_boards.extend(further_board(topic));
+        if let Topic::Blob(board, blob) = *topic
+            && state.logs.is_empty()
+        {
+            self.unstored_blobs.insert((board, blob));
+        }
         self.topics.insert_full(*topic, Box::new(state)).0
     }
 

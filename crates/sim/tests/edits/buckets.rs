@@ -1,5 +1,7 @@
 //! Attachments in object storage.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
@@ -251,4 +253,28 @@ fn only_the_present_owner_deletes_strays() {
     world.run_until("the stray is gone", |world| !world.bucket(relay(1)).objects.contains_key(&stray));
     assert_eq!(world.bucket(relay(1)).objects.len(), 7);
     world.settle();
+}
+
+/// The keeper no longer owns the objects, and the heir has heard of the blob but has none of it.
+#[test]
+fn a_group_that_is_deleted_in_the_middle_of_its_move_leaves_the_bucket() {
+    let (mut world, ann, group, blob) = stored(12);
+    let (topic, heir) = (Topic::Blob(group.first_board(), blob), NodeId { relay: relay(1), number: 1 });
+    let withheld = Rc::new(Cell::new(false));
+    let has_withheld = withheld.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. }))
+            if packet.to == heir.into() && pages.iter().any(|page| page.holding.topic == topic) =>
+        {
+            withheld.set(true);
+            Fate::Delay(Duration::from_secs(2))
+        }
+        _ => Fate::Deliver,
+    });
+    world.move_shards(relay(1), &[1]);
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_until("the heir has asked for the blob", |_| has_withheld.get());
+    world.commit(ann, group, Change::Delete);
+    world.run_until("the bucket is empty", |world| world.bucket(relay(1)).objects.is_empty());
+    assert!(world.store(heir).logs(&topic).is_empty());
 }
