@@ -101,6 +101,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
 /// Fails if a node would refuse these files. It changes nothing, so the node may be running.
 pub fn check(config: &Path) -> anyhow::Result<()> {
     let home = Home::open(config)?;
+    BucketJobs::check(&home)?;
     Watcher::new(&home).and(Blocklist::load(&home.dir)).map(drop)
 }
 

@@ -89,6 +89,8 @@ pub struct BucketStatus {
     /// The last call has failed.
     pub is_failing: bool,
     pub failures: u64,
+    /// The node would not start without the bucket.
+    pub has_objects: bool,
     /// To be uploaded, repaired or deleted.
     pub waiting_blobs: usize,
     pub uploaded_bytes: u64,

@@ -6,7 +6,6 @@ pub mod settings;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
@@ -22,13 +21,14 @@ use tokio::runtime::{Builder, Runtime};
 
 use self::credentials::CredentialsFile;
 use self::settings::{Blobs, Location};
-use crate::Home;
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
 use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS};
+use crate::{Home, Report};
 
 /// The core tries again by itself. These only spare it a passing fault, such as a connection that had been closed.
 const RETRIES: usize = 2;
+const NEEDS_BUCKET: &str = "this node has attachments in a bucket, so node.toml needs its `[blobs]`";
 
 pub struct BucketJobs {
     pub settings: BucketSettings,
@@ -52,18 +52,15 @@ impl BucketJobs {
     /// It makes no call, so a node starts while its bucket is down.
     pub fn start(home: &Home, store: &impl Store, mailbox: &Mailbox) -> anyhow::Result<Option<BucketJobs>> {
         let Some(blobs) = &home.config.blobs else {
-            anyhow::ensure!(
-                !objects::are_any(store),
-                "this node has attachments in a bucket, so node.toml needs its `[blobs]`"
-            );
+            anyhow::ensure!(!objects::are_any(store), NEEDS_BUCKET);
             return Ok(None);
         };
-        // Relays that are given one URL must not delete each other's objects.
-        let seat = Hash::of("tessellate seat", &home.charter.federation.operator(home.id.relay).keys[0]);
-        let bucket = ObjectStorage::open(blobs, &home.dir, &format!("{:.16}", seat.to_string()))?;
+        let bucket = ObjectStorage::open(blobs, home)?;
         let is_unused = !objects::are_any(store) && !objects::are_any_due(store);
-        if let Some(folder) = bucket.folder.as_ref().filter(|_| is_unused) {
-            std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        if let Some(folder) = bucket.folder.as_ref().filter(|_| is_unused)
+            && let Err(error) = std::fs::create_dir_all(folder)
+        {
+            tracing::warn!(%error, "cannot make {}", folder.display());
         }
         let runtime = Builder::new_multi_thread()
             .worker_threads(home.config.tuning.worker_threads())
@@ -81,6 +78,17 @@ impl BucketJobs {
             runtime: Some(runtime),
             mailbox: mailbox.clone(),
         }))
+    }
+
+    /// Fails where `start` would. A running node has locked its store, so it is asked whether it has objects.
+    pub fn check(home: &Home) -> anyhow::Result<()> {
+        if let Some(blobs) = &home.config.blobs {
+            return ObjectStorage::open(blobs, home).map(drop);
+        }
+        let running = Report::fetch(home.config.listen.admin).ok().filter(|report| report.id == home.id);
+        let bucket = running.and_then(|report| report.core.bucket);
+        anyhow::ensure!(!bucket.is_some_and(|bucket| bucket.has_objects), NEEDS_BUCKET);
+        Ok(())
     }
 
     pub fn submit(&self, job: BucketJob) {
@@ -101,7 +109,10 @@ impl Drop for BucketJobs {
 }
 
 impl ObjectStorage {
-    fn open(blobs: &Blobs, dir: &std::path::Path, seat: &str) -> anyhow::Result<ObjectStorage> {
+    fn open(blobs: &Blobs, home: &Home) -> anyhow::Result<ObjectStorage> {
+        // Relays that are given one URL must not delete each other's objects.
+        let seat = Hash::of("tessellate seat", &home.charter.federation.operator(home.id.relay).keys[0]);
+        let seat = &format!("{:.16}", seat.to_string());
         Ok(match blobs.location().map_err(anyhow::Error::msg)? {
             Location::Folder(folder) => {
                 let prefix = Path::from_absolute_path(folder.join(seat))?;
@@ -112,7 +123,7 @@ impl ObjectStorage {
                 }
             }
             Location::S3 { bucket, prefix, credentials_file } => {
-                let credentials = CredentialsFile::open(dir.join(credentials_file))?;
+                let credentials = CredentialsFile::open(home.dir.join(credentials_file))?;
                 let mut client = reqwest::Client::builder();
                 if blobs.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:")) {
                     // A machine without trusted roots could otherwise make no client.

@@ -492,7 +492,7 @@ impl<S: Store> Owner<S> {
             epochs_dropped: self.shared.epochs.epochs_dropped(),
             retained_bytes: self.shared.erasures.bytes,
             topics_to_repair: self.pulls.total_backlog(),
-            bucket: self.shared.bucket.status(),
+            bucket: self.shared.bucket.status(&self.shared.store),
             peers: peers.collect(),
             ..self.shared.cx.counters.clone()
         }

@@ -191,6 +191,9 @@ fn state(report: &Report) -> String {
             "not ready: in touch with too few relays that vote".into()
         }
         ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
+        ([], false, true) if report.core.bucket.as_ref().is_some_and(|bucket| bucket.is_failing) => {
+            "ready, but its bucket fails".into()
+        }
         ([], false, true) => "ready".into(),
         _ => format!("keeping shards [{}] until their new owner has them", report.core.kept_shards),
     }

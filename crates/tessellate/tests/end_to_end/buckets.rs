@@ -1,6 +1,7 @@
 //! Attachments in object storage. `scripts/test` runs these with a folder, and again with an S3 server.
 
 use tessellate_node::Report;
+use tessellate_node::config::Blobs;
 use tessellate_relay::BucketStatus;
 
 use crate::federation::{free_address, seat};
@@ -53,6 +54,8 @@ fn an_attachment_waits_out_an_outage_is_read_from_the_bucket_and_is_erased_there
         restart_all(&mut relays);
         relays.wait_until(|report| status(report).is_failing && status(report).waiting_blobs == 1);
         alice.set(&group, "title", "saved meanwhile");
+        let shown = || operator(&relays.node(0).dir, "status --config node.toml").expect(0);
+        eventually(|| shown().contains("its bucket fails"));
         id
     });
     await_upload(&mut relays);
@@ -111,4 +114,26 @@ fn a_node_that_takes_over_a_shard_copies_no_object() {
     relays.kill([heir]);
     without.save(&path).unwrap();
     Outcome::of(tessellate().args(["node", "--config"]).arg(path)).expect_failure("needs its `[blobs]`");
+}
+
+#[test]
+fn a_node_refuses_a_restart_that_its_buckets_settings_would_not_survive() {
+    let (bucket, mut relays, alice, group) = start();
+    attach(&relays, &alice, &group);
+    await_upload(&mut relays);
+    let dir = &relays.node(0).dir;
+    let without_credentials = Blobs {
+        url: "s3://bucket".into(),
+        endpoint: Some(format!("http://{}", free_address())),
+        credentials_file: Some("mistyped.keys".into()),
+        ..bucket.settings.clone()
+    };
+    for (blobs, cause) in [(None, "needs its `[blobs]`"), (Some(without_credentials), "mistyped.keys")] {
+        let path = dir.join("node.toml");
+        tessellate_node::NodeFile { blobs, ..tessellate_node::NodeFile::load(&path).unwrap() }
+            .save(&path)
+            .unwrap();
+        Outcome::of(tessellate().args(["node", "--check", "--config"]).arg(path)).expect_failure(cause);
+        operator(dir, "rolling-restart --config node.toml").expect_failure(cause);
+    }
 }

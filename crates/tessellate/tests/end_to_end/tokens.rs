@@ -88,3 +88,13 @@ async fn a_device_that_knows_only_a_dropped_key_goes_on_with_a_token_of_the_new_
     eventually(|| server.dismissals.load(SeqCst) > 0 && server.calls.load(SeqCst) > 1);
     soon(board.saved(set(&board, "with", "the new key"))).await.unwrap();
 }
+
+#[test]
+#[should_panic(expected = "they are one token")]
+fn two_tokens_with_the_same_limit_have_an_allowance_each() {
+    let folder = tempfile::tempdir().unwrap();
+    operator(folder.path(), "keygen --keys maker.keys").expect(0);
+    let issue = || operator(folder.path(), "token --keys maker.keys --users-per-month 100").expect(0);
+    let [first, second] = [issue(), issue()];
+    assert_ne!(first, second, "they are one token");
+}

@@ -52,8 +52,12 @@ pub struct BucketState {
 }
 
 impl BucketState {
-    pub fn status(&self) -> Option<BucketStatus> {
-        self.id.map(|_| BucketStatus { waiting_blobs: self.uploads.len(), ..self.status.clone() })
+    pub fn status(&self, store: &impl Store) -> Option<BucketStatus> {
+        self.id.map(|_| BucketStatus {
+            has_objects: objects::are_any(store),
+            waiting_blobs: self.uploads.len(),
+            ..self.status.clone()
+        })
     }
 }
 
