@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tessellate_wire::{BlobId, GroupId, RelayId, Rng};
+use tessellate_wire::{RelayId, Rng};
 
+use super::work::Work;
 use super::{pick, some};
 use crate::checks::PLAINTEXT;
-use crate::{Dev, World, ms};
+use crate::{World, ms};
 
 pub struct Buckets {
     rng: Rng,
     pub relays: Vec<RelayId>,
-    /// It holds [`PLAINTEXT`].
-    pub attachment: Option<BlobId>,
 }
 
 impl Buckets {
@@ -21,16 +20,16 @@ impl Buckets {
         let mut rng = Rng::seed_from_u64(seed);
         rng.set_stream(43);
         let share = pick(&mut rng, &[0.0, 0.0, 0.0, 0.0, 0.5, 1.0]);
-        Buckets { relays: some(&mut rng, &RelayId::ALL, share), rng, attachment: None }
+        Buckets { relays: some(&mut rng, &RelayId::ALL, share), rng }
     }
 
     /// An attachment is due for the buckets while the faults last.
-    pub fn begin(seed: u64, founder: Dev, group: GroupId, world: &mut World) -> Buckets {
+    pub fn begin(seed: u64, work: &mut Work, world: &mut World) -> Buckets {
         let mut buckets = Buckets::of(seed);
         if !buckets.relays.is_empty() {
-            buckets.attachment = world
-                .act(founder, |core| core.add_attachment(group.first_board(), PLAINTEXT.as_bytes()))
-                .ok();
+            let board = work.groups[0].first_board();
+            work.buckets_attachment =
+                world.act(work.founder, |core| core.add_attachment(board, PLAINTEXT.as_bytes())).ok();
             world.run_for(ms(buckets.rng.random_range(3_000..6_000)));
         }
         buckets

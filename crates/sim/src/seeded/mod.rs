@@ -55,8 +55,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
-    let mut buckets = Buckets::begin(seed, work.founder, work.groups[0], &mut world);
-    work.buckets_attachment = buckets.attachment;
+    let mut buckets = Buckets::begin(seed, &mut work, &mut world);
     let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);

@@ -43,7 +43,7 @@ pub fn run_moving_seed(seed: u64, moves: Moves, is_tracing: bool) -> usize {
     let plan = Plan { faults, liar: None, ..Plan::of(seed) };
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(seed, &plan, &mut world);
-    let mut buckets = Buckets::begin(seed, work.founder, work.groups[0], &mut world);
+    let mut buckets = Buckets::begin(seed, &mut work, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let (mut operators, wipe_at) =
         (Operators { moves, skips_maps: seed % 2 == 1, ..Operators::default() }, rng.random_range(0..STEPS));
