@@ -220,7 +220,12 @@ mod tests {
             000002200505050505050505050505050505050505050505050505050505050505050505100404040404040404040404\
             040404040400020000000000";
         assert_eq!(hex::encode(encode(&(PLAIN_VERSION, &snapshot))), pinned);
-        for stored in [hex::decode(pinned).unwrap().into(), snapshot.encode(2)] {
+        // Release 0.5 ended with the state.
+        let released = pinned.strip_suffix("000000").unwrap();
+        let compressed_by_zlib = "02636464628080354c0a8c8480021301c0c10c050d40a0003296498195001060\
+            41030c10270100";
+        let fixed = [released, pinned, compressed_by_zlib].map(|it| hex::decode(it).unwrap().into());
+        for stored in fixed.into_iter().chain([snapshot.encode(2)]) {
             assert_eq!(Snapshot::decode(&stored).unwrap().digest(), snapshot.digest());
         }
     }

@@ -99,25 +99,29 @@ fn leave_a_doubtful_edit(
     world.run_for(ms(20_000));
 }
 
-fn paste(world: &mut World, eve: Dev, group: GroupId) {
-    world.sends_edits_in_blobs = true;
-    world.set(eve, group, "large", &"x".repeat(60_000));
+fn paste(is_in_blob: bool) -> impl Fn(&mut World, Dev, GroupId) {
+    move |world, eve, group| {
+        world.sends_edits_in_blobs = is_in_blob;
+        world.set(eve, group, "large", &"x".repeat(60_000));
+    }
 }
 
 #[test]
 fn a_board_is_trimmed_while_a_removed_writers_large_edit_stays_pending() {
-    let (mut world, [ann, ..], group) = with_a_doubtful_edit(2, false, paste);
-    let newcomer = absent_viewer(&mut world, ann, group);
-    assert!(!world.board(ann, group).contains_key("large"));
-    assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the pending edit stops trimming");
-    open_from_snapshot(&mut world, newcomer, group);
-    world.settle();
+    for is_in_blob in [false, true] {
+        let (mut world, [ann, ..], group) = with_a_doubtful_edit(2, false, paste(is_in_blob));
+        let newcomer = absent_viewer(&mut world, ann, group);
+        assert!(!world.board(ann, group).contains_key("large"));
+        assert!(is_trimmed_after_more_edits(&mut world, ann, group), "the pending edit stops trimming");
+        open_from_snapshot(&mut world, newcomer, group);
+        world.settle();
+    }
 }
 
 #[test]
 fn a_pending_large_edit_that_comes_to_count_after_a_trim_reaches_newcomers() {
-    for is_seen in [false, true] {
-        let (mut world, [ann, bob, cat, eve], group) = with_a_doubtful_edit(3, is_seen, paste);
+    for (is_seen, is_in_blob) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut world, [ann, bob, cat, eve], group) = with_a_doubtful_edit(3, is_seen, paste(is_in_blob));
         let newcomer = absent_viewer(&mut world, ann, group);
         world.kill(bob);
         for writer in [cat, ann] {
