@@ -23,7 +23,7 @@ The set is stored in the board's journal, in the same rows as the streams, so no
 - **When to drop half an edit.** The first thought was: when its author is removed. But the end of a saved edit can lie at two relays that no majority has copied yet, and a snapshot would then destroy the start.
   So all five fences must have been read. Snapshots prune fences, so each unfinished edit remembers whose it has seen.
 - **An author that is made a viewer and a writer again while it is offline** would send the second half of what members have dropped, and call it saved. It now sends its backlog anew, as it does at a quota.
-- **Dropping an edit once its stream has passed its end** would need no new payload, but rivals would again depend on the order of reading. So the author says that it abandons it. One that does both on purpose can still split members, which is a known issue.
+- **Dropping an edit once its stream has passed its end** would need no new payload, but rivals would again depend on the order of reading. So the author says that it abandons it. One that does both on purpose [could split members](bugs/finished-and-abandoned.md).
 - **A false loss.** The check for edits that relays have lost took an edit's id for its first unsettled number. It then published the whole board, which was a large edit again.
 - **A download lost its progress.** A board's cursor is stored only as far as witnesses have confirmed it, so a restart at nine tenths of 50 MiB would have fetched it all again. The unconfirmed records are stored anyway, and the cursor now reads them from there. A notice or a fence among them stops that.
 - **Pages of a board were a quarter of a blob's.** 17 MiB took 7 s at a round trip of 100 ms. A reader that meets large records now asks for the larger pages.

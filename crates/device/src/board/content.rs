@@ -407,7 +407,7 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        self.replica.review_fragments(core, cursor);
+        self.replica.review_fragments(core, cursor, self.dispute.is_some());
         // An unsaved edit may have to be shed, so it must stay an update of its own.
         let is_unsaved =
             || core.context.sending.get(&self.board.group).is_some_and(|(all, _)| all.contains(&self.board));

@@ -3,6 +3,8 @@
 //! Every member chooses the same copy. But one that has dropped deleted content under the other cannot get that back,
 //! and a snapshot may have dropped it too. So all start from the same place: they read the board afresh from its newest
 //! snapshot, and drop nothing. They do so again for each later snapshot, until one has settled the matter.
+//!
+//! The same goes for a large edit that is both finished and given up, of which some have dropped the fragments.
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
@@ -33,9 +35,9 @@ pub(super) struct Dispute {
 pub(super) struct Inquiry(Option<(Time, u32)>);
 
 impl Inquiry {
-    pub fn is_due<S: Store, D>(&mut self, core: &mut Core<S>, content: &mut Content<D>) -> bool {
+    pub fn is_due<S: Store, D: Document>(&mut self, core: &mut Core<S>, content: &mut Content<D>) -> bool {
         let (now, confirmed) = (core.context.now(), std::mem::take(&mut content.replica.confirmed_snapshots));
-        if !content.state.has_rivals() || core.standing(content.board.group) == Standing::Out {
+        if !content.is_disputed() || core.standing(content.board.group) == Standing::Out {
             return false;
         } else if confirmed.iter().any(|snapshot| !content.loaded.contains(snapshot)) {
             self.0 = Some((now, 0));
@@ -87,16 +89,20 @@ impl<D: Document> Content<D> {
     pub fn must_read_afresh(&self) -> bool {
         self.footing.is_void
             || self.state.has_rivals() && self.dispute.as_ref().is_some_and(|dispute| dispute.start.is_none())
+            || self.replica.endings.has_contested && self.dispute.as_ref().is_none_or(|it| it.start.is_none())
     }
 
     /// Call it while witnesses agree. A rebuild forgets the kept records, so it waits while anything hangs on those.
     pub fn read_afresh_if_due<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        if self.replica.endings.has_contested {
+            self.begin_dispute(core);
+        }
         if self.must_read_afresh()
             && outbox.held_back(self.board).is_none()
             && !self.kept.has_doubts()
             && self.prepare_interim(core)
         {
-            tracing::warn!(board = ?self.board, "a snapshot is undone, or two edits use the same Yjs ids, so the board is read again");
+            tracing::warn!(board = ?self.board, "a snapshot is undone, or records contradict each other, so the board is read again");
             outbox.end_stream(self.board);
         }
     }
@@ -107,7 +113,11 @@ impl<D: Document> Content<D> {
 
     /// Call it when the board has become synced.
     pub fn end_dispute_if_settled<S: Store>(&mut self, core: &mut Core<S>) {
-        self.set_dispute(core, self.dispute.clone().filter(|_| self.state.has_rivals()));
+        self.set_dispute(core, self.dispute.clone().filter(|_| self.is_disputed()));
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.state.has_rivals() || self.replica.endings.has_contested
     }
 
     fn set_dispute<S: Store>(&mut self, core: &mut Core<S>, dispute: Option<Dispute>) {

@@ -168,7 +168,7 @@ impl Fold {
                 break state;
             }
         };
-        self.replica.review_fragments(core, &self.cursor);
+        self.replica.review_fragments(core, &self.cursor, false);
         let unjudged: Vec<_> = self.replica.waiting_places().collect();
         let mut pending = self.replica.pending.clone();
         pending.evidence.prune(&self.cursor, &unjudged);

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::{BoardId, Map, Topic, encode};
 
-use super::replica::{Fragments, Replica, StreamKey};
+use super::replica::{Ending, Fragments, Replica, StreamKey};
 use crate::Store;
+use crate::fragment::LargeEditName;
 use crate::reading::cursor::Cursor;
 use crate::rows::{Rows, Table, or_default};
 
@@ -41,6 +42,8 @@ pub(crate) struct Row {
     streams: Vec<(StreamKey, u64)>,
     #[serde(deserialize_with = "or_default")]
     fragments: Fragments,
+    #[serde(deserialize_with = "or_default")]
+    endings: Vec<(LargeEditName, Ending)>,
 }
 
 /// How many edits of each stream a closed board has merged.
@@ -73,6 +76,7 @@ impl Journal {
             journal.extent.rows += 1;
             replica.streams.extend(row.streams);
             replica.assemblies.all.absorb(row.fragments);
+            replica.endings.load(row.endings);
             updates.extend(row.updates);
         }
         replica.streams.retain(|_, next| *next > 0);
@@ -118,21 +122,28 @@ impl Journal {
         let changed = std::mem::take(&mut replica.changed_streams);
         let updates = std::mem::take(&mut self.unwritten);
         let fragments = std::mem::take(&mut replica.assemblies.unwritten);
+        let endings = replica.endings.take_unwritten(state.is_some());
         let row = if let Some(state) = state {
             self.rows.by_ref().for_each(|number| rows.delete(Table::Journal.numbered(topic, number)));
             Row {
                 updates: vec![state],
                 streams: replica.streams.clone().into_iter().collect(),
                 fragments: replica.assemblies.all.clone(),
+                endings,
             }
         } else {
             Row {
                 updates,
                 fragments,
+                endings,
                 streams: changed.into_iter().map(|stream| (stream, replica.next(&stream))).collect(),
             }
         };
-        if !row.updates.is_empty() || !row.streams.is_empty() || !row.fragments.is_empty() {
+        if !row.updates.is_empty()
+            || !row.streams.is_empty()
+            || !row.fragments.is_empty()
+            || !row.endings.is_empty()
+        {
             let (number, row) = (self.rows.end, encode(&row));
             self.count(number, row.len());
             rows.put_bytes(Table::Journal.numbered(topic, number), row);

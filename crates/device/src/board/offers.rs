@@ -300,7 +300,7 @@ impl Snapshot {
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.add_and_store(core, self.state, false);
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
-        content.replica.assemblies.absorb(self.fragments);
+        content.replica.absorb_fragments(self.fragments);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&covered);
         cursor.skip_to_rootless(&rootless);

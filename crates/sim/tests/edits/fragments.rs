@@ -48,7 +48,7 @@ fn paste_half(world: &mut World, writer: Dev, group: GroupId) -> EditId {
 }
 
 /// Returns the size of the snapshot by which the board is trimmed.
-fn trim(world: &mut World, writer: Dev, group: GroupId) -> usize {
+pub fn trim(world: &mut World, writer: Dev, group: GroupId) -> usize {
     world.set(writer, group, "news", &world.now().0.to_string());
     world.run_for(ms(5_000));
     let bytes =
@@ -250,41 +250,4 @@ fn a_slow_reader_sees_anothers_keystroke_while_it_gets_a_paste() {
         world.run_within(ms(3_000), |world| count_events(world, reader, is_it) > 0),
         "it waits behind the paste"
     );
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the boards differ")]
-fn a_writer_cannot_split_members_by_both_finishing_an_edit_and_abandoning_it() {
-    let mut world = World::new(10);
-    let ([eve], group) = team(&mut world);
-    let members = [0, 1].map(|seat| add_member(&mut world, eve, group, seat, Role::Viewer));
-    for (seat, member) in members.into_iter().enumerate() {
-        world.open(member, group);
-        pin(&mut world, member, relay(seat));
-    }
-    world.run_for(ms(3_000));
-    let update = crate::signing_twice::setting(7, "key", &"x".repeat(60_000));
-    let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
-    for seat in [0, 1] {
-        move_to(&mut world, eve, relay(seat));
-        cut_from_peers(&mut world, relay(seat));
-        let records = (0..).zip(tessellate_device::fragment_payloads(&update, seat == 1)).map(
-            |(sequence, plaintext)| {
-                let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([7; 8]), sequence };
-                Unsealed { header, count: 1, plaintext }
-            },
-        );
-        world.submit_forged(
-            eve,
-            Topic::of_group(group),
-            &Vec::from_iter(records),
-            &mut Rng::seed_from_u64(1),
-        );
-        world.run_for(ms(300));
-    }
-    world.kill(eve);
-    world.heal();
-    world.run_for(MINUTE);
-    crate::signing_twice::common_keys(&world, group, &members);
 }

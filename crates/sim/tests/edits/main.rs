@@ -7,6 +7,7 @@ mod blobs;
 mod buckets;
 mod claims;
 mod connection;
+mod contested_edits;
 mod crowds;
 mod diagnosis;
 mod dialling;

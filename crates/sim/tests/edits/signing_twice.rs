@@ -56,7 +56,7 @@ pub fn common_keys(world: &World, group: GroupId, devices: &[Dev]) -> Vec<String
     forged(world, devices[0], group).into_keys().collect()
 }
 
-fn resets(world: &World, device: Dev) -> usize {
+pub fn resets(world: &World, device: Dev) -> usize {
     count_events(world, device, |event| matches!(event, Event::Rebuilt { .. }))
 }
 

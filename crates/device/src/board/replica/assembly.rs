@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::RelaySet;
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{Hash, RelaySet};
 
 use super::Replica;
 use super::opening::unless_malformed;
@@ -16,15 +16,22 @@ use crate::compression::expand;
 use crate::context::Core;
 use crate::fragment::{Fragment, LargeEditName};
 use crate::membership::Authority;
-use crate::reading::cursor::Cursor;
+use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::{EditId, Store};
 
 /// What a snapshot or a row of the journal holds of large edits.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::board) struct Fragments {
     unfinished: BTreeMap<LargeEditName, Assembly>,
-    /// The edits that are merged or given up. Their fragments are mere repeats.
-    ended: BTreeSet<LargeEditName>,
+    /// The fragments of these are mere repeats.
+    ended: BTreeMap<LargeEditName, End>,
+}
+
+/// The later one prevails where two snapshots differ, since their states are merged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum End {
+    GivenUp,
+    Merged,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,10 +80,16 @@ impl Fragments {
         self.unfinished.values().flat_map(|assembly| assembly.parts.values()).map(Bytes::len).sum()
     }
 
+    fn indexes(&self, name: &LargeEditName) -> impl Iterator<Item = u16> {
+        self.unfinished.get(name).into_iter().flat_map(|assembly| assembly.parts.keys().copied())
+    }
+
     pub fn absorb(&mut self, other: Fragments) {
         let touched: Vec<LargeEditName> =
-            other.ended.iter().chain(other.unfinished.keys()).copied().collect();
-        self.ended.extend(other.ended);
+            other.ended.keys().chain(other.unfinished.keys()).copied().collect();
+        for (name, end) in other.ended {
+            self.ended.entry(name).and_modify(|known| *known = end.max(*known)).or_insert(end);
+        }
         for (name, more) in other.unfinished {
             let assembly = self.unfinished.entry(name).or_insert_with(|| more.without_parts());
             assembly.parts.extend(more.parts);
@@ -84,7 +97,7 @@ impl Fragments {
             assembly.exhausted = assembly.exhausted.iter().chain(more.exhausted.iter()).collect();
             assembly.completed_by = assembly.completed_by.or(more.completed_by);
         }
-        for name in touched.iter().filter(|name| self.ended.contains(name)) {
+        for name in touched.iter().filter(|name| self.ended.contains_key(name)) {
             if self.unfinished.get(name).is_some_and(|assembly| assembly.completed_by.is_none()) {
                 self.unfinished.remove(name);
             }
@@ -109,9 +122,9 @@ impl Assemblies {
     }
 
     /// A copy from a later epoch is news, or an assembly's epoch would depend on which was read first.
-    pub(super) fn has(&self, Part { name, epoch, fragment, .. }: &Part) -> bool {
+    fn has(&self, Part { name, epoch, fragment, .. }: &Part) -> bool {
         let has_it = |it: &Assembly| it.parts.contains_key(&fragment.index) && *epoch <= it.epoch;
-        self.all.ended.contains(name) || self.all.unfinished.get(name).is_some_and(has_it)
+        self.all.ended.contains_key(name) || self.all.unfinished.get(name).is_some_and(has_it)
     }
 
     /// The edit's update, if this part would complete it.
@@ -124,15 +137,15 @@ impl Assemblies {
         })
     }
 
-    pub(super) fn add(&mut self, part: Part) {
+    fn add(&mut self, part: Part) {
         let completed_by = self.is_completed_by(&part).then_some(part.number.sequence);
         let Part { name, number, epoch, fragment: Fragment { index, count, data, .. } } = part;
         let edit = EditId { sequence: number.sequence + u64::from(count - 1 - index), ..number };
         let (parts, exhausted) = ([(index, data)].into(), RelaySet::default());
-        if !self.all.ended.contains(&name) {
+        if !self.all.ended.contains_key(&name) {
             self.absorb(Fragments {
                 unfinished: [(name, Assembly { edit, epoch, parts, exhausted, completed_by })].into(),
-                ended: completed_by.map(|_| name).into_iter().collect(),
+                ended: completed_by.map(|_| (name, End::Merged)).into_iter().collect(),
             });
         }
     }
@@ -153,40 +166,99 @@ impl Assemblies {
         }
     }
 
-    pub(super) fn is_over(&self, name: &LargeEditName) -> bool {
-        self.all.ended.contains(name) || self.abandoned.contains(name)
-    }
-
-    pub(super) fn abandon(&mut self, name: LargeEditName) {
-        self.abandoned.insert(name);
-    }
-
-    /// The board has the edit, or never will.
+    /// The board has the edit.
     pub fn end(&mut self, name: LargeEditName) {
-        self.absorb(Fragments { ended: [name].into(), ..Fragments::default() });
+        self.absorb(Fragments { ended: [(name, End::Merged)].into(), ..Fragments::default() });
     }
 
     fn is_completed_by(&self, Part { name, fragment, .. }: &Part) -> bool {
         let others = |it: &Assembly| it.parts.len() - usize::from(it.parts.contains_key(&fragment.index));
-        !self.all.ended.contains(name)
+        !self.all.ended.contains_key(name)
             && self.all.unfinished.get(name).map_or(0, others) + 1 == usize::from(fragment.count)
     }
 }
 
 impl Replica {
+    /// Takes a snapshot's fragments, or what a review has found.
+    pub fn absorb_fragments(&mut self, fragments: Fragments) {
+        let given_up = fragments.ended.iter().filter(|(_, end)| **end == End::GivenUp).map(|(name, _)| name);
+        for name in given_up.chain(fragments.unfinished.keys()) {
+            let is_dropped = fragments.ended.contains_key(name);
+            let has_parts = self.assemblies.all.unfinished.contains_key(name);
+            if self.endings.knows(name) || (has_parts && self.watches(name)) {
+                self.endings
+                    .note_passed(*name, fragments.indexes(name).chain(self.assemblies.all.indexes(name)));
+                if is_dropped {
+                    self.endings.note_given_up(*name);
+                }
+            }
+        }
+        self.assemblies.absorb(fragments);
+    }
+
+    pub(super) fn lacks_part(&self, part: &Part) -> bool {
+        !self.assemblies.has(part) || self.endings.lacks_fragment(&part.name, part.fragment.index)
+    }
+
+    pub(super) fn lacks_abandonment(&self, name: &LargeEditName, digest: Hash) -> bool {
+        !(self.assemblies.all.ended.contains_key(name) || self.assemblies.abandoned.contains(name))
+            || self.endings.lacks_abandonment(name, digest)
+    }
+
+    pub(super) fn add_part<S: Store>(&mut self, core: &mut Core<S>, part: Part, place: Place) {
+        let Part { name, number, epoch, fragment: Fragment { index, count, .. } } = part;
+        if self.watches(&name) {
+            self.endings.note_fragment(name, count, epoch, place);
+            let earlier = self.assemblies.all.unfinished.get(&name).map(|assembly| assembly.epoch);
+            let epochs = earlier.into_iter().chain(self.endings.first_epoch(&name));
+            let (first, last) =
+                epochs.fold((epoch, epoch), |(first, last), it| (it.min(first), it.max(last)));
+            // Members that have read the fences in between have dropped its start.
+            if first < last
+                && matches!(self.right(core, number.author, first), Authority::LostIn(lost) if lost <= last)
+            {
+                self.endings.note_interrupted(name);
+            }
+            if self.assemblies.is_completed_by(&part) {
+                self.endings.note_merged(name);
+            } else if self.endings.is_given_up(&name) {
+                self.endings.note_passed(name, [index]);
+            }
+        }
+        self.assemblies.add(part);
+    }
+
+    pub(super) fn abandon(&mut self, name: LargeEditName, epoch: u64, arrival: &Arrival) {
+        if self.watches(&name) {
+            self.endings.note_abandonment(name, epoch, arrival);
+        }
+        self.assemblies.abandoned.insert(name);
+    }
+
+    /// Whether the edit could become [contested](super::endings). A fold drops nothing before it has read all.
+    fn watches(&self, name: &LargeEditName) -> bool {
+        self.as_of.is_none() && (self.endings.knows(name) || !self.assemblies.all.ended.contains_key(name))
+    }
+
     /// Drops the fragments that are of no more use. Call it before fences are pruned.
     ///
     /// Any relay may be the only honest one with the end of a removed writer's saved edit. So that is given up only
-    /// when all is read that each of the five has fenced.
-    pub fn review_fragments<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+    /// when all is read that each of the five has fenced. A board in dispute gives up nothing.
+    pub fn review_fragments<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, is_in_dispute: bool) {
         let is_recallable = |edit: EditId, number: u64| {
             self.recallable.get(&(edit.author, edit.stream)).is_some_and(|first| *first <= number)
         };
         for fragments in [&mut self.assemblies.all, &mut self.assemblies.unwritten] {
             fragments.unfinished.retain(|_, it| it.completed_by.is_none_or(|by| is_recallable(it.edit, by)));
         }
+        if is_in_dispute {
+            return;
+        }
+        let Assemblies { all, abandoned, .. } = &mut self.assemblies;
+        abandoned.extend(all.unfinished.keys().filter(|name| self.endings.is_given_up(name)));
+        let open = std::mem::take(abandoned).into_iter().filter(|name| !all.ended.contains_key(name));
         let mut news =
-            Fragments { ended: std::mem::take(&mut self.assemblies.abandoned), ..Fragments::default() };
+            Fragments { ended: open.map(|name| (name, End::GivenUp)).collect(), ..Fragments::default() };
         for (name, assembly) in &self.assemblies.all.unfinished {
             let Authority::LostIn(epoch) = self.right(core, assembly.edit.author, assembly.epoch) else {
                 continue;
@@ -199,12 +271,12 @@ impl Replica {
                 .collect();
             if exhausted.len() == RELAYS && assembly.completed_by.is_none() && !self.is_waiting(assembly.edit)
             {
-                news.ended.insert(*name);
+                news.ended.insert(*name, End::GivenUp);
             } else if exhausted != assembly.exhausted {
                 news.unfinished.insert(*name, Assembly { exhausted, ..assembly.without_parts() });
             }
         }
-        self.assemblies.absorb(news);
+        self.absorb_fragments(news);
     }
 }
 

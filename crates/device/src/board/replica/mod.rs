@@ -1,6 +1,7 @@
 //! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
 
 mod assembly;
+mod endings;
 mod former_writers;
 mod opening;
 mod repeats;
@@ -19,6 +20,8 @@ use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Map, Set, StreamId, Topic
 
 use self::assembly::Assemblies;
 pub(super) use self::assembly::Fragments;
+pub(super) use self::endings::Ending;
+use self::endings::Endings;
 use self::opening::{Effect, Opened};
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
@@ -46,6 +49,7 @@ pub(super) struct Replica {
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
     pub assemblies: Assemblies,
+    pub endings: Endings,
     pub hearsay: Vec<Hearsay>,
     /// For each stream, the first merged record that may yet be taken back. Repeats of those go on waiting,
     /// since a repeat may count where the first copy does not.
@@ -135,6 +139,7 @@ impl Replica {
             streams,
             pending,
             assemblies: Assemblies::default(),
+            endings: Endings::default(),
             hearsay: Vec::new(),
             recallable: Map::default(),
             repeats: Vec::new(),
@@ -274,6 +279,7 @@ impl Replica {
                     let (_, blob) = self.pending.unechoed.swap_remove(index);
                     self.spend(blob);
                 }
+                self.endings.note_copy(&arrival.digest, arrival.place);
                 let is_fresh = edits.sequences().end > next;
                 if self.is_final(&edits) {
                     self.repeats.extend(Some(arrival).filter(|_| !is_known));
@@ -331,8 +337,8 @@ impl Replica {
                 blob::delete(&mut core.context.rows, Topic::Blob(self.board, blob));
                 self.spend(blob);
             }
-            Effect::Adds(part) => self.assemblies.add(part),
-            Effect::Abandons(name) => self.assemblies.abandon(name),
+            Effect::Adds(part) => self.add_part(core, part, arrival.place),
+            Effect::Abandons(name) => self.abandon(name, epoch, &arrival),
         }
         Accepted { edits, epoch, update, is_partial, arrival }
     }

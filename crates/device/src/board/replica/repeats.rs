@@ -28,8 +28,7 @@ impl Replica {
     pub fn sift_repeats<S: Store>(&mut self, core: &mut Core<S>, has: impl Fn(&[&[u8]]) -> bool) -> bool {
         let (repeats, topic) = (std::mem::take(&mut self.repeats), Topic::Board(self.board));
         self.is_sifting_due = false;
-        let mut holds: Vec<Holds> =
-            repeats.iter().map(|repeat| self.look_into(core, &repeat.record)).collect();
+        let mut holds: Vec<Holds> = repeats.iter().map(|repeat| self.look_into(core, repeat)).collect();
         let are_known = are_known(&holds, &has);
         for (repeat, holds) in repeats.iter().zip(&mut holds) {
             let is_signed = || parse_edit(&repeat.record).is_some_and(|(it, _)| it.is_signed_for(&topic));
@@ -62,8 +61,8 @@ impl Replica {
         self.rivals.clear();
     }
 
-    fn look_into<S: Store>(&self, core: &mut Core<S>, record: &[u8]) -> Holds {
-        let Some((record, edits)) = parse_edit(record) else { return Holds::Nothing };
+    fn look_into<S: Store>(&self, core: &mut Core<S>, repeat: &Arrival) -> Holds {
+        let Some((record, edits)) = parse_edit(&repeat.record) else { return Holds::Nothing };
         let Some(key) = core.content_key(self.board.group, record.header.epoch) else {
             return Holds::Unknown;
         };
@@ -73,11 +72,11 @@ impl Replica {
                 Holds::News
             }
             Some(Payload::Fragment(fragment)) => match part_of(&record, fragment) {
-                Some(part) if !self.assemblies.has(&part) => Holds::News,
+                Some(part) if self.lacks_part(&part) => Holds::News,
                 _ => Holds::Nothing,
             },
             Some(Payload::Abandon(root))
-                if !self.assemblies.is_over(&LargeEditName::new(edits.last(), root)) =>
+                if self.lacks_abandonment(&LargeEditName::new(edits.last(), root), repeat.digest) =>
             {
                 Holds::News
             }

@@ -301,7 +301,9 @@ impl Replica {
         let Waiting { record, places } = self.release(key)?;
         let (&place, others) = places.split_last()?;
         others.iter().for_each(|other| self.hold(*key, &record, *other));
-        Some(self.accept(core, opened, Arrival { record, digest: key.2, place }))
+        let accepted = self.accept(core, opened, Arrival { record, digest: key.2, place });
+        others.iter().for_each(|other| self.endings.note_copy(&key.2, *other));
+        Some(accepted)
     }
 
     pub(super) fn release(&mut self, key: &WaitingKey) -> Option<Waiting> {
