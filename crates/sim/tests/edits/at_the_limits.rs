@@ -258,3 +258,17 @@ fn a_snapshot_that_awaits_its_confirmation_takes_none_of_the_quota() {
     assert!(world.run_within(MINUTE, |world| world.is_saved(edit)), "the snapshot keeps edits out");
     attach(&mut world, ann, group, 1_000);
 }
+
+#[test]
+fn a_paste_that_does_not_fit_leaves_room_for_others_keystrokes() {
+    let mut world = with_quota(8 << 20);
+    let ([ann, bob], group) = team(&mut world);
+    let paste = world.set(bob, group, "large", &"x".repeat(12 << 20));
+    let behind = world.set(bob, group, "behind", "1");
+    assert!(!world.run_within(MINUTE, |world| world.is_saved(paste) || world.is_saved(behind)));
+    let keystroke = world.set(ann, group, "key", "1");
+    assert!(world.run_within(MINUTE, |world| world.is_saved(keystroke)), "the paste has taken all room");
+    world.set(bob, group, "large", "undone");
+    assert!(world.run_within(5 * MINUTE, |world| world.is_saved(paste) && world.is_saved(behind)));
+    await_key(&mut world, ann, group, "behind");
+}

@@ -3,7 +3,7 @@
 use tessellate_storage::Store;
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::Freeing;
-use tessellate_wire::limits::{SETTLED_RELAYS, SNAPSHOT_MARK};
+use tessellate_wire::limits::{FRAGMENT_BYTES, SETTLED_RELAYS, SNAPSHOT_MARK};
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BoardId, DeviceId, GroupId, Refusal, Topic};
@@ -18,7 +18,7 @@ const EIGHTHS_FOR_SNAPSHOTS: u64 = 24;
 /// What some records are for, which decides how full a group may be that takes them.
 enum Purpose {
     Attachment,
-    Edits(Option<Freeing>),
+    Edits { frees: Option<Freeing>, has_full_fragment: bool },
     Snapshot { bytes_to_come: u64 },
 }
 
@@ -29,7 +29,10 @@ impl Purpose {
                 Purpose::Snapshot { bytes_to_come: records.iter().next().map_or(0, rest_of_blob) }
             }
             Topic::Blob(..) => Purpose::Attachment,
-            _ => Purpose::Edits(frees),
+            _ => Purpose::Edits {
+                frees,
+                has_full_fragment: records.iter().any(|it| it.len() > FRAGMENT_BYTES),
+            },
         }
     }
 }
@@ -66,13 +69,15 @@ impl<S: Store> Shared<S> {
         let excess = self.group_usage(group).saturating_sub(outside).saturating_sub(quota);
         Ok(match purpose {
             Purpose::Attachment => excess == 0,
-            Purpose::Edits(_)
-                if excess.saturating_sub(self.version_usage(group)) <= self.eighths(EIGHTHS_FOR_EDITS) =>
+            // One paste that does not fit would otherwise keep out every member's keystrokes.
+            Purpose::Edits { has_full_fragment, .. }
+                if excess.saturating_sub(self.version_usage(group))
+                    <= self.eighths(EIGHTHS_FOR_EDITS) / if has_full_fragment { 2 } else { 1 } =>
             {
                 true
             }
-            Purpose::Edits(None) => false,
-            Purpose::Edits(Some(Freeing { backlog_bytes, removes_attachment })) => {
+            Purpose::Edits { frees: None, .. } => false,
+            Purpose::Edits { frees: Some(Freeing { backlog_bytes, removes_attachment }), .. } => {
                 self.can_settle(group)
                     && self.leaves_room(group, backlog_bytes, EIGHTHS_FOR_FREEING)
                     && (removes_attachment || !self.awaits_snapshot(board, device)?)

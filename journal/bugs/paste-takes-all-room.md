@@ -1,0 +1,11 @@
+# A paste that did not fit kept out everyone's keystrokes
+
+**Found by** a model tester, on real processes with a quota of 1 MB.
+
+**How it showed.** One writer imported 4 MB and was refused. Another's edit of one character was then refused too, where release 0.5 saved it.
+
+**Cause.** Edits may go an eighth past the quota. Since [large edits are fragments](../fragments.md), one of them could use up all of that, with content that no other member can see or delete.
+
+**Fix.** Full fragments get only half of that eighth. An edit of under about 750 KB has smaller ones, which relays cannot tell from other edits. Those matter only to quotas of a few megabytes.
+
+**Test.** `a_paste_that_does_not_fit_leaves_room_for_others_keystrokes`.
