@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_device::membership::Authority;
-use tessellate_device::{EditId, EditState};
+use tessellate_device::{EditId, EditState, Edits};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{EDIT_MARK, SAVED_RELAYS, WITH_ONE_SIGNER};
@@ -30,8 +30,20 @@ pub struct Synced {
     witnessed: BTreeMap<(Dev, BoardId), BTreeMap<RelayId, u64>>,
     /// Relays that may have lost data at some time.
     pub forgetful: RelaySet,
-    /// Edits that restore a version, and so delete the marks of others.
-    pub restores: Vec<EditId>,
+    restores: Vec<Restore>,
+}
+
+/// An edit that restores a version, with its author's board just after it.
+struct Restore {
+    edit: EditId,
+    merged: Vec<Edits>,
+    text: String,
+}
+
+impl Restore {
+    fn has_deleted(&self, made: &Made) -> bool {
+        self.merged.iter().any(|edits| edits.contains(made.id)) && !self.text.contains(&made.mark)
+    }
 }
 
 struct Sync {
@@ -54,6 +66,11 @@ struct Saved {
 }
 
 impl Synced {
+    pub fn see_restore(&mut self, author: &SimDevice, board: BoardId, edit: EditId) {
+        let text = read_text(author.document(board).expect("the board is open"));
+        self.restores.push(Restore { edit, merged: author.merged_edits(board), text });
+    }
+
     pub fn see_held(&mut self, relay: RelayId, edit: (BoardId, EditId), newest_epoch: u64) {
         self.arrivals.entry(edit).or_default().entry(relay).or_insert(newest_epoch);
         self.keepers.entry(edit).or_default().insert(relay);
@@ -154,7 +171,8 @@ impl Synced {
         let claimant = core.board_status(board).claimed_by;
         let merged = core.merged_edits(board);
         let is_merged = |edit: EditId| merged.iter().any(|edits| edits.contains(edit));
-        let is_restored = self.restores.iter().copied().any(is_merged);
+        let is_deleted =
+            |made: &Made| self.restores.iter().any(|it| is_merged(it.edit) && it.has_deleted(made));
         let mut has_raced = |made: &Made| {
             removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
@@ -167,7 +185,7 @@ impl Synced {
             })
         };
         let is_missing = |made: &&Made| {
-            made.board == board && !(text.contains(&made.mark) || is_restored && is_merged(made.id))
+            made.board == board && !(text.contains(&made.mark) || is_deleted(made) && is_merged(made.id))
         };
         for Saved { made, .. } in sync.saved.iter().filter(|saved| is_missing(&&saved.made)) {
             let is_no_later = |other: &&Made| {

@@ -246,9 +246,11 @@ impl World {
         self.try_set(device, board, key, value).expect("the device takes the edit")
     }
 
-    /// A board that has merged this edit may lack the marks of others that it has merged.
-    pub fn expect_restore(&mut self, edit: EditId) {
-        self.checks.synced.restores.push(edit);
+    /// A board that has merged this edit may lack the marks that the author has just deleted by it.
+    pub fn expect_restore(&mut self, author: Dev, board: impl NamesBoard, edit: EditId) {
+        let mut synced = std::mem::take(&mut self.checks.synced);
+        synced.see_restore(self.device(author), board.id(), edit);
+        self.checks.synced = synced;
     }
 
     /// An update for faulty writers to put in their snapshots, which erases all that this one's board holds now.

@@ -11,10 +11,12 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Hash, Rng, StreamId, Topic, encode};
 
-use crate::signing_twice::newcomer;
+use crate::signing_twice::{common_keys, newcomer};
 use crate::snapshots::{self, ask_for_snapshot, notice_from, parse_notice, trimmed_at};
 use crate::{add_member, await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, team};
 
+/// Its payload's tag.
+const FRAGMENT: u8 = 3;
 const BYTES: usize = 320_000;
 const MINUTE: Duration = Duration::from_secs(60);
 /// Of the 16 fragments of a stream's first edit.
@@ -185,7 +187,6 @@ fn members_agree_on_a_removed_writers_edit_whose_end_only_one_of_them_has_read()
 
 #[test]
 fn fragments_with_hostile_counts_hold_up_nothing_and_go_with_their_author() {
-    const FRAGMENT: u8 = 3;
     let mut world = snapshots::world(7, 5_000);
     let ([ann, bob, eve], group) = team(&mut world);
     let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
@@ -215,6 +216,29 @@ fn fragments_with_hostile_counts_hold_up_nothing_and_go_with_their_author() {
     assert!(trim(&mut world, ann, group) < 10_000);
     world.settle();
     assert_eq!(world.board(bob, group).len(), 1);
+}
+
+#[test]
+fn members_and_snapshots_skip_what_is_cut_short_or_expands_too_far() {
+    /// Sets a key to 4,096 letters.
+    const BOMB: &[u8] = b"\xed\xc1\xbb\x09\x00\x20\x0c\x40\xc1\x04\x44\x70\x0b\x4b\xe7\x0a\x7e\x2a\x09\xd8\
+        \x68\xe9\xe8\xee\x21\xef\x4e\x35\x49\xd1\xd8\x7d\x8d\x56\x83\xf9\x34\xdd\x37\x1f\
+        \x00\x00\x00\x00\x00\xf0\x3d\x79";
+    let padded = [BOMB, &[0; 256]].concat();
+    for (data, keys) in [(BOMB, 0), (&BOMB[..20], 0), (&[], 0), (&padded, 1)] {
+        let mut world = snapshots::world(7, 5_000);
+        let ([ann, bob, eve], group) = team(&mut world);
+        let (author, epoch) = (world.device_id(eve), world.group(eve, group).unwrap().epoch);
+        let record = Unsealed {
+            header: Header { kind: Kind::Edit, epoch, author, stream: StreamId([7; 8]), sequence: 0 },
+            count: 1,
+            plaintext: encode(&(FRAGMENT, 0_u16, 1_u16, Vec::<Hash>::new(), data)),
+        };
+        world.submit_forged(eve, Topic::of_group(group), &[record], &mut Rng::seed_from_u64(1));
+        trim(&mut world, ann, group);
+        let members = [ann, bob, newcomer(&mut world, ann, group)];
+        assert_eq!(common_keys(&world, group, &members).len(), keys);
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn restore(world: &mut World, device: Dev, group: GroupId, version: VersionId) {
             .transpose()
     };
     let edit = answer(world, device, edit).unwrap();
-    world.expect_restore(edit);
+    world.expect_restore(device, group, edit);
     world.run_until("it is settled", |world| world.device(device).board_status(group.into()).unsettled == 0);
 }
 
