@@ -201,7 +201,7 @@ impl Liar {
             }
             ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
             ToDevice::News(news) => self.hide_news(news),
-            ToDevice::Changed { topic: Topic::Group(_) } => {}
+            ToDevice::Changed { topic: Topic::Group(_) } | ToDevice::Unchanged(_) => {}
             ToDevice::Directory(listing) => self.relist(listing),
             ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. } => self.hide_votes(promise),
             ToDevice::Epoch { .. } | ToDevice::Witness(_) | ToDevice::Saved(_) | ToDevice::Receipt(_) => {}

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::admission::AdmissionToken;
 use crate::charter::{Charter, Edition, SignedMap};
+use crate::dormant::{Dormant, StateDigest};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::fenced::Fenced;
 use crate::identity::Credential;
@@ -166,6 +167,11 @@ pub enum Request {
     Prompt {
         board: BoardId,
         relays: RelaySet,
+    },
+    /// Subscribes to each topic. Those whose state differs are answered or refused as a
+    /// [`Request::Subscribe`] is, and the others by one [`ToDevice::Unchanged`] from each owner.
+    Resubscribe {
+        topics: Vec<Dormant>,
     },
 }
 
@@ -367,6 +373,8 @@ pub enum ToDevice {
     },
     /// In place of a `Charter`, for a device that has the same keys and features.
     Map(Box<SignedMap>),
+    /// Answers [`Request::Resubscribe`].
+    Unchanged(Vec<StateDigest>),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),
@@ -428,6 +436,7 @@ pub enum Operation {
     Notice,
     AskNews,
     AskFenced,
+    Resubscribe,
 }
 
 impl Request {
@@ -445,11 +454,22 @@ impl Request {
             | Request::AskFenced { board, .. }
             | Request::Prompt { board, .. } => Topic::Board(*board),
             Request::Epoch { group, .. } => Topic::of_group(*group),
+            Request::Resubscribe { topics } => {
+                topics.first().map_or(Topic::Group(GroupId([0; 32])), |first| first.topic)
+            }
             Request::Lookup { user, .. } => Topic::Keys(*user),
             Request::AskNews { groups, .. } => {
                 Topic::Group(groups.first().map_or(GroupId([0; 32]), |first| first.group))
             }
         }
+    }
+
+    /// Its topic, and any further ones that it lists.
+    pub fn topics(&self) -> impl Iterator<Item = Topic> {
+        let groups = if let Request::AskNews { groups, .. } = self { &groups[..] } else { &[] };
+        let dormant = if let Request::Resubscribe { topics } = self { &topics[..] } else { &[] };
+        let listed = groups.iter().map(|it| Topic::Group(it.group)).chain(dormant.iter().map(|it| it.topic));
+        [self.topic()].into_iter().chain(listed.skip(1))
     }
 
     pub fn operation(&self) -> Operation {
@@ -459,6 +479,7 @@ impl Request {
             Request::Fetch { .. } => Operation::Fetch,
             Request::AskWitnesses { .. } | Request::Prompt { .. } => Operation::AskWitnesses,
             Request::Presence { .. } | Request::AskPresence { .. } => Operation::Presence,
+            Request::Resubscribe { .. } => Operation::Resubscribe,
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
             Request::Notice { .. } => Operation::Notice,

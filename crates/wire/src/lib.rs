@@ -12,6 +12,7 @@ pub mod chooser;
 pub mod codec;
 pub mod crypto;
 pub mod device;
+pub mod dormant;
 pub mod epoch;
 pub mod federation;
 pub mod fenced;

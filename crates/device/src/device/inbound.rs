@@ -11,12 +11,14 @@ use tessellate_wire::objection::Retained;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::shorthand::Short;
-use tessellate_wire::{Malformed, NodeId, Refusal, Shards, Topic};
+use tessellate_wire::{GroupId, Malformed, NodeId, Refusal, Set, Shards, Topic};
 
 use super::Device;
 use crate::board::{Board, is_only_being_checked};
 use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
+use crate::membership::Status;
+use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 
@@ -161,25 +163,46 @@ impl<S: Store, D: Document> Device<S, D> {
         context.holdings.begin_session();
         self.closed_boards.restart();
         self.news.restart(context, shards);
-        let begin =
-            if context.link.has_just_swapped(context.clock.now) { Board::resume } else { Board::resync };
+        let has_swapped = context.link.has_just_swapped(context.clock.now);
+        let begin = if has_swapped { Board::resume } else { Board::resync };
         self.boards.iter_mut().filter(|(id, _)| is_void(&Topic::Board(**id))).for_each(|(_, it)| begin(it));
-        self.mailboxes.iter_mut().filter(|(topic, _)| is_void(topic)).for_each(|(_, it)| it.resync());
+        let begin =
+            if has_swapped && !self.core.membership.is_revoked() { Mailbox::resume } else { Mailbox::resync };
+        self.mailboxes.iter_mut().filter(|(topic, _)| is_void(topic)).for_each(|(_, it)| begin(it));
         for (topic, download) in self.downloads.iter_mut().filter(|(topic, _)| is_void(topic)) {
             download.restart();
             context.agenda.touch(*topic);
         }
         let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
-        self.subscriptions
-            .restart(context, shards, is_handover)
-            .into_iter()
-            .for_each(|it| self.subscribe_if_due(it));
+        self.subscribe_afresh(shards, is_handover);
         let context = &mut self.core.context;
         self.outbox.restart(context, shards, is_handover);
         self.core.membership.handle_connected(context, shards);
         self.review_all_withheld();
         self.restart_checks(shards);
         self.restart_spaces(shards);
+    }
+
+    fn subscribe_afresh(&mut self, shards: &Shards, is_handover: bool) {
+        for (topic, mailbox) in &self.mailboxes {
+            if mailbox.is_resuming() && shards.contains(&topic.shard().0) {
+                self.subscriptions.dormant.note_answer(*topic, mailbox.feed.cursor.heads());
+            }
+        }
+        let busy: Set<GroupId> =
+            self.boards.keys().copied().chain(self.outbox.boards()).map(|id| id.group).collect();
+        let membership = &self.core.membership;
+        let if_idle = |topic: Topic| match topic.group() {
+            Some(group) => {
+                let info = membership.group(group).filter(|info| info.status == Status::Member)?;
+                (membership.is_settled(group) && !busy.contains(&group)).then_some((topic, Some(info.epoch)))
+            }
+            None => self.mailboxes.get(&topic)?.is_resuming().then_some((topic, None)),
+        };
+        let (single, dormant) =
+            self.subscriptions.restart(&mut self.core.context, shards, is_handover, if_idle);
+        single.into_iter().for_each(|topic| self.subscribe_if_due(topic));
+        self.subscriptions.dormant.ask(&mut self.core.context, dormant);
     }
 
     fn handle_message(&mut self, message: ToDevice) {
@@ -195,6 +218,13 @@ impl<S: Store, D: Document> Device<S, D> {
                         .for_each(|it| it.feed.await_page(&mut core.context));
                 }
                 self.handle_heads(topic, epoch, heads, trimmed, snapshots, retained);
+            }
+            ToDevice::Unchanged(digests) => {
+                for digest in digests {
+                    if let Some(((topic, epoch), heads)) = self.subscriptions.dormant.take_unchanged(digest) {
+                        self.handle_heads(topic, epoch, heads, Heads::new(), Records::default(), None);
+                    }
+                }
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
             ToDevice::Short(Short::Start { board, .. }) if !self.boards.contains_key(&board) => {}
@@ -328,7 +358,7 @@ impl<S: Store, D: Document> Device<S, D> {
         retained: Option<Box<Retained>>,
     ) {
         let core = &mut self.core;
-        self.subscriptions.handle_heads(topic);
+        self.subscriptions.handle_heads(topic, &heads);
         core.context.agenda.touch(topic);
         if let Topic::Group(group) = topic {
             core.membership.handle_relay_epoch(&mut core.context, group, epoch);
@@ -339,7 +369,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 .mailboxes
                 .get_mut(&topic)
                 .into_iter()
-                .for_each(|mailbox| _ = mailbox.feed.handle_heads(heads.clone(), &trimmed));
+                .for_each(|mailbox| mailbox.handle_heads(heads.clone(), &trimmed));
         };
         core.membership.handle_relay_epoch(&mut core.context, id.group, epoch);
         self.outbox.touch_uploads(&mut core.context);
@@ -435,6 +465,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         match (operation, board) {
             (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),
+            (Operation::Resubscribe, _) => self.subscriptions.ask_one_by_one(&mut core.context),
             (Operation::Subscribe, board) => {
                 board.map(Board::resync);
                 let is_outsider =

@@ -16,13 +16,19 @@ pub(crate) struct Mailbox {
     pub witnesses: Witnesses,
     /// Whether the relay has said, since it named its heads, which invitations a revoked device may have.
     is_sifted: bool,
+    /// The last session's witnesses stand, if the new relay turns out to hold just what the device has read.
+    is_resuming: bool,
 }
 
 impl Mailbox {
     pub fn open<S: Store>(context: &Context<S>, topic: Topic) -> Mailbox {
         let cursor = Cursor::at(context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default(), true);
-        let mut mailbox =
-            Mailbox { feed: Feed::new(topic, cursor), witnesses: Witnesses::default(), is_sifted: false };
+        let mut mailbox = Mailbox {
+            feed: Feed::new(topic, cursor),
+            witnesses: Witnesses::default(),
+            is_sifted: false,
+            is_resuming: false,
+        };
         mailbox.resync();
         mailbox
     }
@@ -31,7 +37,33 @@ impl Mailbox {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.witnesses.resync();
-        self.is_sifted = false;
+        (self.is_sifted, self.is_resuming) = (false, false);
+    }
+
+    /// In place of [`Mailbox::resync`], for a device that has had a connection all along. With the same heads at the new
+    /// relay, it knows as much as if it had been there since its last round of witnesses.
+    pub fn resume(&mut self) {
+        let is_read = self.is_resuming || self.feed.is_caught_up();
+        if is_read && self.witnesses.is_synced && !self.witnesses.is_asking() && !self.witnesses.has_doubts() {
+            self.feed.restart();
+            self.is_resuming = true;
+        } else {
+            self.resync();
+        }
+    }
+
+    pub fn is_resuming(&self) -> bool {
+        self.is_resuming
+    }
+
+    pub fn handle_heads(&mut self, heads: Heads, trimmed: &Heads) {
+        if std::mem::take(&mut self.is_resuming) {
+            let read = self.feed.cursor.heads();
+            if read.len() != heads.len() || !heads.iter().all(|head| read.contains(head)) {
+                self.witnesses.resync();
+            }
+        }
+        self.feed.handle_heads(heads, trimmed);
     }
 
     pub fn opening<S: Store>(&mut self, core: &mut Core<S>) -> Option<Opening> {
@@ -85,7 +117,7 @@ impl Mailbox {
         if self.feed.is_behind() {
             self.feed.fetch(&mut core.context, None);
         }
-        if self.witnesses.is_synced {
+        if self.witnesses.is_synced && !self.is_resuming {
             core.membership.handle_mail_read(topic);
         }
     }

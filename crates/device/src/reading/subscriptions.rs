@@ -1,16 +1,19 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
 use tessellate_wire::device::{Interest, Opening, Request};
+use tessellate_wire::log::Heads;
 use tessellate_wire::{BoardId, Map, Refusal, Shards, Topic};
 
 use crate::Store;
 use crate::context::{Context, Core};
 use crate::membership::Host;
+use crate::reading::dormant::{DormantTopics, TopicAt};
 use crate::reading::exchange::Exchange;
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {
     by_topic: Map<Topic, Subscription>,
+    pub dormant: DormantTopics,
 }
 
 #[derive(Default)]
@@ -54,27 +57,42 @@ impl Subscriptions {
         self.by_topic.iter().filter(|(_, one)| !one.is_live).filter_map(|(topic, _)| topic.board())
     }
 
-    /// Returns the topics to subscribe to afresh, open boards first.
+    /// Returns the topics to subscribe to one by one, open boards first, and the dormant ones. `if_idle` passes those
+    /// in which nothing is under way.
     pub fn restart<S: Store>(
         &mut self,
         context: &mut Context<S>,
         shards: &Shards,
         is_handover: bool,
-    ) -> Vec<Topic> {
+        if_idle: impl Fn(Topic) -> Option<TopicAt>,
+    ) -> (Vec<Topic>, Vec<TopicAt>) {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
         topics.retain(|(_, topic)| shards.contains(&topic.shard().0));
         topics.sort_unstable();
-        for &(_, topic) in &topics {
-            self.change(context, topic, |subscription| subscription.knows_epoch &= is_handover);
+        let (mut dormant, mut others) = (Vec::new(), Vec::new());
+        for (_, topic) in topics {
+            let subscription = self.by_topic.get_mut(&topic).expect("it was just listed");
+            subscription.knows_epoch &= is_handover;
+            if let Some(idle) = self.dormant.has_answer(topic).then(|| if_idle(topic)).flatten() {
+                subscription.request.insert(Exchange::default()).await_answer(context, topic);
+                context.agenda.touch(topic);
+                dormant.push(idle);
+            } else {
+                self.renew(context, topic);
+                others.push(topic);
+            }
         }
-        topics.into_iter().map(|(_, topic)| topic).collect()
+        (others, dormant)
     }
 
-    pub fn handle_heads(&mut self, topic: Topic) {
+    pub fn handle_heads(&mut self, topic: Topic, heads: &Heads) {
         if let Some(subscription) = self.by_topic.get_mut(&topic) {
             // These may answer an earlier request. One that has yet to go out can ask for something else.
             subscription.request.take_if(|request| request.is_asked());
             subscription.knows_epoch = true;
+            if !subscription.is_live && topic.board().is_some_and(|board| board.is_first()) {
+                self.dormant.note_answer(topic, heads.clone());
+            }
         }
     }
 
@@ -88,11 +106,17 @@ impl Subscriptions {
     ) {
         let Some(subscription) = self.by_topic.get_mut(&topic) else { return };
         subscription.knows_epoch = false;
+        self.dormant.forget(topic);
         if is_expected {
             subscription.request = None;
         } else {
             subscription.request.get_or_insert_default().retry_later(context, Some(refusal));
         }
+    }
+
+    /// The relay has refused to take some dormant topics together.
+    pub fn ask_one_by_one<S: Store>(&mut self, context: &mut Context<S>) {
+        self.dormant.take_unanswered().for_each(|topic| self.renew(context, topic));
     }
 
     pub fn advance<S: Store>(
@@ -116,6 +140,7 @@ impl Subscriptions {
         topic: Topic,
         change: impl FnOnce(&mut Subscription),
     ) {
+        self.dormant.forget(topic);
         let was_subscribed = self.contains(topic);
         let subscription = self.by_topic.entry(topic).or_default();
         change(subscription);

@@ -85,11 +85,11 @@ impl Brake {
         self.held.keys().map(|id| now + self.wait(now, *id, owners_of(*id))).min()
     }
 
-    pub fn forget(&mut self, id: SessionId, is_void: impl Fn(&Request) -> bool) {
-        for (request, bytes) in self.held.remove(&id).into_iter().flatten() {
-            match is_void(&request) {
-                true => self.held_bytes -= bytes + size_of::<Request>(),
-                false => self.held.entry(id).or_default().push_back((request, bytes)),
+    pub fn retain(&mut self, id: SessionId, stays: impl Fn(&mut Request) -> bool) {
+        for (mut request, bytes) in self.held.remove(&id).into_iter().flatten() {
+            match stays(&mut request) {
+                true => self.held.entry(id).or_default().push_back((request, bytes)),
+                false => self.held_bytes -= bytes + size_of::<Request>(),
             }
         }
     }

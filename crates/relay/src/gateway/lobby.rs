@@ -54,14 +54,15 @@ impl Lobby {
         self.held.remove(&id);
     }
 
-    pub fn drop_requests(&mut self, id: SessionId, is_void: impl Fn(&Request) -> bool) {
-        self.held.get_mut(&id).into_iter().for_each(|held| held.requests.retain(|(it, _)| !is_void(it)));
+    pub fn retain(&mut self, id: SessionId, stays: impl Fn(&mut Request) -> bool) {
+        self.held.get_mut(&id).into_iter().for_each(|held| held.requests.retain_mut(|(it, _)| stays(it)));
     }
 
     /// Requests for one topic keep their order.
     pub fn holds_back(&self, id: SessionId, request: &Request) -> bool {
-        let is_behind_one =
-            |held: &Held| held.requests.iter().any(|(first, _)| first.topic() == request.topic());
+        let is_behind_one = |held: &Held| {
+            held.requests.iter().flat_map(|(first, _)| first.topics()).any(|topic| topic == request.topic())
+        };
         !self.is_empty()
             && self
                 .held
@@ -74,8 +75,14 @@ fn can_wait(request: &Request) -> bool {
     matches!(
         request,
         Request::Subscribe { interest: Interest::Hint, .. }
+            | Request::Resubscribe { .. }
             | Request::Subscribe { topic: Topic::Inbox(_) | Topic::Keys(_), .. }
     )
+}
+
+/// A dormant topic takes about a third of a subscription's reads.
+fn weight_of(request: &Request) -> usize {
+    if let Request::Resubscribe { topics } = request { topics.len().div_ceil(3) } else { 1 }
 }
 
 impl Gateway {
@@ -113,7 +120,7 @@ impl Gateway {
     /// Returns how many requests were waiting.
     fn start_session(&mut self, cx: &mut Context, id: SessionId) -> usize {
         let requests = self.lobby.held.remove(&id).unwrap_or_default().requests;
-        let count = requests.len();
+        let count = requests.iter().map(|(request, _)| weight_of(request)).sum();
         requests.into_iter().for_each(|(request, bytes)| self.handle_held(cx, id, request, bytes));
         count
     }

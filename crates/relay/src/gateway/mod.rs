@@ -300,13 +300,14 @@ impl Gateway {
                 }
             }
             (Stage::Ready { .. }, ToRelay::Restarted(shards)) => self.handle_restarted(cx, id, &shards),
-            (Stage::Ready { .. }, ToRelay::Request(request))
-                if session.restarting.iter().any(|shards| restarts::is_void(&request, shards)) => {}
-            (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds_back(id, &request) => {
-                self.hold(cx, id, request, bytes);
-            }
-            (&mut Stage::Ready { device, user }, ToRelay::Request(request)) => {
-                if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes) {
+            (&mut Stage::Ready { device, user }, ToRelay::Request(mut request)) => {
+                if !session.restarting.iter().all(|shards| restarts::trim(&mut request, shards)) {
+                    return Ok(());
+                }
+                if self.lobby.holds_back(id, &request) {
+                    self.hold(cx, id, request, bytes);
+                } else if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes)
+                {
                     self.handle_request(cx, id, (device, user), request, bytes);
                 }
             }

@@ -1,10 +1,11 @@
 //! Holding a device to its limits, and passing its requests to the right owner.
 
 use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::dormant::Dormant;
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::Up;
 use tessellate_wire::news::Known;
-use tessellate_wire::{DeviceId, Refusal, UserId};
+use tessellate_wire::{DeviceId, Refusal, Shard, Topic, UserId};
 
 use super::Gateway;
 use super::sessions::Session;
@@ -15,7 +16,7 @@ use crate::timers::RATE_BURST;
 
 /// A device with this much still to read gets no further pages.
 const FETCH_BACKLOG_BYTES: usize = 4 << 20;
-/// Asking for the news of so many counts as one request.
+/// Asking about so many counts as one request.
 const GROUPS_PER_REQUEST: usize = 8;
 
 impl Gateway {
@@ -29,15 +30,24 @@ impl Gateway {
     ) {
         match request {
             Request::AskNews { relay, nonce, groups } if Known::are_askable(&groups) => {
-                let mut owner = |known: &Known| self.uplinks.route(cx, known.group.shard());
-                let runs: Vec<&[Known]> = groups.chunk_by(|one, next| owner(one) == owner(next)).collect();
-                for run in runs {
+                for run in self.by_owner(cx, &groups, |known| known.group.shard()) {
                     let request = Request::AskNews { relay, nonce, groups: run.to_vec() };
                     self.pass_on(cx, id, caller, request, bytes * run.len() / groups.len());
                 }
             }
+            Request::Resubscribe { topics } if topics.len() <= Dormant::AT_ONCE => {
+                for run in self.by_owner(cx, &topics, |dormant| dormant.topic.shard()) {
+                    let request = Request::Resubscribe { topics: run.to_vec() };
+                    self.pass_on(cx, id, caller, request, bytes * run.len() / topics.len());
+                }
+            }
             request => self.pass_on(cx, id, caller, request, bytes),
         }
+    }
+
+    fn by_owner<'a, T>(&mut self, cx: &Context, items: &'a [T], shard_of: fn(&T) -> Shard) -> Vec<&'a [T]> {
+        let mut owner = |item: &T| self.uplinks.route(cx, shard_of(item));
+        items.chunk_by(|one, next| owner(one) == owner(next)).collect()
     }
 
     fn pass_on(
@@ -98,22 +108,33 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
             let recalled = stubs.iter().map(|stub| u64::from(stub.bytes)).sum();
             session.recalled_bytes.try_spend(cx.now(), recalled, limits.device_bytes_per_s.into(), RATE_BURST)
         }
-        Request::AskNews { groups, .. } => {
-            let further = (groups.len() / GROUPS_PER_REQUEST) as u64;
-            session.requests.try_spend(cx.now(), further, limits.device_requests_per_s.into(), REQUEST_BURST)
+        Request::AskNews { groups, .. } => charge_groups(cx, session, groups.len()),
+        Request::Resubscribe { topics } => {
+            charge_groups(cx, session, topics.len())?;
+            note_subscribed(cx, session, topics.iter().map(|dormant| dormant.topic))
         }
         Request::Fetch { .. } if session.unread() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })
         }
-        Request::Subscribe { topic, .. } => {
-            if session.subscribed.len() >= limits.subscriptions_per_session
-                && !session.subscribed.contains(topic)
-            {
-                return Err(Refusal::Quota("subscriptions of one connection".into()));
-            }
-            session.subscribed.insert(*topic);
-            Ok(())
-        }
+        Request::Subscribe { topic, .. } => note_subscribed(cx, session, [*topic].into_iter()),
         _ => Ok(()),
     }
+}
+
+fn charge_groups(cx: &Context, session: &mut Session, groups: usize) -> Result<(), Refusal> {
+    let further = (groups / GROUPS_PER_REQUEST) as u64;
+    session.requests.try_spend(cx.now(), further, cx.limits.device_requests_per_s.into(), REQUEST_BURST)
+}
+
+fn note_subscribed(
+    cx: &Context,
+    session: &mut Session,
+    topics: impl Iterator<Item = Topic> + Clone,
+) -> Result<(), Refusal> {
+    let new = topics.clone().filter(|topic| !session.subscribed.contains(topic)).count();
+    if new > cx.limits.subscriptions_per_session.saturating_sub(session.subscribed.len()) {
+        return Err(Refusal::Quota("subscriptions of one connection".into()));
+    }
+    session.subscribed.extend(topics);
+    Ok(())
 }

@@ -47,8 +47,7 @@ impl Session {
             self.owners.len() - 1
         });
         let used = &mut self.owners[index];
-        let groups = if let Request::AskNews { groups, .. } = request { &groups[..] } else { &[] };
-        for shard in groups.iter().map(|known| known.group.shard()).chain([request.topic().shard()]) {
+        for shard in request.topics().map(|topic| topic.shard()) {
             if let Err(place) = used.shards.binary_search(&shard.0) {
                 used.shards.insert(place, shard.0);
             }
@@ -57,9 +56,17 @@ impl Session {
     }
 }
 
-/// Whether the device will make the request again when it restarts these shards. One for many groups may name others.
-pub fn is_void(request: &Request, shards: &Shards) -> bool {
-    shards.contains(&request.topic().shard().0) && !matches!(request, Request::AskNews { .. })
+/// Takes out of a request what the device will ask again when it restarts these shards. Returns whether any is left.
+pub fn trim(request: &mut Request, shards: &Shards) -> bool {
+    let stays = |topic: Topic| !shards.contains(&topic.shard().0);
+    match request {
+        Request::AskNews { .. } => true,
+        Request::Resubscribe { topics } => {
+            topics.retain(|dormant| stays(dormant.topic));
+            !topics.is_empty()
+        }
+        _ => stays(request.topic()),
+    }
 }
 
 impl Gateway {
@@ -107,7 +114,7 @@ impl Gateway {
     pub(super) fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         self.lobby.forget(id);
-        self.brake.forget(id, |_| true);
+        self.brake.retain(id, |_| false);
         (session.restarting, session.blocked) = Default::default();
         session.parts.iter_mut().for_each(|parts| _ = parts.sender.withdraw(|_| true));
         for used in std::mem::take(&mut session.owners) {
@@ -119,10 +126,29 @@ impl Gateway {
     fn void(&mut self, id: SessionId, shards: &Shards) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let is_in = |topic: &Topic| shards.contains(&topic.shard().0);
-        self.lobby.drop_requests(id, |request| is_void(request, shards));
-        self.brake.forget(id, |request| is_void(request, shards));
+        self.lobby.retain(id, |request| trim(request, shards));
+        self.brake.retain(id, |request| trim(request, shards));
         session.restarts = session.restarts.wrapping_add(1);
         let topics: Vec<Topic> = session.subscribed.extract_if(is_in).collect();
         topics.iter().for_each(|topic| self.leave(id, topic));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::GroupId;
+    use tessellate_wire::dormant::Dormant;
+
+    use super::*;
+
+    #[test]
+    fn a_restart_takes_only_its_own_shards_out_of_a_list_of_dormant_topics() {
+        let both @ [_, second] =
+            [1, 2].map(|id| Dormant::at(Topic::of_group(GroupId([id; 32])), None, Vec::new()));
+        let [first_shard, second_shard] = both.map(|it| Shards::from_iter([it.topic.shard().0]));
+        let mut request = Request::Resubscribe { topics: both.into() };
+        assert!(trim(&mut request, &first_shard));
+        assert_eq!(request, Request::Resubscribe { topics: vec![second] });
+        assert!(!trim(&mut request, &second_shard));
     }
 }

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use tessellate_device::Connectivity;
 use tessellate_sim::{PLAINTEXT, Setup, SimDevice, World, relay};
-use tessellate_wire::device::Request;
 use tessellate_wire::{GroupId, NodeId, Topic};
 
 use crate::office::Office;
-use crate::{meter, request_from};
+use crate::{meter, request_from, subscribed_by};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
@@ -43,11 +42,9 @@ fn pausing_one_of_32_owners_disturbs_no_other_shard() {
     let owners = closed.iter().map(|closed| owner(&world, 0, *closed));
     let paused = owners.max_by_key(|node| ![gateway, owner(&world, 0, group)].contains(node)).unwrap();
     let shards = world.federation().node(paused).unwrap().shards.clone();
-    let is_needless = move |request: &Request| {
-        matches!(request, Request::Subscribe { .. }) && !shards.contains(&request.topic().shard().0)
-    };
-    let needless =
-        meter(&mut world, move |packet| request_from(packet, ann).is_some_and(&is_needless).into());
+    let needless = meter(&mut world, move |packet| {
+        subscribed_by(packet, ann).filter(|topic| !shards.contains(&topic.shard().0)).count()
+    });
     world.pause(paused);
     world.run_for(Duration::from_secs(4));
     world.resume(paused);
@@ -65,9 +62,7 @@ fn a_user_in_2000_groups_carries_on_without_its_relay_and_can_open_them_all() {
     office.world.settle();
 }
 
-/// A known issue: it subscribes to each group again, with a request of its own.
 #[test]
-#[should_panic(expected = "requests to fail over")]
 fn a_user_in_2000_groups_fails_over_with_as_little_work_as_one_in_two() {
     let [few, many] = [2, 2000].map(|groups| {
         let (mut office, _) = with_a_user_in(groups, 1);

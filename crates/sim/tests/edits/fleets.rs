@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tessellate_device::Connectivity;
 use tessellate_sim::{Dev, Message, Place, Setup, World, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, NodeId, encode};
 
-use crate::{message_to, meter, move_to, request_from};
+use crate::{message_to, meter, move_to, subscribed_by};
 
 /// With a device at the first relay that only watches its groups, and that device's gateway.
 fn watching(owners: usize) -> (World, Dev, NodeId, Vec<GroupId>) {
@@ -51,8 +51,9 @@ fn a_gateway_notices_that_an_owner_has_died_while_their_link_rests() {
     let owner = |group: &GroupId| world.federation().owner(relay(0), group.shard());
     let group = *groups.iter().find(|group| owner(group) != gateway).unwrap();
     let dead = owner(&group);
-    let is_renewal = move |request: &Request| matches!(request, Request::Subscribe { topic, .. } if topic.group() == Some(group));
-    let renewals = meter(&mut world, move |packet| request_from(packet, ann).is_some_and(is_renewal).into());
+    let renewals = meter(&mut world, move |packet| {
+        subscribed_by(packet, ann).any(|it| it.group() == Some(group)).into()
+    });
     world.power_off(Place::from(dead));
     world.run_for(Duration::from_secs(8));
     assert!(renewals.get() > 0);

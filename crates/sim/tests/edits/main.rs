@@ -11,6 +11,7 @@ mod contested_edits;
 mod crowds;
 mod diagnosis;
 mod dialling;
+mod dormant;
 mod evidence;
 mod failing_over;
 mod fleets;
@@ -86,7 +87,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
 use tessellate_sim::{Dev, Fate, Message, NamesBoard, Packet, Place, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
 /// `N` editors of one board, the first of them its admin. The device at index `n` uses relay `n`.
 fn team<const N: usize>(world: &mut World) -> ([Dev; N], GroupId) {
@@ -94,6 +95,12 @@ fn team<const N: usize>(world: &mut World) -> ([Dev; N], GroupId) {
     let group = world.group_of(devices[0], &devices[1..]);
     devices.iter().zip(RelayId::ALL).for_each(|(device, relay)| move_to(world, *device, relay));
     (devices, group)
+}
+
+/// The topics that the packet subscribes the device to, singly or in bulk.
+fn subscribed_by(packet: &Packet, device: Dev) -> impl Iterator<Item = Topic> {
+    let subscribes = |it: &&Request| matches!(it, Request::Subscribe { .. } | Request::Resubscribe { .. });
+    request_from(packet, device).filter(subscribes).into_iter().flat_map(Request::topics)
 }
 
 fn move_to(world: &mut World, device: Dev, relay: RelayId) {

@@ -4,6 +4,7 @@ pub mod audiences;
 pub mod backfill;
 mod cursors;
 mod directory_fold;
+mod dormant;
 pub mod downlinks;
 mod fetches;
 mod intents;

@@ -106,7 +106,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn handle_request(&mut self, caller: Caller, request: Request, digests: &[Hash]) -> Result<(), Refusal> {
-        if !matches!(request, Request::AskNews { .. }) {
+        if !matches!(request, Request::AskNews { .. } | Request::Resubscribe { .. }) {
             self.check_owned(request.topic())?;
         }
         match request {
@@ -129,6 +129,7 @@ impl<S: Store> Owner<S> {
                 // The session was spared the hint at this board's last edit, and needs one at the next.
                 topic.board().into_iter().for_each(|board| self.shared.list_at_next_edit(board));
             }
+            Request::Resubscribe { topics } => self.resubscribe(caller, &topics)?,
             Request::AskNews { relay, nonce, groups } => self.ask_for_news(caller, relay, nonce, &groups)?,
             Request::Fetch { topic, cursor, max_bytes } => match (self.check_reader(caller, topic), topic) {
                 (Err(refusal @ Refusal::NotMember { .. }), Topic::Board(board)) => {
@@ -235,7 +236,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    fn subscribe(
+    pub(super) fn subscribe(
         &mut self,
         caller: Caller,
         topic: Topic,
