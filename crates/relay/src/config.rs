@@ -50,6 +50,8 @@ pub struct Limits {
     #[serde(skip)]
     pub newest_rules: u16,
     pub sessions: usize,
+    /// Those that the node can serve without delay. Standbys that would be more are asked to spread.
+    pub prompt_sessions: usize,
     pub sessions_per_device: usize,
     pub subscriptions_per_session: usize,
     pub device_requests_per_s: u32,
@@ -111,6 +113,7 @@ impl Default for Limits {
         Limits {
             newest_rules: tessellate_group::RULES_VERSION,
             sessions: 60_000,
+            prompt_sessions: 7_500,
             sessions_per_device: 16,
             subscriptions_per_session: 20_000,
             device_requests_per_s: 2_000,

@@ -315,6 +315,7 @@ pub enum ToDevice {
         refusal: Refusal,
     },
     /// Many devices are ahead of this one. Its requests are queued, and asking again or elsewhere only adds work.
+    /// On a standby connection it says that the node could not serve all that would fail over with this device.
     Crowded,
     Date(RelaySigned<Dated>),
     /// Answers a `Fetch` of the inbox by a device whose revocation is in dispute: the groups that may have seated it.

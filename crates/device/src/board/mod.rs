@@ -359,7 +359,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
-        core.context.link.note_delivery(core.context.clock.now);
+        core.context.link.note_delivery(run.log.relay, core.context.clock.now);
         #[cfg(feature = "light")]
         if self.may_skim() && self.tally.skim(core, self.id, &self.feed, &run) {
             // Only the first run after a round of witnesses leaves anything to do.

@@ -85,6 +85,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Unheard(silent) => {
                     context.link.handle_unheard(connection, silent, context.clock.now)
                 }
+                ToDevice::Crowded if !context.link.is_session(connection) => {
+                    context.link.handle_crowded_standby(connection, context.clock.now)
+                }
                 ToDevice::Took(took) if !context.link.is_session(connection) => {
                     context.carrier.handle_late_took(connection, took)
                 }

@@ -39,6 +39,7 @@ impl Link {
         }
         self.review(now, rng);
         self.gateways.review(federation, self.in_use().map(|connection| connection.node));
+        self.review_detour(now);
         self.tend_standby(now, rng);
         let current = self.current(now);
         let shown = self.candidates.iter().enumerate();

@@ -16,7 +16,7 @@ const LASTING_NAME_EVERY: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Gateways {
-    focus: Option<Shard>,
+    pub focus: Option<Shard>,
     /// Spreads the devices that have no focus. Those of one gateway stand by at few others, which have to watch it.
     own_choice: usize,
     /// Each failure moves on to a relay's next gateway.
@@ -104,6 +104,7 @@ impl Link {
     pub fn focus_on(&mut self, shard: Option<Shard>, now: Time, rng: &mut Rng) {
         if std::mem::replace(&mut self.gateways.focus, shard) != shard {
             (self.gateways.worth_it_at, self.gateways.has_missed) = (now + jittered(CALM_AFTER, rng), false);
+            self.handle_new_focus(now);
         }
     }
 }

@@ -12,6 +12,7 @@ mod consulting;
 mod gateways;
 mod relays;
 mod session;
+mod spreading;
 mod standby;
 mod timers;
 
@@ -29,6 +30,7 @@ use self::gateways::Gateways;
 use self::relays::{Latencies, Relays};
 use self::session::Session;
 pub use self::session::Trouble;
+use self::spreading::Spreading;
 use self::timers::{
     CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, SLACK, STEP_WITHIN, Slowest, TOKEN_EVERY,
     WORD_HOLDS_FOR,
@@ -48,6 +50,7 @@ pub(crate) struct Link {
     /// When to dial one.
     standby_at: Option<Time>,
     has_open_board: bool,
+    spreading: Spreading,
     /// The session that was left on that relay's warning, until it answers or is given up.
     former: Option<(Connection, RelayId)>,
     swapped_at: Option<Time>,
@@ -282,10 +285,6 @@ impl Link {
 
     pub fn note_edit(&mut self, now: Time) {
         self.edited_at = Some(now);
-    }
-
-    pub fn note_delivery(&mut self, now: Time) {
-        self.delivered_at = Some(now);
     }
 
     /// A long transfer is under way, which another relay might make the device begin again.

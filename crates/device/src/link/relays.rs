@@ -8,6 +8,7 @@ use tessellate_wire::device::Pong;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{RelayId, Rng, Time};
 
+use super::spreading::Neighbours;
 use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
 use crate::agenda::{doubled, jittered, up_to};
 
@@ -18,6 +19,8 @@ pub(crate) type Latencies = [Option<Duration>; RELAYS];
 pub(super) struct Relays {
     known: [Known; RELAYS],
     pub preferred: Option<RelayId>,
+    /// The far one counts as just nearer than the near one.
+    pub detour: Option<Neighbours>,
     /// A relay that stands in for the preferred one, and until when.
     visit: Option<(RelayId, Time)>,
     /// The last to be left, if that was for being stuck.
@@ -112,7 +115,13 @@ impl Relays {
     pub fn standing(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
         let home = self.visited(now).or(self.preferred);
         let is_preferred = condition == Condition::Ready && home == Some(relay);
-        Standing { condition, is_preferred, latency: self.latency(relay).unwrap_or(Duration::MAX) }
+        let latency = match self.detour.filter(|detour| detour.far == relay) {
+            Some(detour) => {
+                self.latency(detour.near).map(|near| near.saturating_sub(Duration::from_nanos(1)))
+            }
+            None => self.latency(relay),
+        };
+        Standing { condition, is_preferred, latency: latency.unwrap_or(Duration::MAX) }
     }
 
     /// The standing of a relay that is not in use, and is no worse than `condition` otherwise.

@@ -15,24 +15,29 @@ impl Link {
         self.has_open_board = has_open_board;
     }
 
-    /// Where a standby should be, if one is wanted and there is none.
+    /// Where a standby should be, if one is wanted and there is none in the right place.
     pub(super) fn standby_relay(&self, now: Time) -> Option<RelayId> {
-        let is_wanted = self.standby.is_none() && self.standby_at.is_some_and(|at| at <= now);
-        self.next_best(now).filter(|_| is_wanted)
+        let is_wanted = self.standby_at.is_some_and(|at| at <= now) && self.lacks_standby(now);
+        is_wanted.then(|| self.next_best(now)).flatten()
+    }
+
+    fn lacks_standby(&self, now: Time) -> bool {
+        self.standby.is_none() || self.is_standby_misplaced(now)
     }
 
     /// Keeps a connection to a relay that is no gain.
     pub(super) fn stand_by(&mut self, mut connection: Connection, own: NodeId) {
         connection.send(&ToRelay::StandBy { in_use: own }, &mut self.outputs);
         self.relays.unpause(connection.node.relay);
-        self.standby = Some(connection);
+        self.outputs
+            .extend(self.standby.replace(connection).map(|last| Output::Close { connection: last.id }));
     }
 
     /// Makes the standby a candidate once its relay would be dialled.
     pub(super) fn tend_standby(&mut self, now: Time, rng: &mut Rng) {
         if !self.has_open_board && self.used_at().is_none_or(|at| now - at >= PING_WHEN_IDLE) {
             self.drop_standby();
-        } else if self.standby.is_none()
+        } else if self.lacks_standby(now)
             && self.session.is_some()
             && self.standby_at.is_none_or(|at| at <= now && self.next_best(now).is_none())
         {
@@ -81,7 +86,7 @@ impl Link {
         self.standby_at = None;
     }
 
-    fn next_best(&self, now: Time) -> Option<RelayId> {
+    pub(super) fn next_best(&self, now: Time) -> Option<RelayId> {
         // A standby is no help against load, and adds to it.
         let word = self.word().filter(|_| !self.is_slow())?;
         let is_sound = |relay: &RelayId| {

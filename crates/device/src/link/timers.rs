@@ -34,6 +34,8 @@ pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
 pub const CROWD_SPREAD: Duration = Duration::from_secs(25);
+/// After a standby's relay said that it lacks room: the device stands by at the nearest neighbour again.
+pub const SPREAD_FOR: Duration = Duration::from_secs(3600);
 /// The bucket gains one handshake or resend.
 pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 

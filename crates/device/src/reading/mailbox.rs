@@ -44,7 +44,8 @@ impl Mailbox {
     /// relay, it knows as much as if it had been there since its last round of witnesses.
     pub fn resume(&mut self) {
         let is_read = self.is_resuming || self.feed.is_caught_up();
-        if is_read && self.witnesses.is_synced && !self.witnesses.is_asking() && !self.witnesses.has_doubts() {
+        if is_read && self.witnesses.is_synced && !self.witnesses.is_asking() && !self.witnesses.has_doubts()
+        {
             self.feed.restart();
             self.is_resuming = true;
         } else {

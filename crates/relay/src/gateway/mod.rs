@@ -190,7 +190,7 @@ impl Gateway {
         if self.has_long_backlogs {
             self.sum_backlogs(cx);
         }
-        self.standbys.tick(cx);
+        self.standbys.tick(cx, &mut self.sessions);
         self.share_maps(cx);
         self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {

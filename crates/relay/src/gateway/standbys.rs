@@ -9,7 +9,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Time, encode};
+use tessellate_wire::{NodeId, RelayId, RelaySet, Time, encode};
 
 use super::sessions::Sessions;
 use super::timers::{PULSE, WATCH_LASTS};
@@ -30,6 +30,8 @@ pub struct Standbys {
     /// The nodes that watch this one, and when each last said so.
     watchers: BTreeMap<NodeId, Time>,
     next_pulse: Time,
+    /// The relays whose devices here have been told that they are too many.
+    crowds: RelaySet,
 }
 
 #[derive(Default)]
@@ -59,6 +61,8 @@ impl Standbys {
             watched.standbys += 1;
             if watched.hearing == Hearing::Silent {
                 warn(cx, sessions, in_use, [id]);
+            } else if self.crowds.contains(in_use.relay) {
+                tell(cx, sessions, Pace::Lazy, &ToDevice::Crowded, [id]);
             }
         }
     }
@@ -90,10 +94,26 @@ impl Standbys {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         self.watchers.retain(|_, asked_at| cx.now() - *asked_at < WATCH_LASTS);
         self.watched.retain(|_, watched| watched.standbys > 0);
         self.watched.keys().for_each(|node| cx.send(*node, Lane::Control, &PeerMessage::Watch));
+        cx.id.relay.others().for_each(|relay| self.weigh_crowd(cx, sessions, relay));
+    }
+
+    /// Tells a relay's devices beforehand if its failure would bring more of them than this node can serve.
+    fn weigh_crowd(&mut self, cx: &mut Context, sessions: &mut Sessions, relay: RelayId) {
+        let of_relay = self.watched.iter().filter(|(node, _)| node.relay == relay);
+        let guests: usize = of_relay.map(|(_, watched)| watched.standbys).sum();
+        let (load, room) =
+            (sessions.len().saturating_sub(self.open.len()) + guests, cx.limits.prompt_sessions);
+        if load < room - room / 8 {
+            self.crowds.remove(relay);
+        } else if load > room && !self.crowds.contains(relay) {
+            self.crowds.insert(relay);
+            let crowd = self.open.iter().filter(|(_, in_use)| in_use.is_some_and(|node| node.relay == relay));
+            tell(cx, sessions, Pace::Lazy, &ToDevice::Crowded, crowd.map(|(id, _)| *id));
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -133,8 +153,18 @@ fn warn(
     silent: NodeId,
     standbys: impl IntoIterator<Item = SessionId>,
 ) {
-    let message = encode(&ToDevice::Unheard(silent)).into();
+    tell(cx, sessions, Pace::Now, &ToDevice::Unheard(silent), standbys);
+}
+
+fn tell(
+    cx: &mut Context,
+    sessions: &mut Sessions,
+    pace: Pace,
+    message: &ToDevice,
+    standbys: impl IntoIterator<Item = SessionId>,
+) {
+    let message = encode(message).into();
     for id in standbys {
-        sessions.push(cx, id, Pace::Now, &message, usize::MAX);
+        sessions.push(cx, id, pace, &message, usize::MAX);
     }
 }

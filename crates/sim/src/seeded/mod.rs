@@ -102,6 +102,9 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     setup.limits.read_bytes_per_turn = pick(rng, &[500, 512 << 10]);
     setup.limits.cut_after_intents = pick(rng, &[1, 3, 16]);
     setup.limits.keep_epochs_s = plan.keep_epochs_s.unwrap_or(setup.limits.keep_epochs_s);
+    if seed % 7 == 6 {
+        setup.limits.prompt_sessions = 0;
+    }
     let mut world = World::with(setup);
     world.stores_load_slowly = seed % 5 == 4;
     world.device_config.compression_level = u8::from(seed % 4 == 3);

@@ -66,6 +66,7 @@ mod slow_stores;
 mod snapshots;
 mod space;
 mod spaces;
+mod spreading;
 mod stale_relays;
 mod stalls;
 mod stand_ins;
