@@ -143,12 +143,12 @@ impl<S: Store> Node<S> {
     /// The driver has authenticated `from.relay`. It should pass on all that it can read: what there is no time for
     /// waits here, where its age shows.
     pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
-        let cx = &self.owner.shared.cx;
+        let cx = &mut self.owner.shared.cx;
         // A node that this relay's map has dropped may still have shards to hand over.
         if from == cx.id || from.relay != cx.id.relay && cx.federation.node(from).is_none() {
             return;
         }
-        self.gateway.standbys.note_heard(from);
+        self.gateway.note_heard(cx, from);
         match lane {
             Lane::Bulk => self.bulk.push(cx.now(), from, frame),
             Lane::Live if !self.live.is_empty() || !cx.scheduler.has_credit(Class::Copies) => {

@@ -191,6 +191,9 @@ impl Gateway {
             self.sum_backlogs(cx);
         }
         self.standbys.tick(cx, &mut self.sessions);
+        if !cx.peers.iter().any(|(_, peer)| peer.is_up) {
+            self.send_late_pongs(cx);
+        }
         self.share_maps(cx);
         self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {
@@ -263,9 +266,8 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
-                if cx.health.is_congested {
-                    self.answer(cx, id, &ToDevice::Congested);
+                if !self.standbys.puts_off_pong(cx, id) {
+                    self.send_pong(cx, id);
                 }
             }
             (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
@@ -313,6 +315,27 @@ impl Gateway {
             }
         }
         Ok(())
+    }
+
+    /// Any frame has come from the node.
+    pub fn note_heard(&mut self, cx: &mut Context, from: NodeId) {
+        self.standbys.note_heard(from);
+        if from.relay != cx.id.relay {
+            self.send_late_pongs(cx);
+        }
+    }
+
+    fn send_late_pongs(&mut self, cx: &mut Context) {
+        while let Some(id) = self.standbys.pop_unanswered() {
+            self.send_pong(cx, id);
+        }
+    }
+
+    fn send_pong(&mut self, cx: &mut Context, id: SessionId) {
+        self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
+        if cx.health.is_congested {
+            self.answer(cx, id, &ToDevice::Congested);
+        }
     }
 
     fn dismiss(&mut self, cx: &mut Context, id: SessionId, refusal: Refusal) {

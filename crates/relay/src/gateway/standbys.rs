@@ -2,7 +2,7 @@
 //!
 //! One node can hear from that gateway many times a second on behalf of them all, which no device could afford.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use indexmap::IndexMap;
 use tessellate_wire::device::ToDevice;
@@ -32,6 +32,10 @@ pub struct Standbys {
     next_pulse: Time,
     /// The relays whose devices here have been told that they are too many.
     crowds: RelaySet,
+    /// Those that get their pong when this node next hears from another relay.
+    unanswered: BTreeSet<SessionId>,
+    /// The last session to stand by, and when.
+    newest: Option<(SessionId, Time)>,
 }
 
 #[derive(Default)]
@@ -53,6 +57,7 @@ enum Hearing {
 impl Standbys {
     pub fn insert(&mut self, cx: &mut Context, sessions: &mut Sessions, id: SessionId, in_use: NodeId) {
         self.remove(id);
+        self.newest = Some((id, cx.now()));
         let has_room = self.watched.len() < MAX_WATCHED || self.watched.contains_key(&in_use);
         let is_watched = has_room && in_use.relay != cx.id.relay && cx.federation.node(in_use).is_some();
         self.open.insert(id, is_watched.then_some(in_use));
@@ -92,6 +97,18 @@ impl Standbys {
             *hearing =
                 if matches!(hearing, Hearing::Missed(_)) { Hearing::Missed(0) } else { Hearing::Awaited };
         }
+    }
+
+    /// A device that pings as it leaves has been warned, and a pong would bring it back. This node may have lost its
+    /// peers, which it would know only a second later. Returns whether the pong has to wait for that reason.
+    pub fn puts_off_pong(&mut self, cx: &Context, id: SessionId) -> bool {
+        self.newest == Some((id, cx.now()))
+            && cx.peers.iter().any(|(_, peer)| peer.is_up)
+            && self.unanswered.insert(id)
+    }
+
+    pub fn pop_unanswered(&mut self) -> Option<SessionId> {
+        self.unanswered.pop_first()
     }
 
     pub fn tick(&mut self, cx: &mut Context, sessions: &mut Sessions) {

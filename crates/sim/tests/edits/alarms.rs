@@ -53,6 +53,20 @@ fn a_viewer_of_a_quiet_board_hardly_notices_that_its_relay_has_failed() {
 }
 
 #[test]
+fn a_device_does_not_go_back_to_a_relay_that_has_lost_its_peers() {
+    for seed in 0..4 {
+        let (mut world, [ann, bob], group) = pair(Setup::new(seed));
+        let moves = count_moves(&mut world);
+        cut_from_peers(&mut world, relay(0));
+        for _ in 0..20 {
+            let took = time_to_see(&mut world, bob, ann, group);
+            assert!(took < ms(450), "{took:?} with seed {seed}");
+        }
+        assert_eq!(moves.get(), 1);
+    }
+}
+
+#[test]
 fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_is_believed_once() {
     let (mut world, [ann, bob], group) = pair(Setup::new(2));
     let moves = count_moves(&mut world);
