@@ -21,7 +21,7 @@ pub const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
 /// A device's requests are this far ahead of their rate: they are refused. It can subscribe to all its groups at
 /// once.
 pub const REQUEST_BURST: Duration = Duration::from_secs(10);
-/// An owner has missed three heartbeats: the other relays' owners are probed, so that a stand-in is known in time.
+/// An owner has missed three heartbeats: the other relays' owners are probed, and the first that is ready stands in.
 pub const OWNER_QUIET: Duration = TICK.saturating_mul(3);
 /// An owner has sent nothing: the link to it is opened anew.
 pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);

@@ -101,7 +101,7 @@ impl Links {
         let is_lagging = match self.remote.get(&owner) {
             _ if owner == cx.id => self.is_local_lagging,
             Some(link) if link.is_silent => return Some(Condition::Silent),
-            link => link?.is_lagging?,
+            link => link?.is_lagging? || link?.is_quiet(cx),
         };
         Some(match self.strikes.get(&owner) {
             _ if is_lagging => Condition::Impaired,
@@ -213,6 +213,10 @@ impl Uplinks {
     pub fn accept(&mut self, cx: &mut Context, from: NodeId, frame: LinkFrame<Down>) -> Vec<Down> {
         let is_new = |link: &&mut Uplink| link.end.id == frame.link && !link.end.has_seen(frame.sequence);
         let Some(link) = self.links.remote.get_mut(&from).filter(is_new) else { return Vec::new() };
+        if link.is_quiet(cx) && link.is_lagging == Some(false) {
+            self.has_news = true;
+            self.links.strikes.entry(from).or_default().add(IF_RELAPSED, cx.now());
+        }
         if !link.end.accept(frame.sequence, cx.now()) {
             self.handle_unlinked(cx, from, frame.link);
             return Vec::new();

@@ -67,6 +67,16 @@ fn a_device_does_not_go_back_to_a_relay_that_has_lost_its_peers() {
 }
 
 #[test]
+fn a_paused_owner_is_left_as_soon_as_a_stand_in_has_answered() {
+    for seed in 0..3 {
+        let (mut world, [ann, bob], group) = pair(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(seed) });
+        world.pause(owner(&world, 0, group));
+        let took = time_to_see(&mut world, bob, ann, group);
+        assert!(took < ms(1200), "{took:?} with seed {seed}");
+    }
+}
+
+#[test]
 fn a_standby_that_cries_wolf_and_serves_nothing_delays_no_edit_and_is_believed_once() {
     let (mut world, [ann, bob], group) = pair(Setup::new(2));
     let moves = count_moves(&mut world);
