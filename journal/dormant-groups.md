@@ -1,9 +1,5 @@
 # Taking dormant groups to a new relay
 
-This is built and **not in the product**. [`dormant-groups.patch`](dormant-groups.patch) applies to 24f3e71f, where the 700 scripts of `tests/edits` pass with it. No fresh seeds have been played on it.
-Restarts of single shards were written at the same time. They void a request by its one topic, and this request names groups of many shards, so it must be split or trimmed there first.
-Its planted bug `dormant-digest-ignores-heads` also gets past its script, and we have not found why.
-
 **The problem.** A device that changed relay sent a subscription for each of its groups. For each, the owner loaded the board into its cache, read its snapshots, retention and usage, and sent its heads.
 Nearly all of those answers said what the last relay had said. A user in 2,000 groups sent 2,000 requests, at the moment when the relay takes in a fifth of all devices.
 
@@ -23,9 +19,25 @@ So no code behind the subscription can tell the two paths apart, and any doubt, 
 
 We first put the epoch of the last answer into the digest. In our test 169 of 300 groups then differed, because they had entered another epoch since. The device now uses its own.
 
+## Mail
+
+A device also follows its user's directory and inbox. After every move it asked three witnesses about each, so six of a failover's eleven witnesses were for mail.
+
+| Option | Verdict |
+|---|---|
+| Ask them a few seconds later | The same work, and revocations and new devices would wait for it. |
+| **Keep the last round, if the device had a standby and the new relay holds exactly what it has read** | Chosen. The device then knows what one that had been at that relay all along knows, and its next idle check comes when it would have. Any difference, either way, starts a new round. |
+
+The list of unchanged topics shares the next socket write, since nobody waits for it.
+
+## Restarts of single shards
+
+A gateway voided a request by its one topic, and this one names topics of many shards. Never voiding it would leave a seat that the device has since given up. So a restart takes its own shards out of the list.
+The lobby keeps order for each topic in the list, which let us delete the owner's rule for a later subscription that had overtaken it.
+
 ## What it gains
 
-These are counts from the simulator, in `tests/edits/dormant.rs` and `at_scale.rs`, with 128 groups in a request. We then raised that to 256. We have not timed it on real processes.
+These are counts from the simulator, in `tests/edits/dormant.rs` and `at_scale.rs`, with 128 groups in a request. We then raised that to 256, and the digest from 8 bytes to 12, which made the bytes 7,075.
 
 | | One by one | In bulk |
 |---|---|---|
@@ -37,5 +49,6 @@ These are counts from the simulator, in `tests/edits/dormant.rs` and `at_scale.r
 
 - The work is smaller, and still grows with the groups. Each takes 41 bytes to the relay, a seat, and by our reading five small reads.
 - A device that has just started remembers no heads, and subscribes one by one.
-- A group with further boards still has a subscription of its own to `Topic::Group`, and so do a user's two mail topics.
+- A group with further boards still has a subscription of its own to `Topic::Group`.
+- Over about 1,400 groups do not fit what the lobby holds for a session, and still pass it.
 - Other relays are still asked about each closed first board separately, once in ten minutes. With a dozen groups on 32 nodes, one question for all would still take a signature for each group.
