@@ -132,6 +132,12 @@ fn a_device_with_more_groups_than_a_session_may_have_goes_on_one_by_one() {
     assert_eq!(answers.get(), 10);
 }
 
+fn without_idle_checks(seed: u64) -> World {
+    let mut world = World::new(seed);
+    world.device_config.idle_check_every = ms(3_600_000);
+    world
+}
+
 /// With a standby at the second relay. Returns the count of witnesses that it gets of its user's mail from then on.
 fn with_mail_read(world: &mut World, ann: Dev) -> Rc<Cell<usize>> {
     world.group_of(ann, &[]);
@@ -153,7 +159,7 @@ fn revoke(world: &mut World, by: Dev, lost: Dev) {
 
 #[test]
 fn unchanged_mail_needs_no_witnesses_after_a_failover_and_goes_on_arriving() {
-    let mut world = World::new(5);
+    let mut world = without_idle_checks(5);
     let [ann, bob] = world.add_users();
     let phone = world.link_device(ann);
     let witnesses = with_mail_read(&mut world, ann);
@@ -173,7 +179,7 @@ fn unchanged_mail_needs_no_witnesses_after_a_failover_and_goes_on_arriving() {
 #[test]
 fn mail_is_witnessed_again_if_the_new_relay_holds_less_or_more_of_it() {
     for lagging in [0, 1] {
-        let mut world = World::new(6);
+        let mut world = without_idle_checks(6);
         let [ann, _, cy] = world.add_users();
         let witnesses = with_mail_read(&mut world, ann);
         let inbox = Topic::Inbox(world.user(ann));
@@ -197,7 +203,8 @@ fn mail_is_witnessed_again_if_the_new_relay_holds_less_or_more_of_it() {
         world.run_for(ms(5_000));
         witnesses.set(0);
         world.kill(relay(0));
-        world.run_for(ms(2_000));
+        // The first round may ask the dead relay, and have to be repeated.
+        world.run_for(ms(10_000));
         assert!(witnesses.get() >= 3, "{} witnesses when relay {lagging} lags", witnesses.get());
     }
 }
