@@ -50,6 +50,7 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
+pub(crate) use self::versions::BoardCopy;
 use crate::context::{Context, Core, Standing};
 use crate::fragment::LargeEdit;
 use crate::membership::Host;
@@ -92,6 +93,8 @@ pub(crate) struct Board<D> {
     pub version_due_s: u64,
     /// It was edited while it was not synced, and so could get none.
     pub owes_version: bool,
+    /// As it was before an edit, until the date says whether an automatic version was due.
+    pub undated_copy: Option<BoardCopy>,
 }
 
 /// The records that own edits on a closed board may build on, and that a relay with these heads lacks.
@@ -560,6 +563,7 @@ impl<D: Document> Board<D> {
             sync_began_in: None,
             version_due_s: 0,
             owes_version: false,
+            undated_copy: None,
         };
         board.resync();
         board

@@ -10,6 +10,14 @@ use super::snapshot::Snapshot;
 use crate::Document;
 use crate::document::{Catalogue, with_catalogue};
 
+/// What a version is made of.
+pub(crate) struct BoardCopy {
+    pub content: Vec<u8>,
+    /// The last whose newcomers may see it.
+    pub epoch: u64,
+    pub tick: u64,
+}
+
 impl<D: Document> Board<D> {
     /// Without the versions that have ended.
     pub fn catalogue(&self) -> Catalogue {

@@ -102,6 +102,8 @@ pub struct Device<S, D> {
     renewal_retries: Map<BoardId, Time>,
     /// Own versions whose uploads relays have refused.
     refused_versions: BTreeSet<crate::VersionId>,
+    /// Those that keep a copy for an automatic version until the date is known.
+    undated_boards: Vec<BoardId>,
     reported: Connectivity,
     /// The date of the last word from the relay in use, if that has a majority.
     in_touch_at: Option<u64>,
@@ -290,6 +292,7 @@ impl<S: Store, D: Document> Device<S, D> {
             renewal: Default::default(),
             renewal_retries: Map::default(),
             refused_versions: BTreeSet::new(),
+            undated_boards: Vec::new(),
             reported: Connectivity::Offline,
             in_touch_at: None,
             has_failed: false,

@@ -46,12 +46,14 @@ pub(crate) struct Entry {
 }
 
 /// When each thing last happened to an attachment. Zero if it has not, or not while the board had versions.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Ticks {
     added: u64,
     removed: u64,
     /// That of the last removal which a restore has undone.
     restored: u64,
+    /// For each removal that was undone, the tick of the last version that was made without the attachment.
+    absences: BTreeMap<u64, u64>,
 }
 
 impl Ticks {
@@ -60,7 +62,8 @@ impl Ticks {
     }
 
     fn span(&self, version: &Entry) -> bool {
-        (self.added..=self.removed).contains(&version.tick)
+        let was_absent = |(removal, last): (&u64, &u64)| *removal < version.tick && version.tick <= *last;
+        (self.added..=self.removed).contains(&version.tick) && !self.absences.iter().any(was_absent)
     }
 }
 
@@ -106,13 +109,15 @@ impl Catalogue {
                 self.versions.insert(blob, entry);
             }
         }
-        for (blob, Ticks { added, removed, restored }) in other.attachments {
+        for (blob, Ticks { added, removed, restored, absences }) in other.attachments {
             let known = self.attachments.entry(blob).or_default();
-            *known = Ticks {
-                added: added.max(known.added),
-                removed: removed.max(known.removed),
-                restored: restored.max(known.restored),
-            };
+            known.added = added.max(known.added);
+            known.removed = removed.max(known.removed);
+            known.restored = restored.max(known.restored);
+            for (removal, last) in absences {
+                // The first of two restores has ended it.
+                known.absences.entry(removal).and_modify(|known| *known = last.min(*known)).or_insert(last);
+            }
         }
     }
 
@@ -134,6 +139,9 @@ impl Catalogue {
     pub fn pruned(self, spent: &Set<BlobId>) -> Catalogue {
         let Catalogue { versions, mut attachments } = self.without(spent);
         attachments.retain(|_, ticks| !ticks.is_removed() || versions.values().any(|it| ticks.span(it)));
+        for ticks in attachments.values_mut() {
+            ticks.absences.retain(|_, last| versions.values().any(|it| it.tick <= *last));
+        }
         Catalogue { versions, attachments }
     }
 
@@ -163,7 +171,7 @@ impl Catalogue {
     }
 
     fn held_by(&self, version: &Entry) -> impl Iterator<Item = (BlobId, Ticks)> {
-        let all = self.attachments.iter().map(|(blob, ticks)| (*blob, *ticks));
+        let all = self.attachments.iter().map(|(blob, ticks)| (*blob, ticks.clone()));
         all.filter(|(_, ticks)| ticks.is_removed() && ticks.span(version))
     }
 
@@ -173,7 +181,8 @@ impl Catalogue {
 
     /// The tick for a new version.
     pub fn next_tick(&self, unix_s: u64) -> u64 {
-        let ticks = self.attachments.values().map(|ticks| ticks.added.max(ticks.removed));
+        let last_of = |it: &Ticks| it.absences.values().copied().fold(it.added.max(it.removed), u64::max);
+        let ticks = self.attachments.values().map(last_of);
         ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(unix_s)
     }
 
@@ -185,17 +194,20 @@ impl Catalogue {
 
     /// Says that no later version holds it.
     pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
-        let ticks = self.attachments.get(&blob).copied().unwrap_or_default();
-        let removed =
-            self.last_version_tick().max(ticks.restored.saturating_add(1)).max(unix_s + REMOVAL_SPREADS_S);
+        let ticks = self.attachments.get(&blob).cloned().unwrap_or_default();
+        let removed = self
+            .last_version_tick()
+            .max(ticks.restored.saturating_add(1))
+            .max(unix_s.saturating_add(REMOVAL_SPREADS_S));
         Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
     }
 
     /// Undoes the removal of those that this version holds.
     pub fn restoring(&self, version: &Entry) -> Catalogue {
-        let held = self.held_by(version);
-        Catalogue::of_attachments(
-            held.map(|(blob, ticks)| (blob, Ticks { restored: ticks.removed, ..ticks })),
-        )
+        let last = self.last_version_tick();
+        Catalogue::of_attachments(self.held_by(version).map(|(blob, mut ticks)| {
+            ticks.absences.extend((last > ticks.removed).then_some((ticks.removed, last)));
+            (blob, Ticks { restored: ticks.removed, ..ticks })
+        }))
     }
 }

@@ -18,17 +18,20 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// Call it ahead of the release. Returns whether a version is known to hold the attachment.
+    /// Call it ahead of the release. Returns whether a version is known to hold the attachment, or is about to.
     pub(in crate::device) fn note_attachment_removed(&mut self, id: BoardId, blob: BlobId) -> bool {
         self.make_version_if_due(id);
         let (board, catalogue) = (self.boards.get(&id), self.catalogue(id));
+        let undated_tick = board.and_then(|board| board.undated_copy.as_ref()).map(|copy| copy.tick);
         let may_matter = !catalogue.versions.is_empty()
+            || undated_tick.is_some()
             || catalogue.has_restored(&blob)
             || board.is_none_or(|board| !board.is_caught_up());
         if may_matter && !board.is_some_and(|board| board.has_released(blob)) {
-            self.edit_catalogue(id, catalogue.removing(blob, self.core.context.calendar.best_guess()));
+            let now = self.core.context.calendar.best_guess().max(undated_tick.unwrap_or(0));
+            self.edit_catalogue(id, catalogue.removing(blob, now));
         }
-        self.catalogue(id).keeps(&blob)
+        undated_tick.is_some() || self.catalogue(id).keeps(&blob)
     }
 
     /// Whether a version that this device may see holds a removed attachment.
@@ -38,6 +41,8 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(super) fn restore_attachments(&mut self, id: BoardId, version: &Entry) {
+        // The board as it was before the restore does not hold them.
+        self.make_version_if_due(id);
         self.disclose_attachments(id, version, u64::MAX);
         self.edit_catalogue(id, self.catalogue(id).restoring(version));
     }

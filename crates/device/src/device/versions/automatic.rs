@@ -27,9 +27,12 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         let is_wanted = context.config.makes_versions && id.key != BoardKey::INDEX;
         let Some(board) = self.boards.get_mut(&id).filter(|_| is_wanted) else { return };
-        let date = context.calendar.date().filter(|_| board.is_synced());
-        board.owes_version = date.is_none();
-        let Some(date) = date.filter(|date| *date >= board.version_due_s) else { return };
+        let Some(date) = context.calendar.date() else { return self.keep_undated_copy(id) };
+        let copy = board.undated_copy.take();
+        board.owes_version = copy.is_none() && !board.is_synced();
+        if board.owes_version || date < board.version_due_s {
+            return;
+        }
         let automatic = board.catalogue().versions.into_values().filter(|it| it.name.is_none());
         let due_s = automatic
             .filter(|it| it.unix_s < date + HOUR_S)
@@ -42,11 +45,36 @@ impl<S: Store, D: Document> Device<S, D> {
         let next_s = if date < due_s { due_s } else { date + HOUR_S };
         let turn = Hash::of("tessellate version turn", &(context.stream, next_s)).0[0];
         board.version_due_s = next_s + u64::from(turn) * SPREAD_S / 256;
-        if date >= due_s && self.core.standing(id.group) == Standing::Writer {
+        if date >= due_s
+            && self.core.standing(id.group) == Standing::Writer
+            && let Some(copy) = copy.or_else(|| self.copy_board(id))
+        {
             _ = self
-                .make_version(id, None)
+                .make_version(id, copy, None)
                 .inspect_err(|error| tracing::warn!(?id, %error, "made no version"));
             self.thin_versions(id);
+        }
+    }
+
+    /// A device whose clock is wrong, or has jumped, can be synced before it has learnt the date.
+    fn keep_undated_copy(&mut self, id: BoardId) {
+        let has_content = self.board_state(id).is_some_and(|state| !state.is_empty());
+        let is_first_edit = self.boards.get(&id).is_some_and(|board| !board.owes_version);
+        let copy = if has_content && is_first_edit { self.copy_board(id) } else { None };
+        if let Some(board) = self.boards.get_mut(&id).filter(|_| is_first_edit) {
+            self.undated_boards.extend(copy.is_some().then_some(id));
+            (board.owes_version, board.undated_copy) = (true, copy);
+        }
+    }
+
+    /// Call it in each turn.
+    pub(in crate::device) fn date_copies(&mut self) {
+        if self.core.context.calendar.date().is_some() {
+            for id in std::mem::take(&mut self.undated_boards) {
+                if self.boards.get(&id).is_some_and(|board| board.undated_copy.is_some()) {
+                    self.make_version_if_due(id);
+                }
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Device, VersionError};
 use crate::blob::{self, MAX_BLOB_BYTES};
-use crate::board::Board;
+use crate::board::{Board, BoardCopy};
 use crate::compression::compress;
 use crate::context::{Context, Standing};
 use crate::device::boards::check_size;
@@ -43,7 +43,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// show newcomers what was deleted before they joined.
     pub fn save_version(&mut self, id: BoardId, name: &str) -> Result<Option<VersionId>, Error> {
         self.check_version(id, name)?;
-        self.make_version(id, Some(name))
+        self.copy_board(id).map(|copy| self.make_version(id, copy, Some(name))).transpose()
     }
 
     /// Whether [`Device::save_version`] would refuse, so that its caller need not sync first.
@@ -131,28 +131,34 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.rows.delete(key);
     }
 
+    /// `None` unless the board is synced.
+    pub(super) fn copy_board(&mut self, id: BoardId) -> Option<BoardCopy> {
+        let synced_in = self.boards.get(&id).and_then(Board::synced_in).min(self.core.epoch(id.group))?;
+        let content = self.board_state(id)?.encode_version();
+        let epoch = synced_in.max(self.own_joining(id));
+        let tick = self.catalogue(id).next_tick(self.core.context.calendar.best_guess());
+        Some(BoardCopy { content, epoch, tick })
+    }
+
     pub(super) fn make_version(
         &mut self,
         id: BoardId,
+        BoardCopy { content, epoch, tick }: BoardCopy,
         name: Option<&str>,
-    ) -> Result<Option<VersionId>, Error> {
-        let synced_in = self.boards.get(&id).and_then(Board::synced_in).min(self.core.epoch(id.group));
-        let (Some(synced_in), Some(state)) = (synced_in, self.board_state(id)) else { return Ok(None) };
-        let (content, unix_s) = (state.encode_version(), self.core.context.calendar.best_guess());
+    ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
         let content = compress(&content, self.core.context.config.compression_level);
         let version = VersionId(self.core.context.rng.random());
         let entry = Entry {
             is_uploaded: false,
             id: version,
-            tick: self.catalogue(id).next_tick(unix_s),
-            unix_s,
+            tick,
+            unix_s: self.core.context.calendar.best_guess(),
             bytes: content.len() as u64,
             name: name.map(|name| (name.into(), self.user())),
         };
-        let epoch = synced_in.max(self.own_joining(id));
         self.begin_upload(id, epoch, content, entry);
-        Ok(Some(version))
+        Ok(version)
     }
 
     fn begin_upload(&mut self, id: BoardId, epoch: u64, content: Vec<u8>, entry: Entry) {

@@ -1,10 +1,11 @@
 //! The versions that a board gets by itself.
 
-use tessellate_sim::{World, ms};
+use tessellate_sim::{Fate, World, ms};
+use tessellate_wire::device::ToDevice;
 
-use super::{list, restore, stored, sync, view};
-use crate::team;
-use crate::trimmed::{pass_hours, snapshot, world};
+use super::{list, read_attachment, restore, stored, sync, view};
+use crate::trimmed::{add_attachment, pass_hours, remove_attachment, snapshot, world};
+use crate::{message_to, team};
 
 #[test]
 fn a_board_that_a_member_erases_is_restored_as_it_was_left_after_its_records_are_gone() {
@@ -23,6 +24,30 @@ fn a_board_that_a_member_erases_is_restored_as_it_was_left_after_its_records_are
     let [version] = &list(&mut world, ann, group)[..] else { panic!("the board has no version") };
     restore(&mut world, ann, group, version.id);
     world.run_until("both have it back", |world| [ann, bob].iter().all(|it| world.board(*it, group) == left));
+}
+
+#[test]
+fn a_board_is_kept_as_it_was_left_by_a_device_that_is_still_asking_for_the_date() {
+    for error_s in [-7_200, 7_200] {
+        let mut world = world(5, |_| {});
+        let ([ann, bob], group) = team(&mut world);
+        world.set(ann, group, "note", "work");
+        let attachment = add_attachment(&mut world, ann, group, 1_000);
+        pass_hours(&mut world, 2);
+        world.tamper(move |packet| match message_to(packet, bob) {
+            Some(ToDevice::Date(_)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.jump_clock(bob, error_s, ms(0));
+        sync(&mut world, bob, group);
+        remove_attachment(&mut world, bob, group, attachment);
+        world.set(bob, group, "note", "erased");
+        world.stop_tampering();
+        world.run_until("a command would exit", |world| !world.device(bob).has_upkeep());
+        let [version] = &list(&mut world, ann, group)[..] else { panic!("the board has no version") };
+        assert_eq!(view(&mut world, ann, group, version.id)["note"], "work");
+        assert_eq!(read_attachment(&mut world, ann, group, attachment), Ok(1_000));
+    }
 }
 
 #[test]

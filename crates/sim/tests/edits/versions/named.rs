@@ -107,6 +107,28 @@ fn a_restored_attachment_reaches_newcomers_at_once_and_outlasts_its_version() {
 }
 
 #[test]
+fn a_version_from_between_a_removal_and_a_restore_does_not_disclose_the_attachment() {
+    let mut world = world(8, u64::MAX);
+    let ([ann, _], group) = team(&mut world);
+    let attachment = add_attachment(&mut world, ann, group, 1_000);
+    let before = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, attachment);
+    let between = save(&mut world, ann, group).unwrap();
+    restore(&mut world, ann, group, before);
+    let after = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, attachment);
+    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
+    for (version, expected) in [(between, Err(Error::NoSuchAttachment)), (after, Ok(1_000))] {
+        answer(&mut world, ann, |core| Ok(core.open_version(group.into(), version)?.then_some(()))).unwrap();
+        await_saved(&mut world, ann, group, version).unwrap();
+        sync(&mut world, guest, group);
+        restore(&mut world, guest, group, version);
+        assert_eq!(read_attachment(&mut world, guest, group, attachment), expected);
+        assert_eq!(pry(&mut world, guest, Topic::Blob(group.into(), attachment)) > 0, expected.is_ok());
+    }
+}
+
+#[test]
 fn an_upload_goes_on_after_a_restart_with_the_board_closed_and_is_not_for_who_joins_meanwhile() {
     let mut world = world(4, u64::MAX);
     let ([ann, bob], group) = team(&mut world);
@@ -160,6 +182,23 @@ fn versions_and_what_they_hold_fill_the_quota_and_never_block_edits() {
     assert_eq!(refusal, Some(VersionError::Refused.into()));
     write(&mut world, 8..48);
     world.settle();
+}
+
+#[test]
+#[should_panic(expected = "a later attachment is disclosed")]
+fn a_version_does_not_disclose_an_attachment_that_was_added_later_to_the_closed_board() {
+    let mut world = world(9, u64::MAX);
+    let ([ann, _], group) = team(&mut world);
+    let version = save(&mut world, ann, group).unwrap();
+    world.close(ann, group);
+    pass_hours(&mut world, 1);
+    let later = add_attachment(&mut world, ann, group, 1_000);
+    sync(&mut world, ann, group);
+    remove_attachment(&mut world, ann, group, later);
+    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
+    answer(&mut world, ann, |core| Ok(core.open_version(group.into(), version)?.then_some(()))).unwrap();
+    await_saved(&mut world, ann, group, version).unwrap();
+    assert!(read_attachment(&mut world, guest, group, later).is_err(), "a later attachment is disclosed");
 }
 
 #[test]
