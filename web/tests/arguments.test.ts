@@ -64,7 +64,9 @@ test('a call with a senseless argument rejects, and changes nothing', async () =
       for (const [name, parameters] of Object.entries(table))
         for (const [index, kind] of parameters.entries())
           for (const wrong of kinds[kind][1]) {
-            const error = await (async () => target[name](...parameters.map((kind) => kinds[kind][0]).with(index, wrong)))().then(() => 'none', (error) => error);
+            const call = () => target[name](...parameters.map((kind) => kinds[kind][0]).with(index, wrong));
+            // Only a call that returns no promise may throw.
+            const error = await (name === 'attachmentStream' ? Promise.resolve().then(call) : call()).then(() => 'none', (error) => error);
             if (!/^TypeError: (expected .* for|an attachment must be)|unknown variant/.test(error)) console.log(name, index, String(wrong), String(error));
           }
     }

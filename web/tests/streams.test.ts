@@ -105,6 +105,18 @@ test('an add that is aborted, fails or is not allowed leaves nothing unsaved', a
   );
 });
 
+test('an add rejects if it is aborted after its last byte was handed over', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const outcome = await ada.page.evaluate(() => {
+    const aborting = new AbortController();
+    const added = provider.board.addAttachment(new Uint8Array(9), { signal: aborting.signal });
+    aborting.abort(new Error('enough'));
+    return added.catch(String);
+  });
+  assert.equal(outcome, 'Error: enough');
+});
+
 test('a stream that has stalled is unsaved, and does not hold up closing', async () => {
   const ada = await newUser(world, root);
   await createBoard(ada);

@@ -67,6 +67,25 @@ test('an undo manager takes back the restore of a version that the command line 
   assert.equal(await bot.command('board', 'show', board, '--json'), '{"goal":"June"}');
 });
 
+test('two calls at once on one device restore a version only once', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const texts = await ada.page.evaluate(async () => {
+    const [text, texts] = [provider.doc.getText('text'), [] as string[]];
+    text.insert(0, 'ship in May');
+    const id = await provider.board.saveVersion('Draft');
+    for (const restorer of [provider.board, provider]) {
+      text.delete(0, text.length);
+      await Promise.all([restorer.restoreVersion(id), restorer.restoreVersion(id)]);
+      const doc = new lib.Y.Doc();
+      lib.Y.applyUpdate(doc, await provider.board.export());
+      texts.push(doc.getText('text').toJSON());
+    }
+    return texts;
+  });
+  assert.deepEqual(texts, ['ship in May', 'ship in May']);
+});
+
 test('after random concurrent edits, Yjs shows each restored version as it showed the board then', async () => {
   const ada = await newUser(world, root);
   const shown = async () => {

@@ -37,6 +37,10 @@ export async function addAttachment(
   } else {
     id = await tab.call('addAttachment', board, content);
   }
+  if (signal?.aborted) {
+    await tab.call('removeAttachment', board, id);
+    signal.throwIfAborted();
+  }
   if (onProgress)
     void followUpload(tab, board, id, (share) => onProgress({ stored, saved: Math.floor(share * stored) }));
   return id;

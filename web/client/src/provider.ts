@@ -70,6 +70,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly undoneOrder: UndoneOrder;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
+  /** Restores take turns, since two that start from one state would both insert what it lacks. */
+  private lastRestore: Promise<void> = Promise.resolve();
   private readonly courier: Courier;
   /** Each runs after every change until it returns true. */
   private readonly waits = new Set<() => boolean>();
@@ -202,9 +204,13 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
         throw new TessellateError('invalid', 'only a connected provider can restore a version');
     };
     expectConnected();
-    const update = await this.client.tab.call('prepareRestore', this.board.id, id);
-    expectConnected();
-    Y.applyUpdate(this.doc, update, origin);
+    const restored = this.lastRestore.then(async () => {
+      const update = await this.client.tab.call('prepareRestore', this.board.id, id);
+      expectConnected();
+      Y.applyUpdate(this.doc, update, origin);
+    });
+    this.lastRestore = restored.catch(() => undefined);
+    return restored;
   }
 
   /** With `subdocs: true`, the provider of a loaded subdocument, at any depth. */

@@ -48,8 +48,12 @@ export function makeVersionCalls(
       openBoard(board).afterReading(() => answer((core) => core.prepareRestore(board, id))),
     restoreVersion: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(async () => {
-        const update = await answer((core) => core.prepareRestore(board, id));
-        if (update.length > EMPTY_UPDATE_BYTES) driver.act((core) => core.applyEdit(board, update));
+        // In one step, or a second call would prepare the same insertions.
+        await answer((core) => {
+          const update = core.prepareRestore(board, id);
+          if (update && update.length > EMPTY_UPDATE_BYTES) core.applyEdit(board, update);
+          return update;
+        });
         await openBoard(board).store(undefined);
       }),
     openVersion: (board: BoardId, id: VersionId) =>
