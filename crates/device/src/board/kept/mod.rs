@@ -17,7 +17,7 @@ pub(super) use self::doubts::Lost;
 use super::replica::{Pending, StreamKey};
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
-use crate::sealing::parse_authored;
+use crate::sealing::{edits_of, parse_authored};
 
 pub(super) struct Kept {
     board: BoardId,
@@ -202,7 +202,10 @@ impl Kept {
         is_covered: impl Fn(Place) -> bool,
     ) {
         for merged in &mut self.records {
-            let is_merged = merged.stream.is_none_or(|stream| streams.get(&stream) > Some(&merged.sequence));
+            // An earlier snapshot may have raised `sequence` past the record's last edit.
+            let edits = parse_authored(&merged.record).and_then(|record| edits_of(&record));
+            let sequence = edits.map_or(merged.sequence, |edits| merged.sequence.min(edits.last().sequence));
+            let is_merged = merged.stream.is_none_or(|stream| streams.get(&stream) > Some(&sequence));
             if !is_merged && merged.place.is_some_and(&is_covered) && !pending.has_waiting(&merged.digest) {
                 (merged.place, self.missed_at, self.are_rows_outdated) = (None, None, true);
                 self.orphans.insert(merged.digest, merged.serial);

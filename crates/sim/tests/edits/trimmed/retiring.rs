@@ -281,3 +281,58 @@ fn an_edit_that_only_a_snapshot_still_holds_is_news() {
     world.start(viewer);
     assert!(world.run_within(ms(5_000), |world| told(world) > before));
 }
+
+/// A new mark makes Bob load the snapshot although he has read its records, and he loads it again on reopening.
+#[test]
+fn a_snapshot_that_is_loaded_twice_is_not_taken_to_lack_its_own_edits() {
+    let mut world = world(150_000_000, |limits| limits.keep_trimmed_s = 0);
+    world.device_config.retire_after_logs = 1;
+    let ([ann, bob, cat], group) = team(&mut world);
+    crate::move_to(&mut world, cat, relay(0));
+    snapshot(&mut world, bob, group);
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Witness(_)) if packet.to == bob.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let loads =
+        |world: &World| count_events(world, bob, |event| matches!(event, Event::SnapshotMerged { .. }));
+    let before = loads(&world);
+    world.set(ann, group, "shape", "1");
+    await_key(&mut world, cat, group, "shape");
+    ask_for_snapshot(&mut world, cat, 0, group);
+    // The log goes on past the snapshot, which therefore confirms none of it for him.
+    let has_loaded = (0..100).any(|step| {
+        world.set(cat, group, &format!("note {step}"), "1");
+        world.run_for(ms(100));
+        loads(&world) > before
+    });
+    assert!(has_loaded);
+    world.close(bob, group);
+    world.run_for(Duration::from_secs(40));
+    world.stop_tampering();
+    world.open(bob, group);
+    let edit = world.set(bob, group, "shape", "2");
+    world.run_until("he has loaded it again", |world| loads(world) > before + 1);
+    world.run_until("he has synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
+    assert!(world.is_saved(edit), "it waits for relays to hold a record that the snapshot has");
+    world.settle();
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Republished { .. })), 0);
+}
+
+#[test]
+#[should_panic(expected = "he has published it again")]
+fn a_removed_writers_record_that_a_snapshot_has_is_not_published_again() {
+    let mut world = world(150_000_001, |limits| limits.keep_trimmed_s = 0);
+    let ([ann, bob, cat, _], group) = team(&mut world);
+    world.set(cat, group, "shape", "1");
+    await_key(&mut world, bob, group, "shape");
+    world.close(bob, group);
+    world.run_for(ms(2_000));
+    world.commit(ann, group, Change::Remove { user: world.user(cat) });
+    snapshot(&mut world, ann, group);
+    world.open(bob, group);
+    let edit = world.set(bob, group, "shape", "2");
+    world.run_until("his edit is saved", |world| world.is_saved(edit));
+    let republished = count_events(&world, bob, |event| matches!(event, Event::Republished { .. }));
+    assert_eq!(republished, 0, "he has published it again");
+}
