@@ -18,6 +18,8 @@ pub enum RepairMessage {
         is_urgent: bool,
         cursors: Vec<(Topic, Heads)>,
         in_bucket: Option<InBucket>,
+        /// So many more answers follow, with the next ids, each with the next page of the one topic.
+        further: u8,
     },
     /// Topics that did not fit are left out.
     Pulled {

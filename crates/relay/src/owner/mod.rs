@@ -320,6 +320,7 @@ impl<S: Store> Owner<S> {
         self.copies.expire(&mut self.shared);
         let now = self.shared.cx.now();
         self.forwards.expire(now);
+        self.store_early_answer();
         let is_due = |peer| self.disk_behind_since.is_none() && self.follower.is_backlog_due(peer, now);
         if self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
             self.act_on_epochs();
@@ -550,8 +551,8 @@ impl<S: Store> Owner<S> {
                 let fill = self.follower.filling.of(&ask.shards);
                 self.peer_reads.queue_changes(from, ask, fill)
             }
-            RepairMessage::Pull { id, is_urgent, cursors, in_bucket } => {
-                self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket);
+            RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further } => {
+                self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket, further);
             }
             RepairMessage::Changes(mut changes) => {
                 changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));

@@ -331,7 +331,13 @@ impl Attacker {
             }
             1 => {
                 let cursors = vec![(topic, self.heads(topic, 1_000)); self.count(100)];
-                PeerMessage::Repair(RepairMessage::Pull { id, is_urgent: true, cursors, in_bucket: None })
+                PeerMessage::Repair(RepairMessage::Pull {
+                    id,
+                    is_urgent: true,
+                    cursors,
+                    in_bucket: None,
+                    further: 0,
+                })
             }
             2 => {
                 let since = Some(Mark { boot: self.number(), sequence: id, listing_from: Some(self.body()) });

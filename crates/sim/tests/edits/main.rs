@@ -50,6 +50,7 @@ mod pending;
 mod presence;
 mod reading;
 mod rebuilds;
+mod refilling;
 mod refused_work;
 mod refusing;
 mod releases;

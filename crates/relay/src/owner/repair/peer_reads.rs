@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
-use tessellate_wire::log::Heads;
+use tessellate_wire::log::{Head, Heads};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Fill, InBucket, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::{Feed, Listing};
 use super::notes;
+use super::pull_window::MOST_PAGES;
 use crate::owner::Shared;
 use crate::owner::bucket::{READER_WAITS, Reader};
 use crate::owner::serving::backfill::{Page, read_page};
@@ -38,11 +39,15 @@ enum Read {
     Notes(notes::Question),
 }
 
+#[derive(Default)]
 struct Pull {
     id: u64,
     is_urgent: bool,
     cursors: std::vec::IntoIter<(Topic, Heads)>,
+    /// Where its last page began.
+    last_cursor: Heads,
     in_bucket: Option<InBucket>,
+    further: u8,
     /// Left out, since their records have yet to come from the bucket.
     cold: Vec<(Topic, Heads)>,
     waits_until: Option<Time>,
@@ -62,6 +67,7 @@ impl PeerReads {
         is_urgent: bool,
         cursors: Vec<(Topic, Heads)>,
         in_bucket: Option<InBucket>,
+        further: u8,
     ) {
         let queue = &mut self.queues[usize::from(!is_urgent)];
         if queue.iter().filter(|(peer, _)| *peer == from).count() < MAX_QUEUED_PER_PEER {
@@ -70,10 +76,8 @@ impl PeerReads {
                 is_urgent,
                 cursors: cursors.into_iter(),
                 in_bucket,
-                cold: Vec::new(),
-                waits_until: None,
-                pages: Vec::new(),
-                bytes: 0,
+                further: further.min(MOST_PAGES as u8),
+                ..Pull::default()
             };
             queue.push_back((from, Read::Pull(pull)));
         }
@@ -142,11 +146,36 @@ impl PeerReads {
                         None
                     }
                 };
-                rest.into_iter().for_each(|rest| self.queues[queue].push_front((peer, rest)));
+                match rest {
+                    // A further page takes its turn behind others' pulls.
+                    Some(Read::Pull(pull)) if pull.pages.is_empty() && pull.cold.is_empty() => {
+                        self.queues[queue].push_back((peer, Read::Pull(pull)))
+                    }
+                    Some(rest) => self.queues[queue].push_front((peer, rest)),
+                    None => {}
+                }
             }
             shared.cx.scheduler.charge(Class::Answering, spent);
             self.budget.spend(now, spent as u64, shared.cx.limits.repair_bytes_per_s);
         }
+    }
+}
+
+impl Pull {
+    /// The asker awaits no further answer after one without records.
+    fn following(&mut self, shared: &mut Shared<impl Store>) -> Option<Pull> {
+        let further = self.further.checked_sub(1)?;
+        let page = self.pages.last().filter(|page| !page.runs.is_empty())?;
+        let (topic, mut cursor) = (page.holding.topic, std::mem::take(&mut self.last_cursor));
+        for run in &page.runs {
+            let position = run.after.position + run.records.iter().count() as u64;
+            let hash =
+                shared.peek(&topic, |state, store| hash_at(store, &topic, state.span(run.log)?, position))?;
+            cursor.retain(|(log, _)| *log != run.log);
+            cursor.push((run.log, Head { position, hash }));
+        }
+        let (id, cursors) = (self.id.wrapping_add(1), vec![(topic, cursor)].into_iter());
+        Some(Pull { id, is_urgent: self.is_urgent, cursors, further, ..Pull::default() })
     }
 }
 
@@ -160,9 +189,10 @@ fn pull_next(
     let room = PULL_BYTES.saturating_sub(pull.bytes);
     let Some((topic, cursor)) = pull.cursors.next().filter(|_| room > 0) else {
         let lane = if pull.is_urgent && pull.bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
+        let next = pull.following(shared);
         let pulled = RepairMessage::Pulled { id: pull.id, pages: pull.pages };
         shared.cx.send(peer, lane, &PeerMessage::Repair(pulled));
-        return None;
+        return next;
     };
     let (holding, trimmed, logs) =
         shared.peek(&topic, |state, _| (state.holding(topic), state.trimmed(), state.logs.clone()));
@@ -182,6 +212,7 @@ fn pull_next(
     let snapshots = shared.notices_for_peer(&topic, &cursor);
     pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
     *spent += page.bytes + snapshots.0.len() + LOOKUP_BYTES;
+    pull.last_cursor = from;
     let revoked = shared.removal_mark(&topic);
     pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked, objects });
     Some(pull)

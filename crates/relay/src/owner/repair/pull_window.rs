@@ -8,7 +8,9 @@ use super::peer_reads::PULL_BYTES;
 use crate::owner::timers::{PROMPT, REPAIR_TIMEOUT};
 
 const FIRST_BYTES: usize = 2 * PULL_BYTES;
-const MOST_BYTES: usize = 8 * PULL_BYTES;
+/// Four peers at 115 to 330 ms can then supply 300 MB/s.
+pub const MOST_PAGES: usize = 28;
+const MOST_BYTES: usize = MOST_PAGES * PULL_BYTES;
 
 pub struct PullWindow {
     pub bytes: usize,
@@ -46,7 +48,7 @@ mod tests {
     fn a_far_peer_is_asked_for_much_and_a_slow_one_for_little() {
         let (mut window, round_trip) = (PullWindow::default(), Duration::from_millis(330));
         let mut bytes_after = |took_ms| {
-            (0..20).for_each(|_| window.note_answer(PULL_BYTES, Duration::from_millis(took_ms), round_trip));
+            (0..60).for_each(|_| window.note_answer(PULL_BYTES, Duration::from_millis(took_ms), round_trip));
             window.bytes
         };
         assert_eq!([500, 1_000, 500].map(&mut bytes_after), [MOST_BYTES, PULL_BYTES, MOST_BYTES]);

@@ -6,12 +6,12 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{Holding, RepairMessage};
+use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
-use super::pull_window::PullWindow;
+use super::pull_window::{MOST_PAGES, PullWindow};
 use super::welcomes::Unwelcomed;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
@@ -23,7 +23,7 @@ use crate::peers::Peers;
 use crate::scheduler::Class;
 
 /// For urgent and other pulls apart, like each peer's window.
-const PULLS_PER_PEER: usize = 28;
+const PULLS_PER_PEER: usize = MOST_PAGES;
 const MAX_URGENT: usize = 65_536;
 const MAX_PUT_OFF: usize = 4096;
 /// Of one answer. Records that devices signed are too large for as many to fit.
@@ -63,6 +63,7 @@ struct Backlog {
 
 /// A pull whose pages are being stored.
 pub struct Answer {
+    id: u64,
     pull: Pull,
     is_late: bool,
     has_helped: bool,
@@ -78,6 +79,9 @@ struct Pull {
     had: Map<Topic, Heads>,
     /// The likely size of the answer.
     bytes: usize,
+    /// How many such answers follow that one, and by their ids those that have overtaken it.
+    further: u8,
+    early: BTreeMap<u64, Vec<TopicPage>>,
     sent_at: Time,
     /// When an earlier pull was last answered, since on a slow link they queue.
     heard_at: Time,
@@ -95,7 +99,7 @@ impl Pulls {
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        self.has_work.then_some(now)
+        (self.has_work || self.in_flight.iter().any(|(id, pull)| pull.early.contains_key(id))).then_some(now)
     }
 
     /// How many of the topics that the peer's feed has listed have yet to be asked for.
@@ -177,6 +181,24 @@ impl Pulls {
         has_asked
     }
 
+    /// Keeps an answer that has overtaken an earlier one to its pull, and returns any other.
+    pub fn unless_early(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) -> Option<Vec<TopicPage>> {
+        match self.in_flight.range_mut(..id).next_back() {
+            Some((next, pull)) if pull.peer == from && id - next <= pull.further.into() => {
+                // A liar's could otherwise take far more memory than its window.
+                if tessellate_wire::encode(&pages).len() <= 2 * PULL_BYTES {
+                    pull.early.insert(id, pages);
+                }
+                None
+            }
+            _ => Some(pages),
+        }
+    }
+
+    pub fn take_early(&mut self) -> Option<(NodeId, u64, Vec<TopicPage>)> {
+        self.in_flight.iter_mut().find_map(|(id, pull)| Some((pull.peer, *id, pull.early.remove(id)?)))
+    }
+
     /// Its topics stay busy until [`Pulls::close_answer`].
     pub fn open_answer(&mut self, cx: &Context, from: NodeId, id: u64) -> Option<Answer> {
         let take = |pulls: &mut BTreeMap<u64, Pull>| {
@@ -189,7 +211,7 @@ impl Pulls {
         let (now, round_trip) = (cx.now(), cx.peers.round_trip(from).unwrap_or_default());
         self.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
         self.windows.entry(from).or_default().note_answer(pull.bytes, now - pull.sent_at, round_trip);
-        Some(Answer { pull, is_late, has_helped: false, records_left: MAX_ANSWER_RECORDS })
+        Some(Answer { id, pull, is_late, has_helped: false, records_left: MAX_ANSWER_RECORDS })
     }
 
     /// The topic's page came with a revocation that this node lacks. Its claim moves to where it waits for that.
@@ -211,10 +233,15 @@ impl Pulls {
 
     /// Returns whether the answer was still awaited.
     pub fn close_answer(&mut self, shared: &mut Shared<impl Store>, answer: Answer) -> bool {
-        let Answer { mut pull, is_late, has_helped, .. } = answer;
+        let Answer { id, mut pull, is_late, has_helped, .. } = answer;
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= has_helped;
-        if !is_late {
+        if !is_late && has_helped && pull.further > 0 && is_lacking(shared, &pull.holdings[0]) {
+            let topic = pull.holdings[0].topic;
+            pull.had.insert(topic, shared.topic(&topic).heads());
+            let rest = Pull { further: pull.further - 1, heard_at: shared.cx.now(), ..pull };
+            self.in_flight.insert(id.wrapping_add(1), rest);
+        } else if !is_late {
             self.requeue(shared, pull);
         }
         !is_late
@@ -233,6 +260,7 @@ impl Pulls {
                 || shared.cx.peers.round_trip(pull.peer).is_none()
         };
         for (id, mut pull) in in_flight.extract_if(.., is_lost).collect::<Vec<_>>() {
+            pull.early.clear();
             self.overdue.insert(id, pull.clone());
             self.give_way(shared, &mut pull);
             self.requeue(shared, pull);
@@ -262,8 +290,9 @@ impl Pulls {
         allowed: &mut usize,
     ) -> bool {
         let now = shared.cx.now();
-        let (holdings, had) = Default::default();
-        let mut pull = Pull { peer, is_urgent, holdings, had, bytes: 0, sent_at: now, heard_at: now };
+        let (holdings, had, early) = Default::default();
+        let mut pull =
+            Pull { peer, is_urgent, holdings, had, bytes: 0, further: 0, early, sent_at: now, heard_at: now };
         let (mut cursors, mut has_asked) = (Vec::new(), false);
         let relieved = is_urgent.then(|| self.overworked_source(&shared.cx.peers, peer)).flatten();
         while *allowed > 0 && pull.bytes < PULL_BYTES {
@@ -316,12 +345,21 @@ impl Pulls {
         if !cursors.is_empty() {
             let id = shared.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
+            pull.further = self.further_pages(&pull);
             let in_bucket = shared.in_bucket(peer, &cursors);
-            let request = RepairMessage::Pull { id, is_urgent, cursors, in_bucket };
+            let request = RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further: pull.further };
             shared.cx.send(peer, lane, &PeerMessage::Repair(request));
             self.in_flight.insert(id, pull);
         }
         has_asked
+    }
+
+    /// A large blob gets as many as the window has room for, or each of its pages would take a round trip.
+    fn further_pages(&self, pull: &Pull) -> u8 {
+        let [holding @ Holding { topic: topic @ Topic::Blob(..), .. }] = &pull.holdings[..] else { return 0 };
+        let bytes =
+            likely_bytes(holding, &pull.had[topic]).min(self.room_in_window(pull.peer, pull.is_urgent));
+        (bytes.saturating_sub(1) / PULL_BYTES) as u8
     }
 
     /// A peer that is asked for more than it can send at once, and that `stand_in` can relieve. After an outage
@@ -408,8 +446,13 @@ impl Pulls {
     }
 
     fn is_window_full(&self, peer: NodeId, is_urgent: bool) -> bool {
+        self.room_in_window(peer, is_urgent) == 0
+    }
+
+    fn room_in_window(&self, peer: NodeId, is_urgent: bool) -> usize {
         let window = self.windows.get(&peer).map_or(PullWindow::default().bytes, |window| window.bytes);
-        self.under_way(peer, is_urgent).map(|pull| pull.bytes).sum::<usize>() >= window
+        let asked = self.under_way(peer, is_urgent).map(|pull| pull.bytes * (1 + usize::from(pull.further)));
+        window.saturating_sub(asked.sum())
     }
 
     fn under_way(&self, peer: NodeId, is_urgent: bool) -> impl Iterator<Item = &Pull> {

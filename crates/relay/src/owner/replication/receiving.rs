@@ -85,6 +85,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
+        let Some(pages) = self.pulls.unless_early(from, id, pages) else { return };
         let Some(mut answer) = self.pulls.open_answer(&self.shared.cx, from, id) else {
             self.shared.handle_supplied(from, id, &pages);
             self.resume_reads();
@@ -94,6 +95,11 @@ impl<S: Store> Owner<S> {
         if self.pulls.close_answer(&mut self.shared, answer) {
             self.follower.follow_feeds(&mut self.shared, &self.pulls);
         }
+    }
+
+    /// Those that one lost packet has held up would together make a long turn.
+    pub(in crate::owner) fn store_early_answer(&mut self) {
+        self.pulls.take_early().into_iter().for_each(|(from, id, pages)| self.handle_pulled(from, id, pages));
     }
 
     /// A head whose hash is zero claims only its position.

@@ -304,6 +304,7 @@ impl Survey {
             is_urgent: true,
             cursors,
             in_bucket: None,
+            further: 0,
         });
         for relay in shared.cx.id.relay.others().filter(|relay| !self.answered.contains(*relay)) {
             shared.cx.send(shared.cx.federation.owner(relay, board.shard()), Lane::Live, &pull);
