@@ -32,8 +32,6 @@ pub enum Order {
         has_hung_up: bool,
     },
     Send(Bytes),
-    /// Leaves the frame for the write of the next order.
-    Queue(Bytes),
     /// Sends a chaser, unless another write has followed this one.
     Chase(WriteNumber),
     /// The socket has room again.
@@ -101,7 +99,6 @@ impl Bank {
                     ending = Some(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
                 }
             }
-            Order::Queue(frame) => return connection.queue(&frame),
             Order::Send(frame) => {
                 connection.queue(&frame);
                 let chased = connection.chasing.note_write(|| count_losses(&connection.socket));

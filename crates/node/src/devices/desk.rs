@@ -11,21 +11,6 @@ use super::connection::Scratch;
 
 pub type Orders = Vec<(SessionId, Order)>;
 
-/// A longer frame gains little from sharing a write, and would make the buffer outgrow the processor's cache.
-const JOINED_FRAME_BYTES: usize = 8 << 10;
-
-/// Frames for one session that follow each other, as the parts of a message do, share a write.
-pub fn add(orders: &mut Orders, session: SessionId, order: Order) {
-    if let (Order::Send(_), Some((earlier_session, earlier))) = (&order, orders.last_mut())
-        && *earlier_session == session
-        && let Order::Send(frame) = earlier
-        && frame.len() <= JOINED_FRAME_BYTES
-    {
-        *earlier = Order::Queue(std::mem::take(frame));
-    }
-    orders.push((session, order));
-}
-
 pub struct Desk(Mutex<Contents>);
 
 struct Contents {
@@ -90,39 +75,5 @@ impl Desk {
 
     fn lock(&self) -> MutexGuard<'_, Contents> {
         self.0.lock().expect("nothing panics under this lock")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::Read;
-
-    use super::super::connection::Connection;
-    use super::*;
-
-    #[test]
-    fn frames_that_follow_each_other_share_a_write() {
-        let (desk, mut orders) = (Desk::new(Bank::new(Default::default())), Orders::new());
-        let devices = [1, 2].map(|session| {
-            let (connection, device) = Connection::on_loopback();
-            add(&mut orders, SessionId(session), Order::Insert(connection));
-            device
-        });
-        for (session, frame) in [(1, "a"), (1, "b"), (1, "c"), (2, "d")] {
-            add(&mut orders, SessionId(session), Order::Send(frame.into()));
-        }
-        desk.leave(&mut orders);
-        desk.serve(&mut Tools::new());
-        let mut outcome = Outcome::default();
-        desk.collect(&mut outcome);
-        assert_eq!(outcome.calls.writes, 2);
-        drop(desk);
-        for (mut device, expected) in
-            devices.into_iter().zip([&b"\x82\x01a\x82\x01b\x82\x01c"[..], b"\x82\x01d"])
-        {
-            let mut received = Vec::new();
-            device.read_to_end(&mut received).unwrap();
-            assert_eq!(received, expected);
-        }
     }
 }

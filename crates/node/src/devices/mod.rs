@@ -182,7 +182,7 @@ impl Devices {
     fn order(&mut self, session: SessionId, order: Order) {
         self.ordered_calls += 1;
         let hash = foldhash::quality::FixedState::default().hash_one(session) as usize;
-        desk::add(&mut self.orders[hash % self.desks.len()], session, order);
+        self.orders[hash % self.desks.len()].push((session, order));
     }
 
     /// Leaves the orders at their desks, and wakes as many helpers as they fill.
