@@ -39,6 +39,8 @@ Owning threads take 19 points off the main thread, and cost 13% more CPU all day
 
 ## What was chosen
 
+This rule has [since been replaced](a-turn-each-millisecond.md).
+
 The first row while the main thread has time, and nearly the third when it has not. Every 50 ms the node adds up its turns and the calls that it handed over.
 Above 70% of the time, helpers do every read and write, and the main thread only polls. Helpers wake it when they have read a message, so no hand-over waits for a timer.
 It takes back orders that no helper has begun within 2 ms, so a helper without a processor holds up only the bank in its hands. A node on one processor has no helpers, and serves its sockets as before.
