@@ -52,3 +52,12 @@ The target, 20 ms more at seen p99 under `workday`, is not shown. All three runs
 The lab also counts a drained node's exit as a violation. The others are not traced. Two runs with no move, under yet more load, had violations too.
 
 In the simulator, 150 fresh seeds of each of the three kinds of `moving_seeds` passed.
+
+## Under faults
+
+A model tester recorded about 55 full devices on real processes, with large edits, attachments, versions, restores and removals, and checked the record once all had come to rest.
+Ten runs of about two minutes had moves, at up to five relays at once. Givers and heirs were killed, paused or wiped, shards were sent straight back, relays were partitioned, and all nodes rebooted half-way.
+No saved edit was lost, no history forked, all final boards agreed, and every plan ended. One removed device read a later edit while its relay and the sender's were cut off together, which the guarantees do not cover.
+The long waits in those runs also came [with no move](bugs/snapshot-loaded-twice-makes-orphans.md).
+
+The lab's reports above cannot show whether its devices would have caught up. In the first, saving took 17 s before the move began. In the second, the longest catch-up, of 89 s, began before the move.
