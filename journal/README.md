@@ -357,7 +357,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A new round could start from the wrong snapshot, or not at all](bugs/round-starts-from-wrong-snapshot.md)
 - [Undoing a snapshot did not save an attachment that it had wrongly released](bugs/undo-erases-live-attachment.md)
 - **Open:** [Content that no edit has deleted reaches later guests](bugs/hidden-content-reaches-later-guest.md)
-- **Open:** [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
+- [A relay that is behind gives a newcomer deleted text](bugs/lagging-relay-serves-deleted-text.md)
 - **Open:** [A used link code ends an add's wait for its renewal](bugs/used-link-code-ends-a-renewal-wait.md)
 - **Open:** [A snapshot that has raced a renewal gives a newcomer deleted text](bugs/racing-snapshot-holds-deleted-text.md)
 - **Open:** [A value that is set during a rebuild does not replace the device's own earlier one](bugs/overwrite-during-a-rebuild.md)
@@ -492,7 +492,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 
 ### Space and quotas
 
-- **Open:** [One token admits any number of users](bugs/one-token-admits-any-number.md)
+- [One token admits any number of users](bugs/one-token-admits-any-number.md)
 - [Only the last 1,024 removed attachments were ever freed](bugs/data-only-1024-freed.md)
 - [Short visits filled relays with snapshots and copies of their chunks](bugs/data-orphan-snapshots.md)
 - [Single commands got nothing trimmed](bugs/single-commands-trim-nothing.md)

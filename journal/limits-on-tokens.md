@@ -26,3 +26,5 @@ A count of new users needs one row at the gateway for each, and leaves those who
 An honest user can be refused at a node that it has never used while a thief keeps the allowance empty. The maker then issues another token.
 
 `Holder` encodes its first two cases as the `Option` that it replaces did, so stored tokens and servers that sign them need no change.
+
+A model tester found that two tokens with the same limit and expiry were one token, with one allowance, since Ed25519 signs alike each time. Such a grant now has a serial.

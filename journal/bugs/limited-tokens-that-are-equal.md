@@ -1,7 +1,9 @@
-# Tokens with the same limit share one allowance (open)
+# Tokens with the same limit shared one allowance
 
 **How it showed.** A model tester ran `operator token --users-per-month 1` twice, and got the same token.
 
-**Cause.** A grant holds only the limit and the expiry in seconds, signatures are deterministic, and nodes count by the token's hash. A random serial in `Holder::UsersPerMonth` would tell them apart.
+**Cause.** A grant held only the limit and the expiry in seconds, signatures are deterministic, and nodes count by the token's hash.
 
-**Test.** `two_tokens_with_the_same_limit_have_an_allowance_each` is expected to fail.
+**Fix.** `Holder::UsersPerMonth` has a serial, which is the time in nanoseconds.
+
+**Test.** `two_tokens_with_the_same_limit_have_an_allowance_each`.

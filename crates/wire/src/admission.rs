@@ -30,8 +30,11 @@ pub enum Holder {
     #[default]
     Anyone,
     User(UserId),
-    /// Anyone, but each node takes only so many new users a month.
-    UsersPerMonth(u32),
+    /// Anyone, but each node takes only so many new users a month. The serial gives each such token a count of its own.
+    UsersPerMonth {
+        limit: u32,
+        serial: u64,
+    },
 }
 
 impl Signable for Grant {

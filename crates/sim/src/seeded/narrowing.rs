@@ -9,6 +9,7 @@ use tessellate_wire::limits::SNAPSHOT_MARK;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Map, Rng, StreamId};
 
+use super::work::LARGEST_ATTACHMENT_BYTES;
 use super::{Plan, pick, some};
 use crate::{Dev, Fate, Message, World, ms, time_for};
 
@@ -44,6 +45,11 @@ impl Narrowing {
     /// Whatever the faults have left behind, an upload ends. Unless a relay still lies, it is also sent only once.
     pub fn check(&self, plan: &Plan, founder: Dev, group: GroupId, world: &mut World) -> Option<UploadCost> {
         let kbit_s = self.0?;
+        let is_all_saved = |world: &mut World| {
+            world.device(founder).board_status(group.first_board()).unsaved_attachments == 0
+        };
+        // An earlier upload may still be under way, and would count as this one's time and bytes.
+        world.run_within(time_for(LARGEST_ATTACHMENT_BYTES, kbit_s), is_all_saved);
         world.take_traffic(founder);
         let snapshot_chunks = watch_snapshots(founder, world);
         world.note(format_args!("{founder:?} begins the last upload"));
@@ -51,9 +57,7 @@ impl Narrowing {
             .act(founder, |core| core.add_attachment(group.first_board(), &[7; LAST_UPLOAD_BYTES]))
             .expect("it may write");
         world.run_for(time_for(LAST_UPLOAD_BYTES, kbit_s) - ms(1_000));
-        world.run_until("an attachment is saved over a narrow line", |world| {
-            world.device(founder).board_status(group.first_board()).unsaved_attachments == 0
-        });
+        world.run_until("an attachment is saved over a narrow line", is_all_saved);
         if plan.liar.as_ref().is_some_and(|liar| liar.never_stops) {
             return None;
         }

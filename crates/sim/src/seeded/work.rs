@@ -11,6 +11,8 @@ use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World, ms};
 
+pub const LARGEST_ATTACHMENT_BYTES: usize = 900_000;
+
 pub struct Work {
     /// An admin of every group, who stays one, so that each group outlives the run.
     pub founder: Dev,
@@ -64,7 +66,7 @@ impl Work {
             groups: vec![group],
             boards: Boards::of(seed),
             attachment: PLAINTEXT
-                .repeat(if seed % 8 == 7 { 900_000 / PLAINTEXT.len() } else { 1 })
+                .repeat(if seed % 8 == 7 { LARGEST_ATTACHMENT_BYTES / PLAINTEXT.len() } else { 1 })
                 .into_bytes(),
             buckets_attachment: None,
             links: Vec::new(),

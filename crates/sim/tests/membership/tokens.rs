@@ -28,14 +28,16 @@ fn a_token_that_names_no_user_admits_only_so_many() {
     let mut world = World::new(1);
     let users: [Dev; 4] = world.add_users();
     (3..5).for_each(|seat| world.kill(relay(seat)));
-    let grant = Grant { holder: Holder::UsersPerMonth(2), expires_unix_s: None };
-    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
+    let grant = |serial| Grant { holder: Holder::UsersPerMonth { limit: 2, serial }, expires_unix_s: None };
+    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant(1)));
     for (seat, user) in (0..3).flat_map(|seat| [(seat, users[0]), (seat, users[1])]) {
         world.prefer_relay(user, relay(seat));
         assert!(is_admitted(&mut world, user));
     }
     (0..3).for_each(|seat| world.restart(relay(seat)));
     assert_eq!(users.map(|user| is_admitted(&mut world, user)), [true, true, false, false]);
+    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant(2)));
+    assert!(is_admitted(&mut world, users[3]));
 }
 
 #[test]

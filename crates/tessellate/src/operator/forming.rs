@@ -141,7 +141,9 @@ impl Command {
                     .map(|days| Duration::from_hours(24) * days)
                     .or(valid_for.map(|seconds| Duration::from_secs(seconds.into())));
                 let expiry = lifetime.map(|lifetime| (now + lifetime).as_secs());
-                let holder = user.map(Holder::User).or(users_per_month.map(Holder::UsersPerMonth));
+                let limited = users_per_month
+                    .map(|limit| Holder::UsersPerMonth { limit, serial: now.as_nanos() as u64 });
+                let holder = user.map(Holder::User).or(limited);
                 let grant = Grant { holder: holder.unwrap_or_default(), expires_unix_s: expiry };
                 output::line(token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)))?;
             }

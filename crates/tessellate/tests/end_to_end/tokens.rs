@@ -90,7 +90,6 @@ async fn a_device_that_knows_only_a_dropped_key_goes_on_with_a_token_of_the_new_
 }
 
 #[test]
-#[should_panic(expected = "they are one token")]
 fn two_tokens_with_the_same_limit_have_an_allowance_each() {
     let folder = tempfile::tempdir().unwrap();
     operator(folder.path(), "keygen --keys maker.keys").expect(0);

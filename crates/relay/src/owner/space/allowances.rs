@@ -168,7 +168,7 @@ pub fn charge_token(
     token: &AdmissionToken,
     user: UserId,
 ) -> Result<(), Refusal> {
-    let Holder::UsersPerMonth(limit) = token.grant.holder else { return Ok(()) };
+    let Holder::UsersPerMonth { limit, .. } = token.grant.holder else { return Ok(()) };
     let payer = Payer { user: UserId(Hash::of("tessellate token", token).0), through: None };
     let (account, counted) = (Account::NewUsers(limit), payer.key(&[b"a", &user.0[..]].concat()));
     if Table::Allowances.get::<()>(&shared.store, &counted).is_none() {
