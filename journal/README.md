@@ -114,6 +114,8 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Attachments in object storage](object-storage.md)
 - [One command for a relay](one-command-for-a-relay.md)
 - [Sets of shards](sets-of-shards.md)
+- [Refilling over long round trips](refilling.md)
+- [Less work in a failover, and two neighbours to share it](spreading-a-failover.md)
 
 ## Failures, before the chooser and flow control
 
@@ -154,6 +156,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Cursors as patches](patched-cursors.md)
 - [The figures of 0.6, beside 0.5](figures-of-0.6.md)
 - [A tenth of the peak on 0.6](a-tenth-of-the-peak-on-0.6.md)
+- [What a turn each millisecond costs](a-turn-each-millisecond.md)
 
 ## The app and the package
 
@@ -283,6 +286,13 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A relay signed for a skipped intent in an outline](bugs/receipt-for-an-outline-across-a-cut.md)
 - [A path with long slots passes for a narrow line (open)](bugs/slotted-path-passes-for-narrow.md)
 - [Two new requests had no bounds](bugs/unbounded-prompts-and-fenced-pages.md)
+- [Two calls on one device restored a version twice](bugs/double-click-restores-twice.md)
+- [A large edit that was both finished and abandoned split members](bugs/finished-and-abandoned.md)
+- [An add that was aborted late added its attachment](bugs/late-abort-adds-the-attachment.md)
+- [Tokens with the same limit shared one allowance](bugs/limited-tokens-that-are-equal.md)
+- [A paste that did not fit kept out everyone's keystrokes](bugs/paste-takes-all-room.md)
+- [A version disclosed an attachment that it never showed](bugs/version-holds-an-attachment-that-was-absent.md)
+- [An erasure came ahead of the automatic version](bugs/version-missed-while-the-date-is-unknown.md)
 
 ### The command line
 
@@ -376,6 +386,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A list never synced while an unproven board was open](bugs/list-never-syncs-beside-an-open-board.md)
 - [A newcomer reloaded one snapshot for ever](bugs/story-hidden-past-any-offered-snapshot.md)
 - [A sync ended after its reader had stepped back](bugs/sync-ends-after-a-step-back.md)
+- [A group that is deleted during its move stays in the bucket](bugs/group-deleted-during-its-move-stays-in-the-bucket.md)
+- [A snapshot that was loaded twice held up a writer's edits](bugs/snapshot-loaded-twice-makes-orphans.md)
 
 ### Removal, revocation and consensus
 
@@ -472,6 +484,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A whole flight of bulk followed the frames that had filled a line](bugs/bulk-follows-a-full-line.md)
 - **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
 - [A liar could keep a sender on the old key by restarting its session](bugs/restarts-put-off-the-second-opinion.md)
+- [A rolling restart stops a node whose bucket's settings are unusable](bugs/restart-with-unusable-bucket-settings.md)
 
 ### Hostile input at relays
 
@@ -560,6 +573,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A full node blocked its own remedy](bugs/full-node-refuses-add-node.md)
 - [Commands panicked when their reader had gone](bugs/commands-panic-on-a-closed-pipe.md)
 - [Closing a client could crash Node.js](bugs/crash-after-closing-in-node.md)
+- [A node that gained shards doubted those that never moved](bugs/node-doubts-shards-that-never-moved.md)
 
 ### The whiteboard app
 

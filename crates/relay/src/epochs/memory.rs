@@ -272,7 +272,10 @@ impl Memory {
             }
         }
         if self.ledger.rival(self.relay, &self.owned).is_some() {
+            // Those that a rival has claimed are no longer intact, and it casts no doubt on the rest.
+            let followed = &self.followed & &self.all_intact();
             self.reincarnate(host);
+            self.followed = followed;
         }
         self.save(host);
     }
