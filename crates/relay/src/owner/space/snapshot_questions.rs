@@ -122,7 +122,7 @@ impl SnapshotQuestions {
             Some(Question { stage, asked_at, asked, .. })
                 if now - asked_at < SNAPSHOT_WITHIN
                     && (stage != Stage::Answered || is_quiet)
-                    && asked.is_none_or(|session| is_listening(shared, board, session)) => {}
+                    && asked.is_none_or(|session| may_answer(shared, board, session)) => {}
             _ => {
                 let unconfirmed = unconfirmed.filter(|_| left > 0);
                 self.ask_open_boards(shared, board, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
@@ -216,9 +216,12 @@ impl SnapshotQuestions {
         self.consider(shared, board);
     }
 
-    /// The writers may now be those who can answer an objection.
+    /// The writers may now be those who can answer an objection, or confirm a proposal: its author may be left alone.
     pub fn handle_epoch(&mut self, shared: &mut Shared<impl Store>, board: BoardId) {
-        if !shared.audiences.listeners(&Topic::Board(board)).is_empty() && shared.is_objected_to(board) {
+        let is_proposed = self.open.get(&board).is_some_and(|question| question.stage == Stage::Proposed);
+        if !shared.audiences.listeners(&Topic::Board(board)).is_empty()
+            && (is_proposed || shared.is_objected_to(board))
+        {
             self.consider(shared, board);
         }
     }
@@ -381,8 +384,10 @@ fn rank(shared: &Shared<impl Store>, board: BoardId) -> u64 {
     (shared.cx.id.relay.index() as u64 + u64::from(board.group.0[31] ^ board.key.0[15])) % RELAYS as u64
 }
 
-fn is_listening(shared: &Shared<impl Store>, board: BoardId, session: u64) -> bool {
-    listeners(shared, board).iter().any(|(caller, _)| caller.session == session)
+fn may_answer(shared: &mut Shared<impl Store>, board: BoardId, session: u64) -> bool {
+    listeners(shared, board).iter().any(|(caller, _)| {
+        caller.session == session && shared.access(board.group, caller.device) == Access::Write
+    })
 }
 
 /// The board's own, and its group's as if they had it closed.
