@@ -26,6 +26,8 @@ pub const LATE: Duration = Duration::from_millis(500);
 pub const PAUSE: Duration = Duration::from_secs(2);
 /// A gap between two ticks stops counting towards a peer's silence.
 pub const LONGEST_TICK: Duration = Duration::from_millis(500);
+/// A peer has missed two heartbeats: lookups go to others, although it is not yet down.
+pub const QUIET: Duration = Duration::from_millis(450);
 /// A peer has answered no heartbeat: it is down.
 pub const SILENCE: Duration = Duration::from_millis(1200);
 /// After a start: a peer that has not been heard is out of reach. It is time to dial the furthest.

@@ -28,6 +28,8 @@ pub(super) struct Folding {
     offers: Option<Offers>,
     /// What a new snapshot should cover if witnesses hold it, and how long to wait for that.
     wanted: Option<(Heads, Time)>,
+    /// A share waits for the new snapshot, and would need a second if this one left out anything that has been read.
+    pub is_urgent: bool,
     reading: Option<Box<Reading>>,
     stalls_at: Time,
 }
@@ -62,6 +64,7 @@ impl Folding {
             has_asked: false,
             offers: None,
             wanted: None,
+            is_urgent: false,
             reading: None,
             stalls_at,
         }
@@ -129,8 +132,8 @@ impl Folding {
         };
         let is_witnessed =
             reading.anchors.iter().all(|(log, head)| feed.cursor.is_confirmed((*log, head.position)));
-        if !is_witnessed && !witnesses.is_asking() {
-            witnesses.ask_by(core.context.now() + SOON / 4);
+        if !is_witnessed {
+            witnesses.confirm_by(core.context.now() + SOON / 4);
         }
         while let Some(notice) = reading.bases.last() {
             let mut base = match Snapshot::fetch(core, self.board, notice, Purpose::Fold) {
@@ -237,23 +240,25 @@ impl Folding {
         witnesses: &mut Witnesses,
     ) -> Option<Heads> {
         let now = core.context.now();
+        let all_read = || (feed.cursor.heads(), now + core.context.patience(WITNESSED_WITHIN));
         if !witnesses.is_synced {
-            // The sync's own round will do.
-            self.wanted = Some((Heads::new(), now));
+            match self.is_urgent {
+                true => _ = self.wanted.get_or_insert_with(all_read),
+                // The sync's own round will do.
+                false => self.wanted = Some((Heads::new(), now)),
+            }
             return None;
         }
         if self.wanted.is_none() {
-            self.wanted = Some((feed.cursor.heads(), now + core.context.patience(WITNESSED_WITHIN)));
-            witnesses.ask_by(now);
+            self.wanted = Some(all_read());
+            witnesses.confirm_by(now);
         }
         let (wanted, until) = self.wanted.as_ref()?;
         let is_witnessed = wanted.iter().all(|(log, head)| feed.cursor.is_confirmed((*log, head.position)));
         if is_witnessed || core.context.is_due(feed.topic, *until) {
             return Some(feed.cursor.confirmed().into_iter().chain(feed.cursor.retired()).collect());
         }
-        if !witnesses.is_asking() {
-            witnesses.ask_by(now + SOON / 4);
-        }
+        witnesses.confirm_by(now + SOON / 4);
         None
     }
 

@@ -246,10 +246,12 @@ impl Residue {
         witnesses: &mut Witnesses,
     ) -> bool {
         let are_held = self.notices.iter().all(|place| cursor.is_confirmed(place) || !cursor.has_read(place));
-        if !are_held && !witnesses.is_asking() {
+        if !are_held {
             let soon = core.context.now() + SOON / 10;
-            witnesses.ask_by(soon);
-            core.context.agenda.wake(Topic::Board(self.board), soon);
+            witnesses.confirm_by(soon);
+            if !witnesses.is_asking() {
+                core.context.agenda.wake(Topic::Board(self.board), soon);
+            }
         }
         are_held
     }

@@ -196,6 +196,7 @@ impl Snapshotting {
                 (false, Some(Folding::new(self.board, None, core.context.now())));
         }
         if let Some(mut folding) = self.folding.take() {
+            folding.is_urgent = self.is_urgent;
             let outcome = match self.advance_fold(&mut folding, core, outbox, content, feed, witnesses) {
                 Outcome::Pending if folding.has_stalled(core, feed) => Outcome::Failed,
                 outcome => outcome,

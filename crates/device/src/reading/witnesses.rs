@@ -43,6 +43,7 @@ pub(crate) struct Witnesses {
     claim: Option<(RelayId, Time)>,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
+    next_quick_round: Option<Time>,
     pub is_in_use: bool,
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
@@ -62,6 +63,8 @@ struct Round {
     asked: RelaySet,
     is_for_board_sync: bool,
     is_routine: bool,
+    /// It asks all and ends with the first majority. The own relay can choose that one, so it replaces no other round.
+    is_quick: bool,
     /// It was asked with the subscription, and has yet to see the heads.
     is_early: bool,
     /// How many relays were storing when it last asked.
@@ -113,6 +116,17 @@ impl Witnesses {
     pub fn ask_by(&mut self, at: Time) {
         self.is_awaited = true;
         self.plan(at);
+    }
+
+    /// The same unless such a round is under way, for a caller that needs any majority to hold what has been read.
+    pub fn confirm_by(&mut self, at: Time) {
+        // A routine round's answers are held back. The one that makes up for it is not routine, and so runs to its end.
+        if self.round.take_if(|round| round.is_routine && !round.is_for_board_sync).is_some() {
+            self.ask_by(at + DELIVERY_WITHIN);
+        }
+        if !self.is_asking() {
+            self.next_quick_round = self.next_quick_round.into_iter().chain([at]).min();
+        }
     }
 
     pub fn ask_everyone(&mut self) {
@@ -200,7 +214,7 @@ impl Witnesses {
         let is_stuck = !is_complete && !feed.is_behind();
         let due = match &self.round {
             Some(round) => is_stuck.then_some(round.began + ASK_EVERY),
-            None => self.next_round,
+            None => self.next_round.into_iter().chain(self.next_quick_round).min(),
         };
         if due.is_some_and(|at| context.is_due(feed.topic, at))
             && let Some(round) = self.begin(context, feed, epoch)
@@ -232,7 +246,12 @@ impl Witnesses {
         // The own relay must not be blamed for the silence of one that it asks.
         let may_be_blamed = self.has_doubts() || context.link.has_strikes(context.now());
         let asks_all = is_for_board_sync || may_be_blamed || self.wants_everyone || self.claim.is_some();
-        if !asks_all && reachable.len() >= MAJORITY {
+        let is_hurried = self.next_quick_round.take().is_some();
+        let is_quick = is_hurried
+            && self.is_synced
+            && !(self.has_doubts() || self.wants_everyone || self.claim.is_some())
+            && self.next_round.is_some_and(|at| context.now() < at);
+        if !asks_all && !is_quick && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
@@ -241,13 +260,16 @@ impl Witnesses {
         let expiry = context.now() + context.patience(DELIVERY_WITHIN);
         let is_routine = (self.is_synced | std::mem::take(&mut self.has_time))
             && self.failures == 0
-            && !std::mem::take(&mut self.is_awaited);
+            && !is_quick
+            && !std::mem::take(&mut self.is_awaited)
+            && !is_hurried;
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round {
             question,
             asked,
             is_for_board_sync,
             is_routine,
+            is_quick,
             is_early: !feed.is_subscribed(),
             storing: context.link.storing_relays().len(),
             epoch,
@@ -257,7 +279,9 @@ impl Witnesses {
             began: context.now(),
             expiry,
         }));
-        (self.next_round, self.is_in_use) = (None, false);
+        if !is_quick {
+            (self.next_round, self.is_in_use) = (None, false);
+        }
         self.round.as_deref()
     }
 
@@ -346,7 +370,7 @@ impl Witnesses {
         let is_suspect = context.relay().is_some_and(|own| stale.contains(own))
             || earlier.iter().any(|place| self.unconfirmed.contains(place));
         self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
-        self.wants_everyone &= round.asked.len() < RELAYS;
+        self.wants_everyone &= round.is_quick || round.asked.len() < RELAYS;
         (self.failures, self.claimants, self.put_off) = Default::default();
         self.is_synced = true;
         self.press_suspect_relay(context);
@@ -446,8 +470,8 @@ impl Round {
             false => Quorum::Four,
         };
         let (reachable, unasked) = (context.link.reachable(), holdings.unasked(topic, self.question));
-        let expected =
-            self.asked.iter().filter(|it| reachable.contains(*it) && !unasked.contains(*it)).collect();
+        let is_expected = |it: &RelayId| !self.is_quick && reachable.contains(*it) && !unasked.contains(*it);
+        let expected = self.asked.iter().filter(is_expected).collect();
         (Tally { words, quorum, expected, is_behind: reader.is_behind }, read)
     }
 

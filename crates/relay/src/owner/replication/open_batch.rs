@@ -51,6 +51,7 @@ pub struct Leaf {
     pub session: Option<u64>,
     pub is_excepted: bool,
     pub is_stale: bool,
+    pub is_chunk: bool,
 }
 
 impl OpenBatch {
@@ -147,7 +148,13 @@ mod tests {
             let run = Run { log, after: head(position), records: Records::default() };
             let topic = Topic::of_group(GroupId([group; 32]));
             let entry = BatchEntry { topic, run, builds_on: SmallVec::new(), revoked: Default::default() };
-            let leaf = Leaf { digest: Hash::ZERO, session: None, is_excepted: false, is_stale: false };
+            let leaf = Leaf {
+                digest: Hash::ZERO,
+                session: None,
+                is_excepted: false,
+                is_stale: false,
+                is_chunk: false,
+            };
             batch.push(
                 entry,
                 &Records::one(&[group, position as u8]),

@@ -67,6 +67,8 @@ struct Author {
     session: u64,
     leaves: SmallVec<[u16; 8]>,
     is_told: bool,
+    /// It has sent a chunk. What names the blob may leave only after the last receipt.
+    awaits_settling: bool,
     /// The fewest relays that cover any of its leaves.
     signers: usize,
 }
@@ -244,6 +246,7 @@ impl Origin {
             session,
             is_excepted: except.contains(&leaf),
             is_stale: stale.contains(&leaf),
+            is_chunk: matches!(topic, Topic::Blob(..)),
         });
         let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.removal_mark(&topic) };
@@ -443,10 +446,11 @@ impl Origin {
         let mut sessions: Vec<(u64, u16)> =
             (0..).zip(&leaves).filter_map(|(index, leaf)| Some((leaf.session?, index))).collect();
         sessions.sort_unstable();
-        let by_session = sessions.chunk_by(|a, b| a.0 == b.0).map(|leaves| Author {
-            session: leaves[0].0,
-            leaves: leaves.iter().map(|(_, leaf)| *leaf).collect(),
+        let by_session = sessions.chunk_by(|a, b| a.0 == b.0).map(|own| Author {
+            session: own[0].0,
+            leaves: own.iter().map(|(_, leaf)| *leaf).collect(),
             is_told: false,
+            awaits_settling: own.iter().any(|(_, leaf)| leaves[usize::from(*leaf)].is_chunk),
             signers: 0,
         });
         // A device that resends the very same records makes the same root. The newer batch takes over.
@@ -525,7 +529,8 @@ impl SentBatch {
             let (fewest, most) = (author.leaves.iter().map(signers_of))
                 .fold((usize::MAX, 0), |(fewest, most), signers| (fewest.min(signers), most.max(signers)));
             if author.is_told {
-                let pace = if author.signers < SAVED_RELAYS { Pace::Soon } else { Pace::Lazy };
+                let is_awaited = author.signers < SAVED_RELAYS || author.awaits_settling;
+                let pace = if is_awaited { Pace::Soon } else { Pace::Lazy };
                 let message =
                     further.get_or_insert_with(|| encode(&ToDevice::Receipt(newest.clone())).into());
                 links.reply_encoded(author.session, pace, message.clone());

@@ -14,6 +14,8 @@ use tessellate_wire::{DeviceId, NodeId, Refusal, RelayId, Topic, UserId};
 use super::lookup::{Answer, Found, InboxFetch, Purpose, invitations};
 use crate::epochs::{Caller, LONG_SILENCE};
 use crate::owner::{Owner, Shared};
+use crate::peers::Peer;
+use crate::timers::QUIET;
 
 /// Leaves room for the other messages of its frame.
 const MAX_DIRECTORY_BYTES: usize = MAX_FRAME_BYTES - (1 << 20);
@@ -36,8 +38,9 @@ impl<S: Store> Owner<S> {
         let shard = Topic::Keys(user).shard();
         let owners =
             self.shared.cx.id.relay.others().map(|relay| self.shared.cx.federation.owner(relay, shard));
+        let is_quiet = |peer: &Peer| peer.unheard_for(self.shared.cx.now()) > QUIET;
         let mut peers: Vec<_> = (owners.filter_map(|owner| Some((owner, self.shared.cx.peers.get(owner)?))))
-            .filter_map(|(owner, peer)| Some((peer.is_busy(), peer.round_trip()?, owner)))
+            .filter_map(|(owner, peer)| Some((is_quiet(peer), peer.is_busy(), peer.round_trip()?, owner)))
             .collect();
         peers.sort();
         if breadth == Breadth::Nearest {

@@ -8,6 +8,7 @@ mod reading;
 mod removals;
 mod renewing;
 mod seconding;
+mod sharing_times;
 mod taking;
 mod withheld_blobs;
 

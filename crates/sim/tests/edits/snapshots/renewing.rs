@@ -21,25 +21,31 @@ const SECRET: &str = "the salary";
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Relays ask for no snapshot by themselves, and keep what they trim.
-fn world(seed: u64) -> World {
+pub fn world(seed: u64) -> World {
     World::with(Setup { limits: tessellate_relay::Limits::default(), ..Setup::new(seed) })
 }
 
-fn type_and_delete(world: &mut World, writer: Dev, group: GroupId) {
+pub fn type_and_delete(world: &mut World, writer: Dev, group: GroupId) {
     let edit = world.set(writer, group, "note", SECRET);
     world.run_until("it is saved", |world| world.is_saved(edit));
     world.set(writer, group, "note", "for everyone");
 }
 
 /// Returns the newcomer, which has opened the board as soon as it could, and how long the add took.
-fn add(world: &mut World, admin: Dev, group: GroupId, [newcomer]: [Dev; 1], role: Role) -> (Dev, Duration) {
+pub fn add(
+    world: &mut World,
+    admin: Dev,
+    group: GroupId,
+    [newcomer]: [Dev; 1],
+    role: Role,
+) -> (Dev, Duration) {
     let began: Time = world.now();
     world.open(newcomer, group);
     world.commit(admin, group, Change::Add { users: vec![world.user(newcomer)], role });
     (newcomer, world.now() - began)
 }
 
-fn has_read_secret(world: &mut World, newcomer: Dev, group: GroupId) -> bool {
+pub fn has_read_secret(world: &mut World, newcomer: Dev, group: GroupId) -> bool {
     await_key(world, newcomer, group, "note");
     world.run_for(ms(5_000));
     assert_eq!(world.board(newcomer, group)["note"], "for everyone");
