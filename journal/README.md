@@ -193,6 +193,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
+- [What an add waits for](what-an-add-waits-for.md)
 
 ## Trials with their code
 
@@ -293,6 +294,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A paste that did not fit kept out everyone's keystrokes](bugs/paste-takes-all-room.md)
 - [A version disclosed an attachment that it never showed](bugs/version-holds-an-attachment-that-was-absent.md)
 - [An erasure came ahead of the automatic version](bugs/version-missed-while-the-date-is-unknown.md)
+- [A newcomer read deleted content if the only other writer was removed during the add](bugs/a-proposal-outlives-its-confirmer.md)
 
 ### The command line
 

@@ -61,3 +61,6 @@ No saved edit was lost, no history forked, all final boards agreed, and every pl
 The long waits in those runs also came [with no move](bugs/snapshot-loaded-twice-makes-orphans.md).
 
 The lab's reports above cannot show whether its devices would have caught up. In the first, saving took 17 s before the move began. In the second, the longest catch-up, of 89 s, began before the move.
+
+That drain was played once more as the machine grew quiet, with a new seed, 866 devices, and up to 120 s instead of 30 to come to rest. The run was not void, and reported nothing about any device.
+The move took 10 s. Seen p99 was 235 ms in the 25 s before it and 210 ms in the 25 s that held it, and saved p99 was 226 and 257 ms. That is one run of a debug build.

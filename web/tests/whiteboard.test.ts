@@ -222,18 +222,25 @@ test('a drag of 3,000 shapes sends their places once, and a newcomer downloads a
     await eventually(async () => assert.equal((await bo.scene()).shapes[0]?.x, x + 100));
   });
 
-  assert.ok(sent < size / 4, `${sent} bytes`);
+  // A nudge sends each place once. The board's size is no measure of that, since shapes compress better than places.
+  const once = await sentBy(async () => {
+    await press(ada, 'ArrowRight');
+    await eventually(async () => assert.equal((await bo.scene()).shapes[0]?.x, x + 101));
+  });
+  assert.ok(sent < once * 2, `${sent} bytes, and ${once} for a nudge`);
 
   // Together these send more than twice the board's size.
   const nudges = 20;
   for (let nudge = 0; nudge < nudges; nudge++) await press(ada, 'ArrowRight');
-  assert.equal((await agree(both)).shapes[0]?.x, x + 100 + nudges);
+  assert.equal((await agree(both)).shapes[0]?.x, x + 101 + nudges);
   // The snapshot that sheds them is made in the background.
   await eventually(async () => {
     const { page, line } = await program(world, link);
     assert.equal(await page.evaluate(() => provider.doc.getMap('shapes').size), count);
     await page.close();
-    t.diagnostic(`the board took ${size} bytes, the drag ${sent}, and a newcomer ${line.bytes.received}`);
+    t.diagnostic(
+      `the board took ${size} bytes, the drag ${sent}, a nudge ${once}, and a newcomer ${line.bytes.received}`,
+    );
     assert.ok(line.bytes.received < size * 3, 'the download is too large');
   });
 });
