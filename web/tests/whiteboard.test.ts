@@ -212,17 +212,22 @@ test('a drag of 3,000 shapes sends their places once, and a newcomer downloads a
     await ada.sees('Saved');
     return ada.line.bytes.sent - before;
   };
-  const size = await sentBy(async () => {
-    await dropFile(ada, [600, 400], 'many.excalidraw', drawingOf(count));
-    await bo.seesShapes(Array<string>(count).fill('rectangle'));
-  });
+  await dropFile(ada, [600, 400], 'many.excalidraw', drawingOf(count));
+  await bo.seesShapes(Array<string>(count).fill('rectangle'));
+  await ada.sees('Saved');
+  // Before compression, since these shapes are all alike.
+  const { page: reader } = await program(world, link);
+  const size = await reader.evaluate(() => Y.encodeStateAsUpdate(provider.doc).length);
+  await reader.close();
   const { x } = (await agree(both)).shapes[0] as Shape;
   const sent = await sentBy(async () => {
     await drag(ada, [600, 400], [700, 450], 10);
     await eventually(async () => assert.equal((await bo.scene()).shapes[0]?.x, x + 100));
   });
 
-  // A nudge sends each place once. The board's size is no measure of that, since shapes compress better than places.
+  assert.ok(sent < size / 4, `${sent} bytes`);
+
+  // A nudge sends each place once.
   const once = await sentBy(async () => {
     await press(ada, 'ArrowRight');
     await eventually(async () => assert.equal((await bo.scene()).shapes[0]?.x, x + 101));
