@@ -217,7 +217,7 @@ test('a drag of 3,000 shapes sends their places once, and a newcomer downloads a
   await ada.sees('Saved');
   // Before compression, since these shapes are all alike.
   const { page: reader } = await program(world, link);
-  const size = await reader.evaluate(() => Y.encodeStateAsUpdate(provider.doc).length);
+  const size = await reader.evaluate(() => lib.Y.encodeStateAsUpdate(provider.doc).length);
   await reader.close();
   const { x } = (await agree(both)).shapes[0] as Shape;
   const sent = await sentBy(async () => {

@@ -274,7 +274,9 @@ fn so_does_one_under_a_small_quota() {
 fn type_beside_a_paste_that_does_not_fit(quota: u64) {
     let mut world = with_quota(quota);
     let ([ann, bob], group) = team(&mut world);
-    let paste = world.set(bob, group, "large", &"x".repeat(quota as usize / 2 * 3));
+    // Relays may take a little past the quota, which could be all of a smaller excess.
+    let excess = (quota / 2).max(1 << 20);
+    let paste = world.set(bob, group, "large", &"x".repeat((quota + excess) as usize));
     let behind = world.set(bob, group, "behind", "1");
     assert!(!world.run_within(MINUTE, |world| world.is_saved(paste) || world.is_saved(behind)));
     let keystroke = world.set(ann, group, "key", "1");
