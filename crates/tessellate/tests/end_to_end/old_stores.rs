@@ -1,6 +1,6 @@
 //! Stores written by earlier releases, which every later one must open.
 //!
-//! For each release, add its archive with `cargo test -p tessellate --test end_to_end -- --ignored write_`.
+//! For each release, add its archive with `KEEP_STORES=1 cargo test -p tessellate --test end_to_end this_releases_stores`.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -41,37 +41,47 @@ fn start_relays(archive: Option<&Path>) -> Relays {
 fn the_stores_of_every_release_open_and_work() {
     let archives = files_under(&archives());
     assert!(!archives.is_empty());
-    for archive in archives {
-        let relays = start_relays(Some(&archive));
-        // A node that could not read its disk would set it aside and start empty.
-        relays.cluster.nodes.iter().for_each(|node| assert_eq!(node.report().unwrap().boot, "unproven"));
-        let [alice, bob] = ["alice", "bob"].map(|name| stored_home(&relays, name));
-        let facts: Value =
-            serde_json::from_slice(&std::fs::read(relays.path("facts.json")).unwrap()).unwrap();
-        let [group, attachment] = ["group", "attachment"].map(|fact| facts[fact].as_str().unwrap());
+    archives.iter().for_each(|archive| check_stores(archive));
+}
 
-        // Bob has not joined yet, so all that he reads comes from the relays' disks.
-        assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2" }));
-        assert_eq!(bob.status(group), facts["status"]);
-        assert_eq!(fetch(&relays, &bob, group, attachment), noise(ATTACHMENT_BYTES));
+#[test]
+fn this_releases_stores_open_and_work() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = if std::env::var_os("KEEP_STORES").is_some() { archives() } else { scratch.path().into() };
+    let archive = folder.join(format!("stores-{}.tar.gz", env!("CARGO_PKG_VERSION")));
+    write_stores(&archive);
+    check_stores(&archive);
+}
 
-        alice.ok(&["sync"]);
-        assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2", "in the outbox": "3" }));
-        assert_eq!(bob.status(group)["title"], "Renamed offline");
-        bob.ok(&["group", "rotate", group]);
-        assert_eq!(alice.status(group), bob.status(group));
+fn check_stores(archive: &Path) {
+    let relays = start_relays(Some(archive));
+    // A node that could not read its disk would set it aside and start empty.
+    relays.cluster.nodes.iter().for_each(|node| assert_eq!(node.report().unwrap().boot, "unproven"));
+    let [alice, bob] = ["alice", "bob"].map(|name| stored_home(&relays, name));
+    let facts: Value = serde_json::from_slice(&std::fs::read(relays.path("facts.json")).unwrap()).unwrap();
+    let [group, attachment] = ["group", "attachment"].map(|fact| facts[fact].as_str().unwrap());
 
-        if let Some(trimmed) = facts["trimmed"]["group"].as_str() {
-            assert_eq!(bob.board(trimmed), facts["trimmed"]["board"]);
-            assert_eq!(alice.board(trimmed), facts["trimmed"]["board"]);
-        }
-        if facts["blobs"].is_object() {
-            check_blobs_and_revocation(&relays, &alice, &bob, &facts["blobs"]);
-        }
-        // So that the release which wrote them refuses them from now on.
-        let format = std::fs::read_to_string(relays.node(0).data_dir().join("store/format")).unwrap();
-        assert!(format.ends_with("5\n"), "{format}");
+    // Bob has not joined yet, so all that he reads comes from the relays' disks.
+    assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2" }));
+    assert_eq!(bob.status(group), facts["status"]);
+    assert_eq!(fetch(&relays, &bob, group, attachment), noise(ATTACHMENT_BYTES));
+
+    alice.ok(&["sync"]);
+    assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2", "in the outbox": "3" }));
+    assert_eq!(bob.status(group)["title"], "Renamed offline");
+    bob.ok(&["group", "rotate", group]);
+    assert_eq!(alice.status(group), bob.status(group));
+
+    if let Some(trimmed) = facts["trimmed"]["group"].as_str() {
+        assert_eq!(bob.board(trimmed), facts["trimmed"]["board"]);
+        assert_eq!(alice.board(trimmed), facts["trimmed"]["board"]);
     }
+    if facts["blobs"].is_object() {
+        check_blobs_and_revocation(&relays, &alice, &bob, &facts["blobs"]);
+    }
+    // So that the release which wrote them refuses them from now on.
+    let format = std::fs::read_to_string(relays.node(0).data_dir().join("store/format")).unwrap();
+    assert!(format.ends_with("5\n"), "{format}");
 }
 
 fn stored_home(relays: &Relays, name: &str) -> Home {
@@ -144,9 +154,7 @@ fn write_blobs_and_revocation(relays: &Relays, author: &Home, reader: &Home) -> 
     json!({ "group": group, "saved": saved, "revoked": revoked })
 }
 
-#[test]
-#[ignore = "writes a fixture"]
-fn write_this_releases_stores() {
+fn write_stores(archive: &Path) {
     let mut relays = start_relays(None);
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[]);
@@ -183,10 +191,5 @@ fn write_this_releases_stores() {
     let mut arguments = vec!["--create", "--gzip", "--sparse", "--owner=0", "--group=0", "facts.json"];
     arguments.extend(["alice/device.sqlite", "bob/device.sqlite", "stolen/device.sqlite"]);
     arguments.extend(disks.iter().map(String::as_str));
-    std::fs::create_dir_all(archives()).unwrap();
-    tar(
-        &arguments,
-        &archives().join(format!("stores-{}.tar.gz", env!("CARGO_PKG_VERSION"))),
-        &relays.path(""),
-    );
+    tar(&arguments, archive, &relays.path(""));
 }
