@@ -141,7 +141,10 @@ impl Team {
         } else {
             Processors::Ample
         };
-        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, processors)).await
+        self.run
+            .enrolling
+            .pass(Device::enrol(&self.run, self.class(), region, seed, enrolment, processors))
+            .await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
