@@ -47,6 +47,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Reading a board afresh](reading-afresh.md)
 - [Spaces on devices](spaces-on-devices.md)
 - [What a share waits for](what-a-share-waits-for.md)
+- [What an add waits for](what-an-add-waits-for.md)
 - [Many boards in the outbox](many-boards-in-the-outbox.md)
 - [Compressing large content](compression.md)
 - [Why deleting a subdocument leaves its content](deleting-subdocuments.md)
@@ -101,20 +102,10 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Slow links](slow-links.md)
 - [Resuming an upload, and the last misses on slow links](resuming-an-upload.md)
 - [Seeing edits while a relay is down](one-relay-down.md)
-- [A nearly full disk](nearly-full-disks.md)
 - [What one device or one peer can cost the rest](asking-too-much.md)
-- [A protocol that can grow](a-protocol-that-can-grow.md)
-- [Records of a later release](records-of-a-later-release.md)
 - [A move in one round trip](a-move-in-one-round-trip.md)
 - [Taking dormant groups to a new relay](dormant-groups.md)
 - [Send once](send-once.md)
-- [Changing the token key, and limiting a token](limits-on-tokens.md)
-- [Links that rest](links-that-rest.md)
-- [Moves without a restart](moves-without-a-restart.md)
-- [Attachments in object storage](object-storage.md)
-- [One command for a relay](one-command-for-a-relay.md)
-- [Sets of shards](sets-of-shards.md)
-- [Refilling over long round trips](refilling.md)
 - [Less work in a failover, and two neighbours to share it](spreading-a-failover.md)
 
 ## Failures, before the chooser and flow control
@@ -129,6 +120,19 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Serving a storm](serving-a-storm.md)
 - [The storm on one machine](a-storm-on-one-machine.md)
 - [The storm on separate machines](a-storm-on-many-machines.md)
+
+## Running and upgrading relays
+
+- [A protocol that can grow](a-protocol-that-can-grow.md)
+- [Records of a later release](records-of-a-later-release.md)
+- [Sets of shards](sets-of-shards.md)
+- [Moves without a restart](moves-without-a-restart.md)
+- [One command for a relay](one-command-for-a-relay.md)
+- [Links that rest](links-that-rest.md)
+- [Refilling over long round trips](refilling.md)
+- [Attachments in object storage](object-storage.md)
+- [A nearly full disk](nearly-full-disks.md)
+- [Changing the token key, and limiting a token](limits-on-tokens.md)
 
 ## Cost and latency
 
@@ -193,7 +197,6 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
-- [What an add waits for](what-an-add-waits-for.md)
 
 ## Trials with their code
 
