@@ -1,5 +1,7 @@
 # The figures of 0.6, beside 0.5
 
+There were two comparisons, and [the later one](#again-at-b4d347d2) is nearer to the release. The first found this:
+
 **Calm edits and a silent relay's wait take half the time or less. A killed relay gains nothing, the slowest changes are slower, and CPU rose.**
 
 *Old* is 546984e0 and *new* is 6d6ce2cc. They ran in turn, old first, with random seeds and no warm-up, on a virtual machine with 32 AMD EPYC cores that ran nothing else. The second and third pairs had another such machine, and release builds without debug information.
@@ -48,3 +50,72 @@ CPU rose far less in `peak-slice`, which has no cursors, so our guess is the cur
 
 The targets for calm waits were set in the older lab's terms, as 10 and 25 for `peak-slice` and 60 for `workday`. At the same ratio to 0.5.0 they are about 8, 23 and at most 35.
 We did not run `burst`, `storm`, `all-hands`, `companies`, four nodes a relay or the other faults.
+
+## Again at b4d347d2
+
+**Calm edits reach their targets or come within 5%, and a killed relay now costs a third less than in 0.5. CPU is about a quarter higher, and edits are slower after a relay returns.**
+
+*Old* is still 546984e0. The method is the same, on one machine, with [`play.py`](figures-of-0.6/play.py) and release builds without debug information. No run was void or had a violation.
+We planned three pairs of each case, and had time for five pairs in all: day, kill, pause, day, kill. A run takes two minutes, of which 45 to 69 s are set-up. Nothing else was played.
+
+| `peak-slice` | Kill, old | Kill, new | Pause, old | Pause, new |
+|---|---|---|---|---|
+| Seeds, less 89,000,000 | 933927, 792525 | 511520, 477657 | 172506 | 944259 |
+| Waiting for the host's processors, s | 2, 1 | 12, 31 | 10 | 2 |
+| Calm: seen | 20.0, 19.8 | 8.3, 7.7 | 20.4 | 7.5 |
+| The same with what the lab adds | 23.9, 24.1 | 12.6, 12.1 | 25.0 | 12.4 |
+| Saved | 32.5, 31.7 | 24.2, 23.3 | 34.1 | 22.9 |
+| `commit_ms`, whole | 2392, 1991 | 1720, 1851 | 2146 | 1950 |
+| CPU, µs an edit | 303, 286 | 371, 360 | 295 | 346 |
+| Memory, MiB | 2706, 3147 | 2746, 2794 | 2633 | 2825 |
+| Moves | 6, 0 | 27, 78 | 11 | 27 |
+| After the fault: seen in 4 s | 270, 252 | 189, 170 | 1045 | 317 |
+| Seen in 10 s | 165, 103 | 120, 123 | 856 | 123 |
+| The longest stall in 10 s | 809, 776 | 825, 793 | 1563 | 880 |
+| The slowest change in 10 s | 2425, 2441 | 3555, 5898 | 2966 | 1991 |
+| The busiest thread in 4 s, % | 95, 95 | 86, 84 | 89 | 82 |
+| After the return: seen in 10 s | 109, 108 | **208**, 126 | 107 | **208** |
+| The slowest change then | 1278, 1278 | 5145, 2073 | 1442 | 1491 |
+| The storm's slowest board | 2032, 2802 | 2408, 2228 | 1507 | 2408 |
+
+| The working day | Old | New |
+|---|---|---|
+| Seeds, less 89,000,000 | 487340, 323941 | 596384, 831750 |
+| Waiting for the host's processors, s | 3, 2 | 16, 1 |
+| Calm: seen | 55.8, 56.8 | 44.3, 45.1 |
+| Saved | 68.1, 68.1 | 61.2, 57.1 |
+| `commit_ms`, whole | 1212, 1229 | 1860, 2785 |
+| The slowest change | 1237, 1262 | 2671, **10420** |
+| CPU, µs an edit | 293, 278 | 367, 348 |
+| Memory, MiB | 2483, 2575 | 2782, 2875 |
+| Bytes an edit to devices | 3703, 3297 | 2504, 2358 |
+| Of those, cursors | 2263, 1897 | 1121, 921 |
+| Bytes an edit on trunks | 1775, 1731 | 1560, 1552 |
+| After the pause: seen in 4 s | 8225, 8651 | 1212, 266 |
+| Seen in 10 s | 4260, 4047 | 266, 199 |
+| The longest stall, wired | 12061, 1339 | 824, 749 |
+| The same on all links | 12061, 10552 | 1457, 869 |
+| The slowest change in 10 s | 14549, 3457 | 2736, 3637 |
+| After the return: seen in 10 s | 143, 138 | 164, 203 |
+
+- Seen after a relay's return was worse in all five pairs. We have not traced it.
+- The old commit's wait after a kill was 328 to 502 in the first comparison, and 252 to 270 here. So part of the new one's fall from 358 to 500 is the machine or chance, and only runs in turn can be compared.
+- The first comparison had the slowest changes in `peak-slice` at twice the old commit's. Here the old commit was the slower. A change counts for the phase in which it began, so those that the fault strikes may decide that figure.
+  The change of 10.4 s may likewise have waited out the 10 s of silence, but we did not trace it.
+- No calm phase or storm had a warning of a silent relay.
+
+## Figures of earlier commits
+
+These were taken on earlier commits, and not repeated. Each link has the commit, the method and the runs.
+
+| What | Result |
+|---|---|
+| [Loads and uploads at 64 to 500 kbit/s](resuming-an-upload.md#results) | At most 1.19 times what the bytes need, and 1.3 for one edit from the command line. A keystroke beside them waits at most 0.37 s longer, but for the first 12 KiB of a download, which take 1.5 s at 64 kbit/s. |
+| [The slowest save while a million edits load](resuming-an-upload.md#results) | 43 ms in the SDK, and 340 to 480 in a browser on a busy machine, against a target of 100 |
+| [A relay goes silent in `peak-slice`, on separate machines](crowds-and-queues.md) | The longest stall is 7 to 8 s, against a target of 1.5. |
+| [`steady` beside NATS JetStream](one-beat.md) | NATS uses 2.8 times the CPU, against a target of 3. |
+| [Saturation on two and four nodes a relay](stepping-aside.md) | Seen is 145 to 195, against a target of 300. |
+| [300 changes at once in a group of 2,000](bursts.md) | 2.3 to 2.8 s, against 2.1 to 2.5 in 0.3.0 and a target of 2 |
+| [Revoking a device from 250 and 3,000 groups](revoking-in-many-groups.md) | 1 and 10 s |
+| [A keystroke in the SDK](storing-what-is-shown.md) | 2 ms of its writer's CPU |
+| A newcomer behind 300,000 edits (`cargo bench -p tessellate --bench long_history -- 300000`, at f6eac58 on 32 cores) | 85, 72 and 116 ms, in turn with 96, 81 and 74 in 0.3.0 |

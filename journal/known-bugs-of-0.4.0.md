@@ -43,7 +43,7 @@ A model drew a list of 52 entries from the project's own records at 6dba9c2, and
 | 48 | Four relays for a change after a reboot | Cannot hold |
 | 49 | Exceptions to "nobody else online" | A removed writer's edits with two relays in reach cannot hold, and nor can a copy that its twin has left behind without a majority. The promise does not cover a single relay. |
 | 50 | Changes without an outcome | [Fixed](bugs/takeover-rejects-change-that-happens.md) for tabs, for a race for a link code, and for [a new group that was refused](bugs/member-create-with-stale-directory.md). A [long absence](bugs/outcome-unknown-after-long-absence.md) is open. |
-| 51 | Slow links, and going home | Missed targets of speed, which the [performance page](../docs/performance.md#other-figures) lists. Scripts such as `a_crowd_goes_home_a_few_at_a_time` pass, and the storm has not been run again. |
+| 51 | Slow links, and going home | Missed targets of speed, which the [figures of earlier commits](figures-of-0.6.md#figures-of-earlier-commits) list. Scripts such as `a_crowd_goes_home_a_few_at_a_time` pass, and the storm has not been run again. |
 | 52 | Untested steps and platforms | A gap in the evidence. The systemd lines and Safari are still untested. |
 
 ## The smaller hangs
