@@ -7,6 +7,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 
 - [What limits filament, and how this design avoids it](what-limits-filament.md)
 - [Baseline](baseline.md)
+- [Every change from 0.2.0 to 0.5.0](changes-up-to-0.5.md)
 - [Everything stored is a record in a topic](one-record-mechanism.md)
 - [A lock and one task, and calls that never wait](sdk-shape.md)
 - [Where the device runs in a browser](browser-worker.md)
@@ -127,6 +128,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Records of a later release](records-of-a-later-release.md)
 - [Sets of shards](sets-of-shards.md)
 - [Moves without a restart](moves-without-a-restart.md)
+- [Reaching every node, and blocking a user](reaching-every-node.md)
 - [One command for a relay](one-command-for-a-relay.md)
 - [Links that rest](links-that-rest.md)
 - [Refilling over long round trips](refilling.md)

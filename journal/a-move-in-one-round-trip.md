@@ -59,3 +59,7 @@ In the simulator, with six seeds, for a viewer in Washington of an edit that is 
 All figures here are the simulator's. No step was timed alone on real processes, where the survivor's processor matters too, and false alarms were not counted there. The lab's report has them as `to_devices.unheard`.
 
 An idle device with an open board has two sockets, and sends two pings in 45 s in place of one. The simulator's scripts take about a fifth more processor time, for the pulses.
+
+## What it deleted
+
+The warning after two missed heartbeats went, as did the pings before a move and the separate requests for the gap and for witnesses. A gateway no longer voids a whole session for one owner. Pings remain for a warner that has been wrong.

@@ -44,3 +44,7 @@ Salvaging in parts of 200 MB took 48 s for 3 GB in Node.js while each part liste
 - **Groups' MLS states and epochs are still loaded at the start.** About 35 places read them, and take a failed load to mean that the device has no seat. Some would then skip a removal that the device owes.
 - **So are the outbox, a few small rows for each board, and the keys of chunks.**
 - **A store of release 0.4 or earlier is loaded whole once,** for its upgrade.
+
+## What it deleted
+
+The loading of every row at each start went, and so did `MirroredStore`, which `Mirror` replaces. Commit f18c80e8, which also brought encryption and shredding, took out 455 lines of source and added 1,875.

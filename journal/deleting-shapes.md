@@ -48,3 +48,7 @@ A deleter that has not loaded the picture says so in the same update, and fetche
 - An erased shape leaves its id in the document twice, where it left it once.
 - Someone's Undo that crosses a deletion and its Undo stands only if their page is still open when the copies arrive. Deleted words are remembered for 90 days, as before.
 - [The manual](../docs/app.md#deleting-and-undoing) lists what stays when the deleter leaves too early. No other device can tell whether that deleter has undone its deletion offline.
+
+## What it deleted
+
+Deleted content no longer stays hidden until the deleter's next visit, and `eraseText` went. The entry that hides a shape stays. Commit 6abc590d took out 116 lines of source and added 511.

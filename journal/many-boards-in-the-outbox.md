@@ -24,3 +24,7 @@ The window does not apply while only one relay can store, since nothing would ev
 
 `many_boards/backlogs.rs` in the simulator. With 400 closed backlogs, at most 130 submissions and 3 questions leave before the first receipt, and a keystroke is seen within half a second meanwhile.
 `doubt-stays-on-its-board` and `window-for-each-board` plant the old behaviour.
+
+## What it deleted
+
+Each board's own window and second opinion went, and so did the queues of closed boards with nothing to send. Commit fa5d2223 took out 88 lines of source and added 207.

@@ -64,3 +64,7 @@ The lab's reports above cannot show whether its devices would have caught up. In
 
 That drain was played once more as the machine grew quiet, with a new seed, 866 devices, and up to 120 s instead of 30 to come to rest. The run was not void, and reported nothing about any device.
 The move took 10 s. Seen p99 was 235 ms in the 25 s before it and 210 ms in the 25 s that held it, and saved p99 was 226 and 257 ms. That is one run of a debug build.
+
+## What it deleted
+
+The restart at a change of shards went, and with it an heir's lag for the shards that it already had. Commit 560a0d0f took out 192 lines of source and added 918. No file went.

@@ -73,3 +73,7 @@ Moving a line writes an entry for each point, where it wrote one. Other shapes m
 Its first version failed for a wrong reason: it expected a bend to stay although the mover had seen it, and had then moved the line while offline.
 On a loaded machine two of eight histories then left a line's end right on one axis only. A point is stored whole, so no merge could do that. The test had pressed before Excalidraw noticed the hover, and so had resized the line by its frame.
 Forcing that state gave the same wrong place in one of the two, and the other's numbers fit it. The test now waits for the hover.
+
+## What it deleted
+
+The app no longer writes a line's `x`, `y` and `points`, though it still reads them on older boards. Commit fe0723de also deleted `mendHistory` and `noteRestoredWords`.

@@ -56,3 +56,7 @@ A window that goes by late receipts also holds edits back behind a slow disk, wh
 `upload-again-for-receipts`, `repeat-a-batch-whole` and `believe-an-outlines-header` plant bugs.
 
 The simulator's tenfold overload still clears slowly. Its lines are filled by dials, and not by records.
+
+## What it deleted
+
+Little. Late receipts no longer cause an upload, but the timers, the congested mode and the edit window all remain. Commit 121407af took out 101 lines of source and added 350.

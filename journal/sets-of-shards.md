@@ -27,3 +27,7 @@ Rendezvous hashing, which we did not build, would not depend on a relay's histor
 ## What it costs
 
 A new owner takes a little from every other. Until the other relays have grown too, it is therefore a peer of all their nodes, with a heartbeat for each and an open batch for each set of them. Any placement that is both even and least has that property. Relays that reach one size by different histories stay unaligned.
+
+## What it deleted
+
+The rule that a node owns one range went, and with it the halving of the largest owner and the shifting of every border. The old encoding stays, as that of a set with one range.

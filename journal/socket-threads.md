@@ -56,3 +56,7 @@ Reads are now ordered before the trunks are read, so that helpers work meanwhile
 | The same without a fault, on a third to a half of the 3.5 cores that they need | Both ended with over 2,000 violations, nearly all of the listed ones for saved edits that a device still lacked. Handshakes took 38 and 18% of the nodes' CPU. |
 
 Those violations were not traced. Starvation is the likely cause, but 0.5.0 was not run under the same.
+
+## What it deleted
+
+The rule that helpers wait for 192 calls or a late turn went. Commit c60a9354 also deleted `devices/demand.rs`.
