@@ -627,3 +627,4 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A liar made a committer skip its own checkpoint](bugs/committer-skips-own-checkpoint.md)
 - [The lab reported saved edits as missing at a light guest](bugs/lab-light-guest-skips-its-snapshot.md)
 - [The check of trunk bytes left out forgers' records](bugs/trunk-check-misses-forged-records.md)
+- [The seeds that fail on 0.6](bugs/failing-seeds-of-0.6.md) (open)
