@@ -23,3 +23,12 @@ These are open, and have no scripts. It is not known for each whether the produc
 In the five traces with waiting changes, the device is connected. In 160019615, 160073927 and 160085023 it still asks for witnesses of the group's intents about a minute after the last fault, and gets answers. Start with 160019615, which has no liar.
 
 Versions, fragments, streamed attachments and moves of shards landed after sweeps of a few thousand seeds. At one failure in 1,800, such a sweep shows one or two kinds of eleven. A large sweep should run all the time beside such work.
+
+## What the traces show
+
+These come from reading traces. No fix or script has confirmed them.
+
+- **Narrow uploads (seven traced).** Earlier attachments, mostly on other boards or groups, still share the line when the last upload begins. The check waits only for the first board's, and only as long as one takes, so it counts their time and bytes.
+- **Attachment reads (four traced).** The latecomer gets about 7 kB a second, which fits a line of 64 kbit/s. The check gives it 60 s, and 900 kB need 112 s there. A read of a range also fetches the first 247 kB before it skips, which wastes about 35 s.
+- **160071081, forgotten votes.** A relay's shards move to a new node and back within 264 ms, while the first node is starved. The new node announces incarnation 1 and bequeaths no votes. The first then votes under incarnation 0. Whether that is unsafe is not known.
+- **160063240, wrongly synced.** A newcomer reads from a liar with three stories, moves to an honest relay that names them differently, and steps back in two logs. It reads both again, and still calls the board synced without a saved edit. The cause is not known.
