@@ -47,4 +47,4 @@ Salvaging in parts of 200 MB took 48 s for 3 GB in Node.js while each part liste
 
 ## What it deleted
 
-The loading of every row at each start went, and so did `MirroredStore`, which `Mirror` replaces. Commit f18c80e8, which also brought encryption and shredding, took out 455 lines of source and added 1,875.
+The loading of every row at each start went, and so did the second copy of each open board in memory. Commit f18c80e8, which also brought encryption and shredding, took out 455 lines of source and added 1,875.
