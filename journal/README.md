@@ -162,6 +162,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Cursors as patches](patched-cursors.md)
 - [The figures of 0.6, beside 0.5](figures-of-0.6.md)
 - [A tenth of the peak on 0.6](a-tenth-of-the-peak-on-0.6.md)
+- [The whole peak on 0.6](the-whole-peak-on-0.6.md)
 - [What a turn each millisecond costs](a-turn-each-millisecond.md)
 
 ## The app and the package
@@ -199,6 +200,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
+- [The last checks of release 0.6.0](checks-of-0.6.md)
 
 ## Trials with their code
 
@@ -210,6 +212,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Holding the top rate for a whole minute](saturation/README.md)
 - [How a relay lays out its disk](storage-layout/README.md)
 - [Trunks: QUIC datagrams with adaptive parity](trunks/README.md)
+- [What is still written twice, or by hand](what-is-written-twice/README.md)
 
 ## Bugs
 
@@ -303,6 +306,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 
 ### The command line
 
+- [`board versions` calls an automatic version `null`](bugs/automatic-version-is-listed-as-null.md) (open)
 - [`board import` exited with 0 before all of it was saved](bugs/import-confirmed-too-soon.md)
 - [An export that ran out of room destroyed the earlier one](bugs/failed-export-destroys-earlier.md)
 - [A postponed edit was in no export, and was erased when refused](bugs/clients-postponed-edit-erased.md)
@@ -327,6 +331,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 
 ### Boards, snapshots and syncing
 
+- [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md) (open)
 - [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
@@ -540,6 +545,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 
 ### Operators and disks
 
+- [A node misses a block if no sibling answers at its start](bugs/block-missed-when-no-sibling-answers.md) (open)
 - [A move of shards lost a removed writer's saved edits](bugs/fixops-move-loses-removed-writers-edit.md)
 - [Moves and refills could erase every copy of a Welcome](bugs/manual-refills-lose-welcomes.md)
 - [Empty heirs called each other caught up](bugs/manual-empty-heirs-vouch-for-each-other.md)
