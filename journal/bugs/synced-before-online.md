@@ -28,3 +28,7 @@ The patch reports connectivity before the turn's work as well. The lab's check s
 - Seeds 160063186, 160007152, 160058771 and 160027524 end with a board that is not caught up by its own status. That is another fault.
 
 **Wrong guess.** We first looked for a wait without a timer in the witnesses' rounds, the feed and the subscriptions, and saw none.
+
+With the patch, 36 of 36 short working days passed on a loaded machine, against 13 of 16 without it. The simulator's tests pass with it. The device's, the SDK's and the browser's were not run, and it has no script yet.
+
+By a reading of the code, the lab has a second race with the same symptom: `switch_board` opens the board before it notes the catch-up.
