@@ -70,10 +70,8 @@ impl<S: Store, D: Document> Device<S, D> {
         if context.rows.flush() {
             context.link.outputs.push_back(Output::Sync);
         }
-        let connectivity = context.link.connectivity();
-        if connectivity != std::mem::replace(&mut self.reported, connectivity) {
-            context.emit(Event::Connectivity(connectivity));
-        }
+        self.report_connectivity();
+        let context = &mut self.core.context;
         let deadlines = [
             context.link.deadline(now).filter(|_| may_dial),
             context.agenda.deadline(),
@@ -134,7 +132,16 @@ impl<S: Store, D: Document> Device<S, D> {
             self.note_federation();
             self.begin_session();
         }
+        // The app hears of a session before it hears that a board has synced in it.
+        self.report_connectivity();
         has_moved
+    }
+
+    fn report_connectivity(&mut self) {
+        let connectivity = self.connectivity();
+        if connectivity != std::mem::replace(&mut self.reported, connectivity) {
+            self.core.context.emit(Event::Connectivity(connectivity));
+        }
     }
 
     /// One pass over everything that needs attention. Returns whether there was anything.

@@ -85,19 +85,12 @@ impl Device {
     }
 
     /// It stays open, even while the device is out of the group.
-    pub fn open(
-        &self,
-        id: BoardId,
-        Opening { is_full, is_writer, is_viewer }: Opening,
-    ) -> Result<Arc<Board>> {
+    pub fn open(&self, id: BoardId, opening: Opening) -> Result<Arc<Board>> {
         if let Some(board) = self.board(id) {
             return Ok(board);
         }
-        self.recorder.with_seat(id, |seat| {
-            // The SDK has no way to keep a document without following it.
-            (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
-            seat.arrivals = seat.arrivals.take().or(is_full.then(Vec::new));
-        });
+        self.note_opening(id, &opening);
+        let Opening { is_full, is_viewer, .. } = opening;
         let handle = self.client.group(id.group);
         let board = Arc::new(if is_full {
             handle.board(id.key)
@@ -109,6 +102,21 @@ impl Device {
         self.recorder.boards.fetch_add(1, Relaxed);
         self.recorder.full_boards.fetch_add(is_full.into(), Relaxed);
         Ok(board)
+    }
+
+    /// Records a catch-up from `due`. That comes first, since an open board may sync at once on another thread.
+    pub fn open_timed(&self, id: BoardId, opening: Opening, due: Micros) -> Result<Arc<Board>> {
+        self.note_opening(id, &opening);
+        self.recorder.with_seat(id, |seat| seat.start_catching_up(due));
+        self.open(id, opening)
+    }
+
+    fn note_opening(&self, id: BoardId, &Opening { is_full, is_writer, is_viewer }: &Opening) {
+        self.recorder.with_seat(id, |seat| {
+            // The SDK has no way to keep a document without following it.
+            (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
+            seat.arrivals = seat.arrivals.take().or(is_full.then(Vec::new));
+        });
     }
 
     /// Nothing more is expected of the board, until it is opened again.

@@ -136,8 +136,7 @@ impl Person<'_> {
             self.device.close(team.groups[self.board].id);
             self.board = next;
             // It fails only for a client that has stopped, which the checker then finds behind.
-            let _ = self.device.open(team.groups[next].id, team.opening(next, self.index));
-            self.device.recorder.with_seat(team.groups[next].id, |seat| seat.start_catching_up(due));
+            let _ = self.device.open_timed(team.groups[next].id, team.opening(next, self.index), due);
         }
     }
 

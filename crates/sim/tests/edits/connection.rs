@@ -228,6 +228,26 @@ fn a_relay_that_withholds_records_is_found_out_by_witnesses() {
 }
 
 #[test]
+fn a_session_is_reported_before_a_board_syncs_in_it() {
+    let mut world = World::new(6);
+    let ([ann, _], _) = team(&mut world);
+    world.run_for(ms(2000));
+    // The witnesses' answers queue behind the first pong, so that one turn gets both.
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Pong { .. }) => Fate::Delay(ms(400)),
+        _ => Fate::Deliver,
+    });
+    let before = world.events(ann).len();
+    world.restart(ann);
+    world.run_for(ms(3000));
+    let events = &world.events(ann)[before..];
+    let online =
+        events.iter().position(|event| matches!(event, Event::Connectivity(Connectivity::Online { .. })));
+    let synced = events.iter().position(|event| matches!(event, Event::Synced { .. }));
+    assert!(online.unwrap() < synced.unwrap(), "{events:?}");
+}
+
+#[test]
 fn an_idle_device_is_nearly_silent() {
     let mut world = World::new(6);
     world.device_config.idle_check_every = Duration::from_secs(600);
