@@ -13,7 +13,7 @@ One machine of 32 cores carries a thirty-second of the load. The smallest layout
 
 - **The six groups of 2,000 no longer fill their trees** (`rotates_unasked = false`). In the tenth that made an epoch every five seconds, at about 15 ms for each of 2,000 devices on one machine, which never caught up. Real members have a processor each.
   The trees now stay blank, so each asked change is as large as it can be. The checks are unchanged, and groups of 300 still fill theirs. A run will therefore say nothing about the first minutes of a new group of 2,000.
-  The same setting stops those six groups' checkpoints. This lightens a load that failed, and nobody but its author has checked the change.
+  The same setting stops those six groups' checkpoints. A model tester that did not write the change found it **not as strict**. It lightens a load that failed, and also drops the filling that follows removals, which an old group does too. So a clean run would not clear the tenth's failure.
 - **206 workers in place of 163.** The tenth's shared workers used 2.1 to 2.8 of their four cores. With 163 each would have had 37% more.
 - **A silent relay follows the storm**, so one run has both faults.
 
