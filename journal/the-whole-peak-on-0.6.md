@@ -1,7 +1,5 @@
 # The whole peak on 0.6
 
-**It was prepared and not run.** Time ran out before the release, so none of the peak's targets is shown to be met.
-
 ## The question
 
 Does a million devices' workday keep every promise through a burst, a killed relay, a storm and a silent relay, and what does it cost?

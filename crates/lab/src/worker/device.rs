@@ -14,7 +14,6 @@ use crate::network::access::Access;
 use crate::network::carrier;
 use crate::time::Micros;
 use crate::workload::Region;
-use crate::workload::TeamClass;
 
 /// Longer than any step of set-up takes on an overloaded machine.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -47,7 +46,6 @@ impl Device {
     /// Ends once others can add the device's user.
     pub async fn enrol(
         run: &Run,
-        class: &TeamClass,
         region: Region,
         seed: u64,
         enrolment: Enrolment,
@@ -68,9 +66,6 @@ impl Device {
         });
         let mut options = Options::new(run.config.federation.clone());
         options.config = run.config.clone();
-        if !class.rotates_unasked {
-            options.config.membership.rotate_after = None;
-        }
         // Relays that stand side by side are equally near, and nothing else would spread the devices over them.
         options.config.preferred_relay = (!run.network.links.regions).then_some(region);
         let options = options.dialer(dialer).on_event(move |event| observer.observe(event));

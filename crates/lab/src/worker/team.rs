@@ -141,10 +141,7 @@ impl Team {
         } else {
             Processors::Ample
         };
-        self.run
-            .enrolling
-            .pass(Device::enrol(&self.run, self.class(), region, seed, enrolment, processors))
-            .await
+        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, processors)).await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {

@@ -51,10 +51,6 @@ pub struct TeamClass {
     /// Where edits are made, full devices do not, since their waits are measured.
     #[serde(default)]
     pub readers_yield: bool,
-    /// Whether devices rotate their keys unasked. In a new group of 2,000 they do so every few seconds, to fill
-    /// its tree, and one machine cannot follow that for all of them. See `journal/the-whole-peak-on-0.6.md`.
-    #[serde(default = "yes")]
-    pub rotates_unasked: bool,
     /// The share of teams whose devices are in several regions.
     #[serde(default)]
     pub spanning: f64,
