@@ -18,11 +18,15 @@ pub struct Format {
 impl Format {
     /// Prints an array of objects, or else one line of tab-separated `columns` for each.
     pub fn table(self, columns: &[&str], rows: impl IntoIterator<Item = Value>) -> anyhow::Result<()> {
-        let rows = rows.into_iter();
+        lines(self.table_lines(columns, rows))
+    }
+
+    pub fn table_lines(self, columns: &[&str], rows: impl IntoIterator<Item = Value>) -> Vec<String> {
         if self.json {
-            return line(Value::from_iter(rows));
+            return vec![Value::from_iter(rows).to_string()];
         }
-        lines(rows.map(|row| columns.iter().map(|column| cell(&row[column])).collect::<Vec<_>>().join("\t")))
+        let cells = |row: Value| columns.iter().map(|column| cell(&row[column])).collect::<Vec<_>>();
+        rows.into_iter().map(|row| cells(row).join("\t")).collect()
     }
 }
 

@@ -63,7 +63,7 @@ impl Command {
                 print_unless_failed(session.confirm(board.version_saved(id)).await, || output::line(id))
             }
             Command::Versions { board_id, format } => {
-                session.report(board_id, |board| list(board, format)).await
+                session.report(board_id, |board| output::lines(list(board.versions()?, format))).await
             }
             Command::ShowVersion { named, format, output } => {
                 let board = session.prepare_to_read(named.board_id).await?;
@@ -119,9 +119,11 @@ fn as_unchanged(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-fn list(board: &Board, format: Format) -> anyhow::Result<()> {
-    let rows = board.versions()?.into_iter().map(|version| {
+fn list(versions: Vec<Version>, format: Format) -> Vec<String> {
+    let rows = versions.into_iter().map(|version| {
         let Version { id, name, author, unix_s, bytes, is_closed_to_newcomers } = version;
+        // No name can be empty, while one can be "null".
+        let name = if format.json { name } else { Some(name.unwrap_or_default()) };
         json!({
             "id": id,
             "name": name,
@@ -131,5 +133,26 @@ fn list(board: &Board, format: Format) -> anyhow::Result<()> {
             "closed_to_newcomers": is_closed_to_newcomers,
         })
     });
-    format.table(&["id", "time", "name"], rows)
+    format.table_lines(&["id", "time", "name"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn version(name: Option<&str>) -> Version {
+        let (id, name) = (VersionId([0; 16]), name.map(String::from));
+        Version { id, name, author: None, unix_s: 7, bytes: 1, is_closed_to_newcomers: false }
+    }
+
+    #[test]
+    fn an_automatic_version_is_listed_without_a_name() {
+        let (versions, id) = (|| vec![version(None), version(Some("null"))], VersionId([0; 16]));
+        assert_eq!(
+            list(versions(), Format { json: false }),
+            [format!("{id}\t7\t"), format!("{id}\t7\tnull")]
+        );
+        let listed: serde_json::Value = list(versions(), Format { json: true })[0].parse().unwrap();
+        assert_eq!([&listed[0]["name"], &listed[1]["name"]], [&json!(null), &json!("null")]);
+    }
 }
