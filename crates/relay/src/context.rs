@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
-use tessellate_wire::crypto::KnownKeys;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
@@ -36,8 +35,6 @@ pub struct Context {
     /// The federation's for this node, less any that a peer has shown to have moved.
     pub shards: Shards,
     pub signer: RelaySigner,
-    /// Of the federation as it is now.
-    pub known_keys: KnownKeys,
     pub limits: Limits,
     /// The calendar's.
     pub clock: Clock,

@@ -76,7 +76,6 @@ impl<S: Store> Node<S> {
             shards: federation.shards_of(config.id),
             federation,
             signer: config.signer,
-            known_keys: Default::default(),
             scheduler: Scheduler::new(config.limits.read_bytes_per_turn),
             limits: config.limits,
             clock,
@@ -276,7 +275,7 @@ impl<S: Store> Node<S> {
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
         let cx = &mut self.owner.shared.cx;
         let earlier = std::mem::replace(&mut cx.federation, Arc::new(charter.federation.clone()));
-        (cx.charter, cx.known_keys) = (charter, Default::default());
+        cx.charter = charter;
         self.owner.handle_federation_changed(&earlier);
         let cx = &mut self.owner.shared.cx;
         self.gateway.uplinks.handle_filling(cx, cx.id, self.owner.moves.filling(cx));

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admission::EndorsedTokenKeys;
-use crate::crypto::KnownKeys;
 use crate::ids::{RELAYS, SHARDS};
 use crate::nodes::Nodes;
 use crate::plan::Plan;
@@ -131,16 +130,6 @@ impl<T: Signable> RelaySigned<T> {
     pub fn is_valid(&self, federation: &Federation) -> bool {
         let key = federation.operator(self.relay).keys.get(usize::from(self.key));
         key.is_some_and(|key| key.verifies(&self.statement, &self.signature))
-    }
-
-    /// The same, for a node that checks a relay's signatures all the time.
-    #[must_use]
-    pub fn is_valid_by(&self, federation: &Federation, known: &mut KnownKeys) -> bool {
-        let keys = &federation.operator(self.relay).keys;
-        match keys.last().filter(|_| usize::from(self.key) + 1 == keys.len()) {
-            Some(key) => known.verifies(*key, &self.statement, &self.signature),
-            None => self.is_valid(federation),
-        }
     }
 
     /// For statements about now, such as receipts: a retired key does not count.

@@ -3,7 +3,7 @@
 use curve25519_dalek::constants::EIGHT_TORSION;
 use tessellate_group::faults::{agrees_with, mls_verifies};
 use tessellate_group::{ContentKey, EpochValue, Identity, Keyring, Member, Observer};
-use tessellate_wire::crypto::{KnownKeys, Seed, batch, hold_together};
+use tessellate_wire::crypto::{Seed, batch, hold_together};
 use tessellate_wire::{PublicKey, SecretKey, Signable, Signature, decode};
 
 #[derive(serde::Serialize)]
@@ -13,22 +13,19 @@ impl Signable for Number {
     const PURPOSE: &'static str = "a test";
 }
 
-/// Alone, in MLS, by a table of the key's multiples, in a page's batch and in an epoch's. A batch's weights depend on its neighbours, which vary.
+/// Alone, in MLS, in a page's batch and in an epoch's. A batch's weights depend on its neighbours, which vary.
 fn assert_verdict(expected: bool, key: PublicKey, message: &[u8], signature: Signature) {
     let signer = SecretKey::from(Seed([1; 32]));
     let honest = |nth| (signer.public(), Number(nth).signed_hash().0.to_vec(), signer.sign(&Number(nth)));
-    let mut verdicts = vec![
-        key.verifies_bytes(message, signature),
-        mls_verifies(&key.0, message, &signature.0),
-        KnownKeys::default().verifies_bytes(key, message, signature),
-    ];
+    let mut verdicts =
+        vec![key.verifies_bytes(message, signature), mls_verifies(&key.0, message, &signature.0)];
     for neighbours in 0..8 {
         let all: Vec<_> = (0..neighbours).map(honest).chain([(key, message.to_vec(), signature)]).collect();
         let each =
             || Ok(all.iter().all(|(key, message, signature)| mls_verifies(&key.0, message, &signature.0)));
         verdicts.extend([hold_together(all.iter().cloned()), batch::checked(each, ()) == Ok(true)]);
     }
-    assert_eq!(verdicts, [expected; 19], "{key} {signature}");
+    assert_eq!(verdicts, [expected; 18], "{key} {signature}");
 }
 
 pub fn published_signatures() {

@@ -3,7 +3,6 @@
 pub mod batch;
 pub mod earlier_rule;
 mod ed25519;
-mod known_keys;
 mod rule;
 pub(crate) mod side_by_side;
 #[cfg(feature = "signature-memo")]
@@ -11,7 +10,6 @@ pub mod signature_memo;
 mod together;
 pub mod usage;
 
-pub use known_keys::KnownKeys;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 pub use together::hold_together;
@@ -100,23 +98,15 @@ impl std::fmt::Debug for SecretKey {
 impl PublicKey {
     #[must_use]
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
-        self.verifies_by(statement, signature, |hash| self.verifies_bytes(&hash.0, *signature))
-    }
-
-    fn verifies_by(
-        &self,
-        statement: &impl Signable,
-        signature: &Signature,
-        holds: impl FnOnce(Hash) -> bool,
-    ) -> bool {
         let hash = statement.signed_hash();
         usage::count_checked();
         #[cfg(feature = "signature-memo")]
         if signature_memo::was_made(&(*self, hash, *signature)) {
             return true;
         }
-        earlier_rule::verdict(*self, &hash.0, *signature)
-            .unwrap_or_else(|| batch::defer(*self, &hash.0, *signature) || holds(hash))
+        earlier_rule::verdict(*self, &hash.0, *signature).unwrap_or_else(|| {
+            batch::defer(*self, &hash.0, *signature) || self.verifies_bytes(&hash.0, *signature)
+        })
     }
 
     /// At once, even inside a batch. For messages that name their own purpose, as MLS's do.

@@ -284,7 +284,7 @@ impl Copy {
         let (root, taken) = (Tree::new(digests.clone()).root(), &batch.taken);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
-            || !taken.is_valid_by(&cx.federation, &mut cx.known_keys)
+            || !taken.is_valid(&cx.federation)
         {
             tracing::debug!(?from, "ignoring a batch that its origin has not signed");
             return None;

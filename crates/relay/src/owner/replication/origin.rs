@@ -504,7 +504,7 @@ impl SentBatch {
     /// signed for too, so that it can show an edit to be saved if that other relay denies it.
     fn back(&mut self, receipt: &Receipt, cx: &mut Context) -> Option<Stored> {
         let is_excepted = |leaf: &u16| receipt.statement.except.contains(leaf);
-        if self.unbacked.iter().all(is_excepted) || !receipt.is_valid_by(&cx.federation, &mut cx.known_keys) {
+        if self.unbacked.iter().all(is_excepted) || !receipt.is_valid(&cx.federation) {
             return None;
         }
         self.unbacked.retain(is_excepted);
