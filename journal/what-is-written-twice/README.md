@@ -19,7 +19,7 @@ A `postponed.json` from 0.5.0 must still be sent, and not again by a backup of t
 ## The save state
 
 The core counts unsaved and refused work. The worker's `open-board.ts` and `lists.ts` each derive "saved" from those counts, and five places in Rust add edits to attachments.
-[This patch](saving-in-the-core.patch) gives the core one `is_saving` and one sum. It missed the release, and no test has been run on it.
+The core now has one `is_saving` and one sum in their place.
 The rest of `stateOf`, and `courier.ts`, speak of edits that have yet to reach the core or the disk. Watermarks in the core could replace only the part about the disk.
 
 ## Converting old stores

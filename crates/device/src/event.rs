@@ -238,3 +238,15 @@ pub struct BoardStatus {
     /// Own attachments that were refused, until the device may write again or they are discarded.
     pub refused_attachments: usize,
 }
+
+impl BoardStatus {
+    /// Own edits and attachments that are on their way to being saved.
+    pub fn unsaved_work(&self) -> usize {
+        self.unsaved + self.unsaved_attachments
+    }
+
+    /// Whether an own edit or attachment is kept as refused.
+    pub fn has_refused_work(&self) -> bool {
+        self.refused + self.refused_attachments > 0
+    }
+}

@@ -139,7 +139,7 @@ impl Group {
     /// How many edits, titles and attachments of this device's are on their way to being saved, on all the boards.
     pub fn count_unsaved(&self) -> Result<usize> {
         let statuses = self.boards_with_work()?.map(|id| self.client.board_status(id));
-        statuses.map(|status| status.map(|status| status.unsaved + status.unsaved_attachments)).sum()
+        statuses.map(|status| status.map(|status| status.unsaved_work())).sum()
     }
 
     /// Erases this device's refused edits and attachments on all the boards. Export them first if they are wanted.

@@ -130,11 +130,17 @@ impl<S: Store, D: Document> Device<S, D> {
             status.unsettled += edits.count as usize;
             status.unsaved += if is_saved { 0 } else { edits.count as usize };
         }
-        if status.unsaved + status.unsaved_attachments > 0 && self.is_uninvited(id) {
+        if status.unsaved_work() > 0 && self.is_uninvited(id) {
             status.refused_attachments += std::mem::take(&mut status.unsaved_attachments);
             status.refused += std::mem::take(&mut status.unsaved);
         }
         status
+    }
+
+    /// Whether the board, or own work on it, is still on its way to being saved. `status` is the board's.
+    pub fn is_saving(&self, id: BoardId, status: &BoardStatus) -> bool {
+        status.unsaved_work() > 0
+            || self.core.membership.group(id.group).is_some_and(|info| info.status == Status::Creating)
     }
 
     /// Call it before changing the document.

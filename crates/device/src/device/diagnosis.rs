@@ -80,7 +80,7 @@ impl<S: Store, D: Document> Device<S, D> {
             None => Some(finding(Code::Joining, "the device has yet to find an invitation to the group")),
             _ => None,
         });
-        let unsaved = status.unsaved + status.unsaved_attachments;
+        let unsaved = status.unsaved_work();
         if findings.is_empty() && (unsaved > 0 || status.is_open && !status.is_synced) {
             findings.extend(match self.core.context.refusals.by_board.get(&id) {
                 Some(refusal) => Some(finding(refusal.into(), refusal)),
@@ -95,7 +95,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let message = "one relay alone says that it holds more of this board, and has not supplied it";
             findings.push(Finding { relay, ..finding(Code::Claimed, message) });
         }
-        if status.refused + status.refused_attachments > 0 {
+        if status.has_refused_work() {
             findings
                 .push(finding(Code::RefusedWork, "some of this device's edits or attachments were refused"));
         }

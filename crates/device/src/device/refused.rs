@@ -133,10 +133,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {
-        let is_stuck = |id: &BoardId| {
-            let status = self.board_status(*id);
-            status.refused + status.refused_attachments > 0
-        };
+        let is_stuck = |id: &BoardId| self.board_status(*id).has_refused_work();
         let stuck = self.outbox.boards().filter(|id| self.is_uninvited(*id)).filter(is_stuck);
         self.outbox.boards_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
     }
@@ -154,7 +151,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn has_unsaved_work(&self) -> bool {
         let mut boards = self.outbox.boards().map(|id| self.board_status(id));
         self.boards_with_refused_work().next().is_some()
-            || boards.any(|status| status.unsaved + status.unsaved_attachments + status.refused > 0)
+            || boards.any(|status| status.unsaved_work() + status.refused > 0)
             || self.drafts.are_any_unfinished()
             || self.core.membership.owes_work()
     }

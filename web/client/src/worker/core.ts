@@ -53,8 +53,9 @@ export interface BoardStatus {
   synced: boolean;
   caughtUp: boolean;
   claimed: boolean;
-  unsaved: number;
-  refused: number;
+  /** The board, or own work on it, is still on its way to being saved. */
+  saving: boolean;
+  refused: boolean;
   /** Members may have some of the refused edits all the same. */
   mayBeSaved: boolean;
   /** The relays have yet to confirm the board itself. */

@@ -60,12 +60,11 @@ export class Lists {
   async flush(space: SpaceId): Promise<void> {
     const boards = this.driver.core.boardsWithWork(space);
     const unsaved = [...boards];
-    const isSaved = (status: BoardStatus) => status.unsaved === 0 && !status.creating;
     await this.driver.until((core) => {
-      for (let last; (last = unsaved.at(-1)) && isSaved(statusOf(core, last));) unsaved.pop();
+      for (let last; (last = unsaved.at(-1)) && !statusOf(core, last).saving;) unsaved.pop();
       return unsaved.length === 0 || undefined;
     });
-    if (boards.some((board) => statusOf(this.driver.core, board).refused > 0))
+    if (boards.some((board) => statusOf(this.driver.core, board).refused))
       throw new TessellateError('refused-work', 'some edits were refused');
   }
 

@@ -170,7 +170,7 @@ export class OpenBoard {
   }
 
   async discardRefused(): Promise<void> {
-    if (this.status().refused === 0) return;
+    if (!this.status().refused) return;
     for (const view of this.views.values()) this.takeCopy(view);
     this.driver.act((core) => core.discardRefused(this.id));
     for (const view of this.views.values()) if (!view.isLive) view.send({ type: 'discarded', view: view.id });
@@ -457,7 +457,7 @@ export class OpenBoard {
 
   private stateOf(
     view: View,
-    { synced, caughtUp, claimed, standing, creating, unsaved, refused, mayBeSaved }: BoardStatus,
+    { synced, caughtUp, claimed, standing, saving, refused, mayBeSaved }: BoardStatus,
   ): ViewState {
     const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
@@ -472,8 +472,8 @@ export class OpenBoard {
     });
     if (view.isRefused) return state('refused', stored);
     if (view.owesCatchUp) return state('saving', stored);
-    if (refused > 0) return state('refused', stored);
-    if (unsaved === 0 && !creating) return state('saved', taken);
+    if (refused) return state('refused', stored);
+    if (!saving) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     if (stored < taken && told && told.through < taken) return state(told.saveState, told.through);
     return state(this.storing > 0 ? 'saving' : 'local', stored);
