@@ -33,6 +33,8 @@ const WANTED_CHUNKS: usize = 16;
 pub(crate) const FULL_CHUNKS_FROM_BYTES: usize = WANTED_CHUNKS * PLAINTEXT_BYTES;
 /// A second at 64 kbit/s. Smaller ones would cost more in signatures and receipts than they can save.
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
+/// The largest chunk, with its header, signature and proof.
+const CHUNK_RECORD_BYTES: u32 = PLAINTEXT_BYTES as u32 + 1024;
 /// A stream's pages are opened so many chunks a turn, since a keystroke waits for the turn.
 const CHUNKS_PER_TURN: usize = 4;
 /// Over a page. No further one is fetched for a stream while more wait to be opened.
@@ -254,6 +256,8 @@ pub(crate) struct Download {
     /// How far each log had been read when it last gave a chunk. The cursor may since have started again.
     sources: Heads,
     failures: u32,
+    /// Pages in a row that had no new chunk.
+    stale_pages: u32,
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
@@ -310,6 +314,7 @@ impl Download {
             name,
             sources,
             failures: 0,
+            stale_pages: 0,
             has_seen_forgery: false,
             is_denied: false,
             question: None,
@@ -406,10 +411,21 @@ impl Download {
             let unopened = self.unopened.as_ref().map_or(0, |page| page.arrivals.len());
             if self.seeking.as_mut().is_none_or(|it| unopened < it.aim(&self.held).min(UNOPENED_CHUNKS)) {
                 let guess = self.seeking.as_ref().and_then(|seeking| seeking.guess(&self.feed.cursor));
+                self.feed.limit_pages(self.wanted_chunks().map(|it| it.saturating_mul(CHUNK_RECORD_BYTES)));
                 self.feed.fetch(context, guess.as_ref());
             }
             Progress::Fetching
         }
+    }
+
+    /// The most that are of use in the next page. Reads of ranges may have left an attachment only a few to fetch.
+    fn wanted_chunks(&self) -> Option<u32> {
+        if let Some(seeking) = &self.seeking {
+            return Some(seeking.wanted_chunks());
+        }
+        let come = self.held.len() + self.unopened.as_ref().map_or(0, |page| page.arrivals.len());
+        let missing = self.count.filter(|_| self.is_attachment)?.saturating_sub(come as u64).max(1) as u32;
+        Some(missing.saturating_mul(2_u32.saturating_pow(self.stale_pages)))
     }
 
     fn open_some<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, mut page: Page) {
@@ -449,6 +465,7 @@ impl Download {
             self.feed.cursor = Cursor::at(page.after, false);
         }
         let has_helped = has_keys && !page.arrivals.is_empty();
+        self.stale_pages = if self.held.len() > held_before { 0 } else { self.stale_pages.saturating_add(1) };
         self.failures =
             if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
         if !has_helped && std::mem::take(&mut self.has_seen_forgery) {

@@ -24,6 +24,8 @@ pub(crate) struct Seeking {
     /// For each log, the number of records before some chunk, and that chunk's index.
     landmarks: BTreeMap<LogId, (u64, u64)>,
     sought: u64,
+    /// How many are missing in a row from that one on.
+    in_a_row: u32,
     misses: u32,
 }
 
@@ -36,7 +38,13 @@ impl Seeking {
         if std::mem::replace(&mut self.sought, sought) != sought {
             self.misses = 0;
         }
+        self.in_a_row = (sought..).take_while(|index| missing.contains(index)).count() as u32;
         missing.len()
+    }
+
+    /// How many a page should have. It doubles with each that misses the chunk.
+    pub fn wanted_chunks(&self) -> u32 {
+        self.in_a_row << self.misses
     }
 
     /// Where to fetch from, unless that is the `cursor`, which goes in order.

@@ -257,6 +257,10 @@ impl Feed {
         self.fetch.postpone(context);
     }
 
+    pub fn limit_pages(&mut self, wanted_bytes: Option<u32>) {
+        self.page_size.wanted_bytes = wanted_bytes;
+    }
+
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
         if self.conflicts > self.contradicted.len() * STEPS_BACK + RELAPSES {

@@ -18,6 +18,8 @@ pub(super) struct PageSize {
     asked_at: Option<Time>,
     /// Those of the last page were, on average.
     are_records_large: bool,
+    /// The reader has no use for more.
+    pub wanted_bytes: Option<u32>,
 }
 
 impl PageSize {
@@ -27,8 +29,8 @@ impl PageSize {
             self.bytes /= 2;
         }
         let is_bulk = self.are_records_large || matches!(topic, Topic::Blob(..));
-        self.bytes =
-            self.bytes.max(least_bytes).min(if is_bulk { MAX_BULK_PAGE_BYTES } else { MAX_PAGE_BYTES });
+        let most_bytes = if is_bulk { MAX_BULK_PAGE_BYTES } else { MAX_PAGE_BYTES };
+        self.bytes = self.bytes.max(least_bytes).min(most_bytes).min(self.wanted_bytes.unwrap_or(u32::MAX));
         self.bytes
     }
 

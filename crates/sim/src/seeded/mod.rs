@@ -87,7 +87,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     work.finish(&mut world);
     mischief.check(&world);
     world.check_trunk_bytes();
-    let upload = narrowing.check(&plan, work.founder, work.groups[0], &mut world);
+    let upload = narrowing.check(&plan, &work, &mut world);
     upgrading.into_iter().for_each(|upgrading| upgrading.end(&mut world, work.founder, work.groups[0]));
     blocking::check(seed, &plan, work.founder, work.groups[0], &mut world);
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips(), upload }

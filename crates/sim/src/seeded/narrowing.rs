@@ -7,9 +7,9 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::limits::SNAPSHOT_MARK;
 use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{GroupId, Map, Rng, StreamId};
+use tessellate_wire::{Map, Rng, StreamId};
 
-use super::work::LARGEST_ATTACHMENT_BYTES;
+use super::work::Work;
 use super::{Plan, pick, some};
 use crate::{Dev, Fate, Message, World, ms, time_for};
 
@@ -43,13 +43,13 @@ impl Narrowing {
     }
 
     /// Whatever the faults have left behind, an upload ends. Unless a relay still lies, it is also sent only once.
-    pub fn check(&self, plan: &Plan, founder: Dev, group: GroupId, world: &mut World) -> Option<UploadCost> {
-        let kbit_s = self.0?;
+    pub fn check(&self, plan: &Plan, work: &Work, world: &mut World) -> Option<UploadCost> {
+        let (kbit_s, founder, group) = (self.0?, work.founder, work.groups[0]);
         let is_all_saved = |world: &mut World| {
             world.device(founder).board_status(group.first_board()).unsaved_attachments == 0
         };
-        // An earlier upload may still be under way, and would count as this one's time and bytes.
-        world.run_within(time_for(LARGEST_ATTACHMENT_BYTES, kbit_s), is_all_saved);
+        // Earlier uploads to any board share the line, and would count as this one's time and bytes.
+        work.await_founders_uploads(world);
         world.take_traffic(founder);
         let snapshot_chunks = watch_snapshots(founder, world);
         world.note(format_args!("{founder:?} begins the last upload"));

@@ -11,7 +11,12 @@ use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World, ms};
 
-pub const LARGEST_ATTACHMENT_BYTES: usize = 900_000;
+const LARGEST_ATTACHMENT_BYTES: usize = 900_000;
+const CHUNK_BYTES: usize = 48 << 10;
+/// The latecomer reads a large attachment from here on, before it fetches the whole.
+const RANGE_START: usize = 600_000;
+/// That read needs no chunk between the first and the range's own.
+const SKIPPED_BYTES: usize = (RANGE_START / CHUNK_BYTES - 1) * CHUNK_BYTES;
 
 pub struct Work {
     /// An admin of every group, who stays one, so that each group outlives the run.
@@ -23,6 +28,7 @@ pub struct Work {
     boards: Boards,
     /// The content of each. A large one is added and read in pieces.
     attachment: Vec<u8>,
+    founders_attachments: Vec<(BoardId, BlobId)>,
     /// The only one that is always small.
     pub buckets_attachment: Option<BlobId>,
     links: Vec<(GroupId, InviteLink)>,
@@ -68,6 +74,7 @@ impl Work {
             attachment: PLAINTEXT
                 .repeat(if seed % 8 == 7 { LARGEST_ATTACHMENT_BYTES / PLAINTEXT.len() } else { 1 })
                 .into_bytes(),
+            founders_attachments: Vec::new(),
             buckets_attachment: None,
             links: Vec::new(),
             tasks: plan.tasks.clone(),
@@ -139,11 +146,26 @@ impl Work {
         self.boards.check_news(world, self.founder, self.groups[0]);
     }
 
-    fn attach(&self, world: &mut World, device: Dev, board: BoardId) {
-        _ = match self.attachment.len() > PLAINTEXT.len() {
+    /// They must end in the time that the line needs for their unsaved parts.
+    pub fn await_founders_uploads(&self, world: &mut World) {
+        let unsaved = |world: &World| -> f64 {
+            let saved_share = |&(board, blob): &_| world.device(self.founder).saved_share(board, blob);
+            self.founders_attachments.iter().filter_map(saved_share).map(|share| 1.0 - share).sum()
+        };
+        let bytes = (unsaved(world) * self.attachment.len() as f64) as usize;
+        let limit = world.patience_for_upload(self.founder, bytes);
+        let have_ended = world.run_within(limit, |world| unsaved(world) == 0.0);
+        assert!(have_ended, "no progress: waited {limit:?} until {bytes} bytes of attachments are saved");
+    }
+
+    fn attach(&mut self, world: &mut World, device: Dev, board: BoardId) {
+        let added = match self.attachment.len() > PLAINTEXT.len() {
             true => world.attach_in_pieces(device, board, &self.attachment, 100_000),
             false => world.act(device, |core| core.add_attachment(board, &self.attachment)),
         };
+        if device == self.founder {
+            self.founders_attachments.extend(added.map(|blob| (board, blob)));
+        }
     }
 
     fn fetch_attachments(&self, world: &mut World) {
@@ -155,15 +177,18 @@ impl Work {
         for (board, blob) in saved.collect::<Vec<_>>() {
             let expected =
                 if self.buckets_attachment == Some(blob) { PLAINTEXT.as_bytes() } else { &self.attachment };
-            if let Some(end) = expected.get(600_000..) {
-                let read = world.read_range(self.latecomer, board, blob, 600_000..u64::MAX);
+            if let Some(end) = expected.get(RANGE_START..) {
+                let limit = world.patience_for_download(self.latecomer, expected.len() - SKIPPED_BYTES);
+                let read =
+                    world.read_range_within(limit, self.latecomer, board, blob, RANGE_START as u64..u64::MAX);
                 assert!(
                     read.as_deref() == Ok(end),
                     "the latecomer reads a wrong range of the attachment {blob:?}"
                 );
             }
             let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(board, blob));
-            let has_arrived = (0..240).any(|_| {
+            let limit = world.patience_for_download(self.latecomer, expected.len().min(SKIPPED_BYTES));
+            let has_arrived = (0..limit.as_millis() / 250).any(|_| {
                 world.run_for(ms(250));
                 fetch(world).is_ok_and(|content| content.as_deref() == Some(expected))
             });

@@ -1,11 +1,19 @@
 //! Adding and reading attachments in pieces, as an app's streams do.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tessellate_device::Error;
 use tessellate_wire::{BlobId, BoardId};
 
+use super::PATIENCE;
+use super::sockets::Direction;
 use crate::{Dev, World, ms};
+
+/// Packets' headers take 6% of a line. The rest is for round trips between pages, and the device's other traffic.
+const TRANSFER_OVERHEAD: f64 = 1.25;
+/// For a move to another relay, which takes an unfinished chunk with it.
+const PATIENCE_BESIDE_TRANSFER: Duration = Duration::from_secs(15);
 
 impl World {
     pub fn attach_in_pieces(
@@ -30,8 +38,20 @@ impl World {
         blob: BlobId,
         range: Range<u64>,
     ) -> Result<Vec<u8>, Error> {
+        self.read_range_within(PATIENCE, device, board, blob, range)
+    }
+
+    #[track_caller]
+    pub(crate) fn read_range_within(
+        &mut self,
+        limit: Duration,
+        device: Dev,
+        board: BoardId,
+        blob: BlobId,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
-        for _ in 0..60_000 {
+        for _ in 0..limit.as_millis() {
             let rest = range.start + bytes.len() as u64..range.end;
             let Some(piece) = self.act(device, |core| core.read_attachment(board, blob, 0, rest))? else {
                 self.run_for(ms(1));
@@ -44,5 +64,19 @@ impl World {
             }
         }
         panic!("no progress: {device:?} cannot read {range:?} of the attachment {blob:?}")
+    }
+
+    pub(crate) fn patience_for_upload(&self, device: Dev, bytes: usize) -> Duration {
+        self.patience_for_transfer(device, Direction::Up, bytes)
+    }
+
+    pub(crate) fn patience_for_download(&self, device: Dev, bytes: usize) -> Duration {
+        self.patience_for_transfer(device, Direction::Down, bytes)
+    }
+
+    /// The usual minute, unless the device's line cannot carry the bytes in that.
+    fn patience_for_transfer(&self, device: Dev, direction: Direction, bytes: usize) -> Duration {
+        let needed = self.handsets[device.0].line.time_for(direction, bytes).mul_f64(TRANSFER_OVERHEAD);
+        PATIENCE.max(needed + PATIENCE_BESIDE_TRANSFER)
     }
 }

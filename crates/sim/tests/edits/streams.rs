@@ -92,6 +92,37 @@ fn an_upload_outlasts_restarts_and_a_demotion_and_a_range_of_it_costs_little() {
 }
 
 #[test]
+fn a_range_costs_only_its_own_chunks_and_the_first() {
+    for page_bytes in [64 << 10, 256 << 10] {
+        let mut world = World::new(134_000_006);
+        world.device_config.page_bytes = page_bytes;
+        let (([ann, bob], group), content) = (team(&mut world), content(40 * CHUNK));
+        let board = group.first_board();
+        let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
+        world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
+        world.settle();
+        let received = meter(&mut world, blob_bytes_to(ann));
+        let read = world.read_range(ann, board, blob, 20 * CHUNK as u64..22 * CHUNK as u64).unwrap();
+        assert!(read == content[20 * CHUNK..22 * CHUNK]);
+        assert_eq!(received.get() / CHUNK, 3);
+    }
+}
+
+#[test]
+fn the_whole_after_its_end_costs_only_the_chunks_that_are_missing() {
+    let ((mut world, [ann, bob], board), content) = (pair(7), content(40 * CHUNK));
+    let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
+    world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
+    world.settle();
+    world.read_range(ann, board, blob, 3 * CHUNK as u64..u64::MAX).unwrap();
+    let received = meter(&mut world, blob_bytes_to(ann));
+    world.run_until("it is whole", |world| {
+        world.act(ann, |core| core.attachment(board, blob)).unwrap().is_some()
+    });
+    assert_eq!(received.get() / CHUNK, 2);
+}
+
+#[test]
 fn a_download_keeps_only_so_far_ahead_of_its_reader_and_what_it_leaves_can_be_dropped() {
     let mut world = World::new(134_000_003);
     world.device_config.attachment_cache_bytes = 1 << 20;
