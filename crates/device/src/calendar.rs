@@ -45,7 +45,8 @@ struct Poll {
     nonce: u64,
     dates: BTreeMap<RelayId, u64>,
     attempts: u32,
-    retry_at: Time,
+    /// `None` until this session has been asked.
+    retry_at: Option<Time>,
 }
 
 impl Calendar {
@@ -98,24 +99,31 @@ impl Calendar {
         }
     }
 
+    /// Answers to the last session will not come.
+    pub fn handle_connected(&mut self) {
+        if let State::Polling(poll) = &mut self.state {
+            poll.retry_at = None;
+        }
+    }
+
     /// Polls the relays if that is due. Returns when to be called again.
     pub fn advance(&mut self, link: &mut Link, rng: &mut Rng, now: Time) -> Option<Time> {
         let State::Polling(poll) = &mut self.state else { return None };
         // Behind a queue the answers would come too late to count, and only lengthen it.
         link.relay().filter(|_| poll.attempts == 0 || !link.has_queue(now))?;
-        if poll.retry_at <= now {
+        if poll.retry_at <= Some(now) {
             // Each poll has a new nonce, so this is also about as long as a relay can hold back the answers that count.
             let retry_at = now + doubled(FIRST_RETRY, poll.attempts).min(LONGEST_RETRY);
-            let attempts = poll.attempts + 1;
-            *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at };
+            let (attempts, is_repeat) = (poll.attempts + 1, poll.retry_at.is_some());
+            *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at: Some(retry_at) };
             // That shard's owners may be down.
             let shard = self.shard.filter(|_| !attempts.is_multiple_of(2));
             link.send_message(&ToRelay::AskDates { nonce: poll.nonce, shard });
-            if attempts.is_multiple_of(POLLS_PER_RELAY) {
+            if is_repeat && attempts.is_multiple_of(POLLS_PER_RELAY) {
                 link.report(Trouble::Stuck, now);
             }
         }
-        Some(poll.retry_at)
+        poll.retry_at
     }
 
     fn settle(&mut self, unix_s: u64, stands_until: Time) {

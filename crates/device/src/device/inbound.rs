@@ -179,6 +179,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
         self.subscribe_afresh(shards, is_handover);
         let context = &mut self.core.context;
+        context.calendar.handle_connected();
         self.outbox.restart(context, shards, is_handover);
         self.core.membership.handle_connected(context, shards);
         self.review_all_withheld();

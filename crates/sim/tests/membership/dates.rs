@@ -1,6 +1,7 @@
 //! Clocks that are wrong by days and years.
 
 use tessellate_device::membership::{Change, Host, Role};
+use tessellate_device::{Connectivity, Event};
 use tessellate_group::EpochValue;
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::admission::{AdmissionToken, Grant};
@@ -229,4 +230,25 @@ fn a_commit_takes_the_date_of_the_nodes_that_vote_on_it() {
         world.await_outcome(ann, change).unwrap();
     }
     world.settle();
+}
+
+#[test]
+fn a_device_that_leaves_a_relay_for_withholding_dates_asks_the_next_at_once() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    world.prefer_relay(ann, relay(0));
+    world.run_for(seconds(10));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Date(_)) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.jump_clock(ann, 8 * DAY_S, ms(0));
+    let seen = world.events(ann).len();
+    world.run_until("it moves", |world| {
+        world.events(ann)[seen..].iter().any(|event| {
+            matches!(event, Event::Connectivity(Connectivity::Online { node, .. }) if node.relay != relay(0))
+        })
+    });
+    world.run_for(seconds(1));
+    assert!(date(&mut world, ann).is_some());
 }
