@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_device::Error;
+use tessellate_device::membership::{Asked, Change, Role};
 use tessellate_wire::{BlobId, BoardId};
 
 use super::PATIENCE;
@@ -14,6 +15,13 @@ use crate::{Dev, World, ms};
 const TRANSFER_OVERHEAD: f64 = 1.25;
 /// For a move to another relay, which takes an unfinished chunk with it.
 const PATIENCE_BESIDE_TRANSFER: Duration = Duration::from_secs(15);
+
+pub(super) struct Attached {
+    device: Dev,
+    board: BoardId,
+    blob: BlobId,
+    bytes: usize,
+}
 
 impl World {
     pub fn attach_in_pieces(
@@ -27,7 +35,33 @@ impl World {
         for piece in content.chunks(piece_bytes) {
             self.act(device, |core| core.extend_attachment(board, draft, piece))?;
         }
-        self.act(device, |core| core.finish_attachment(board, draft))
+        let blob = self.act(device, |core| core.finish_attachment(board, draft))?;
+        self.attached.push(Attached { device, board, blob, bytes: content.len() });
+        Ok(blob)
+    }
+
+    /// What has yet to cross of each attachment whose author has asked to give up writing, which waits for it.
+    pub(super) fn awaited_uploads(&self) -> impl Iterator<Item = (Dev, BoardId, BlobId, usize)> {
+        let running = self.attached.iter().filter(|attached| self.is_running(attached.device));
+        running.filter_map(|&Attached { device, board, blob, bytes }| {
+            let ends_writing = |asked: &Asked| match asked {
+                Asked::Change(Change::Leave) => true,
+                Asked::Change(Change::Remove { user } | Change::SetRole { user, role: Role::Viewer }) => {
+                    *user == self.user(device)
+                }
+                _ => false,
+            };
+            let core = self.device(device);
+            core.membership().changes().find(|it| {
+                it.group == Some(board.group) && it.outcome.is_none() && ends_writing(&it.asked)
+            })?;
+            Some((
+                device,
+                board,
+                blob,
+                (bytes as f64 * TRANSFER_OVERHEAD * (1.0 - core.saved_share(board, blob)?)) as usize,
+            ))
+        })
     }
 
     #[track_caller]

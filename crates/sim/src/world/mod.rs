@@ -67,6 +67,7 @@ pub struct World {
     /// The app maker's key, which signs admission tokens.
     pub maker: SecretKey,
     pub(crate) slowest_rest: Duration,
+    attached: Vec<attachments::Attached>,
     now: Time,
     agenda: BTreeMap<(Time, u64), Step>,
     steps_scheduled: u64,
@@ -222,6 +223,7 @@ impl World {
             asked_of_devices: LATER_FEATURE,
             weather: Weather::default(),
             slowest_rest: Duration::ZERO,
+            attached: Vec::new(),
             now: Time(0),
             agenda: BTreeMap::new(),
             steps_scheduled: 0,

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessellate_device::EditState;
 use tessellate_device::membership::{Authority, Status};
+use tessellate_device::{EditState, Event};
 use tessellate_wire::log::LogId;
 use tessellate_wire::{BoardId, GroupId, RelayId, Topic};
 
@@ -23,6 +23,8 @@ struct Owed {
     group: GroupId,
     direction: Direction,
     bytes: usize,
+    /// It shows that the bytes have crossed, though the device has left the group since.
+    end: Option<Event>,
 }
 
 impl World {
@@ -91,9 +93,17 @@ impl World {
         self.checks.trims.skips
     }
 
-    /// What has yet to cross each device's line of the edits that are too large for a record.
+    /// What has yet to cross each device's line of the edits that are too large for a record, and of the attachments
+    /// that a change waits for.
     fn owed_bulk(&self) -> Vec<Owed> {
-        let mut owed = Vec::new();
+        let upload = |(device, board, blob, bytes): (_, BoardId, _, _)| Owed {
+            device,
+            group: board.group,
+            direction: Direction::Up,
+            bytes,
+            end: Some(Event::AttachmentSaved { board, blob }),
+        };
+        let mut owed: Vec<_> = self.awaited_uploads().map(upload).collect();
         for (made, bytes) in self.checks.edits.oversized() {
             let (group, state) = (made.board.group, made.state);
             for device in self.devices() {
@@ -109,7 +119,7 @@ impl World {
                     }
                     _ => continue,
                 };
-                owed.push(Owed { device, group, direction, bytes });
+                owed.push(Owed { device, group, direction, bytes, end: None });
             }
         }
         owed
@@ -119,7 +129,12 @@ impl World {
     fn patience(&self, bulk: &[Owed]) -> Duration {
         let time_at = |device: Dev, direction| {
             let own = bulk.iter().filter(|owed| (owed.device, owed.direction) == (device, direction));
-            let bytes = own.filter(|owed| self.is_member(device, owed.group)).map(|owed| owed.bytes).sum();
+            let has_crossed =
+                |owed: &Owed| owed.end.as_ref().is_some_and(|end| self.events(device).contains(end));
+            let bytes = own
+                .filter(|owed| self.is_member(device, owed.group) || has_crossed(owed))
+                .map(|owed| owed.bytes)
+                .sum();
             self.handsets[device.0].line.time_for(direction, bytes)
         };
         let slowest =

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
@@ -189,4 +190,21 @@ fn a_removal_does_not_wait_for_a_committer_on_a_narrow_line() {
     let began = world.now();
     world.commit(bob, group, world.removing(eve));
     assert!(world.now() - began < seconds(5), "{:?}", world.now() - began);
+}
+
+#[test]
+fn a_leave_that_waits_for_an_upload_is_not_blamed_on_the_relay() {
+    let (mut world, [_, bob], group) = scene();
+    world.start(bob);
+    world.run_for(seconds(10));
+    world.narrow(bob, 64, 500);
+    world.attach_in_pieces(bob, group.first_board(), &[7; 600_000], 100_000).unwrap();
+    world.change(bob, group, Change::Rotate);
+    let leave = world.change(bob, group, Change::Leave);
+    let seen = world.events(bob).len();
+    world.run_for(seconds(10));
+    world.settle();
+    world.await_outcome(bob, leave).unwrap();
+    let moves = world.events(bob)[seen..].iter().filter(|event| matches!(event, Event::Connectivity(_)));
+    assert_eq!(moves.count(), 0);
 }

@@ -32,6 +32,10 @@ impl Group {
         self.wishes.keys().any(|id| !self.is_lodged(*id))
     }
 
+    pub(super) fn has_urgent_intents(&self) -> bool {
+        self.wishes.iter().any(|(id, wish)| wish.intent.is_some() && !self.is_lodged(*id))
+    }
+
     pub(super) fn follows_a_leave(&self, id: u64) -> bool {
         self.info().is_leaving && self.wishes.range(..id).any(|(_, wish)| wish.is_leave())
     }

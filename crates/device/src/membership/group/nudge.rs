@@ -59,10 +59,11 @@ impl Nudge {
 impl Group {
     pub(super) fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
         let (group, from, is_committing) = (self.id(), self.info().epoch + 1, self.is_committing());
-        if !self.has_urgent_wishes() {
-            self.nudge.take_if(|nudge| !nudge.awaits_epochs && nudge.pool_answers_left == 0);
-        } else if self.wishes.values().any(|wish| wish.intent.is_some()) {
+        // A wish without an intent waits for something else, such as an upload, which a change of relay would set back.
+        if self.has_urgent_intents() {
             self.nudge.get_or_insert_default();
+        } else {
+            self.nudge.take_if(|nudge| !nudge.awaits_epochs && nudge.pool_answers_left == 0);
         }
         let votes_due_at = self.votes_due_at().filter(|at| context.host.clock().now < *at);
         let nudge = self.nudge.as_mut()?;
