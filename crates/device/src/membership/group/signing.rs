@@ -32,6 +32,9 @@ impl Group {
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
         let own_user = context.account.identity().user();
+        if self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { .. })) {
+            self.load(context.host, context.account);
+        }
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
         let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
@@ -51,6 +54,7 @@ impl Group {
             let mut awaits_snapshot = || {
                 let mut later = removals.iter().filter(|(removal, _)| *removal > id);
                 wish.goal.shares()
+                    && !self.adds_a_member(&wish.goal)
                     && !later
                         .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()))
                     && !context.host.may_share(self.id(), *id)
@@ -96,6 +100,12 @@ impl Group {
             has_ended |= !self.wishes.contains_key(&id);
         }
         has_ended
+    }
+
+    /// That lets in no newcomer, since it gives way to any removal of the user that the device has yet to hear of.
+    fn adds_a_member(&self, goal: &Goal) -> bool {
+        matches!((goal, &self.replica), (Goal::Add { user, .. }, Some(replica))
+            if replica.member.roster().role(*user).is_some())
     }
 
     /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Enrolment, Role};
 use tessellate_sim::{Dev, Fate, Message, NamesBoard, Setup, World, ms, nth_board, relay};
+use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
@@ -353,6 +354,40 @@ fn a_member_that_is_added_again_gets_nothing_that_was_deleted_in_its_absence() {
     type_and_delete(&mut world, ann, group);
     let (bob, _) = add(&mut world, ann, group, [bob], Role::Editor);
     assert!(!has_read_secret(&mut world, bob, group));
+}
+
+#[test]
+fn an_add_of_a_member_waits_for_no_renewal() {
+    let mut world = world(40);
+    let ([ann, bob], group) = team(&mut world);
+    world.kill(bob);
+    type_and_delete(&mut world, ann, group);
+    let (users, began) = (vec![world.user(bob)], world.now());
+    let adds = [Role::Editor, Role::Viewer]
+        .map(|role| world.change(ann, group, Change::Add { users: users.clone(), role }));
+    adds.into_iter().for_each(|add| _ = world.await_outcome(ann, add));
+    assert!(world.now() - began < ms(2_500), "they took {:?}", world.now() - began);
+}
+
+#[test]
+fn such_an_add_does_not_bring_back_a_member_that_has_just_left() {
+    let mut world = world(41);
+    let ([ann, bob, _], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    world.tamper(move |packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Intents(_), .. }))
+            if packet.from == ann.into() =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    let epoch = world.group(ann, group).unwrap().epoch;
+    let add = world.change(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_for(ms(1_000));
+    assert!(world.commit(bob, group, Change::Leave).epoch > epoch);
+    world.stop_tampering();
+    assert!(world.await_outcome(ann, add).is_err());
 }
 
 #[test]
