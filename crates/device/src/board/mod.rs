@@ -387,7 +387,7 @@ impl<D: Document> Board<D> {
         self.tally.finish_skimming(&mut self.feed);
         let is_for_fold = !self.feed.is_behind() && self.lagging_fold().is_some();
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
-        if arrivals.is_empty() && !self.feed.is_subscribed() {
+        if arrivals.is_empty() && !self.feed.is_behind() {
             self.note_all_sent(core);
         }
         let has_helped =

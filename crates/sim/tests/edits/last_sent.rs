@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Message, Packet, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
+use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, NodeId, RelayId, Topic};
 
 use crate::trimmed::{newcomers::pry, snapshot};
-use crate::{add_member, await_key, cut_from_peers, move_to, team, trimmed};
+use crate::{add_member, await_key, cut_from_peers, meter, move_to, team, trimmed};
 
 /// Bob is shown one edit and loses power. Ann makes one more while he is a member, and one after she has removed him.
 fn remove_after_a_power_cut(seed: u64) -> (World, Dev, GroupId) {
@@ -163,4 +164,30 @@ fn a_peers_word_gets_a_removed_device_no_later_edit() {
     let word = PeerMessage::LastSent { board: group.first_board(), device: world.device_id(bob), ends };
     world.inject(Packet { from: liar.into(), to: owner.into(), message: Message::Peer(word) });
     assert_eq!(start_and_read(&mut world, bob, group), ["shown"]);
+}
+
+#[test]
+fn it_stops_asking_a_relay_that_has_not_heard_of_the_removal() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(_) | PeerMessage::Repair(_))
+            if packet.to.relay() == Some(relay(4)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_until("he knows", |world| !world.is_member(bob, group));
+    let fetches = meter(&mut world, move |packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Fetch { topic: Topic::Board(_), .. })) => {
+            usize::from(packet.from == bob.into() && packet.to.relay() == Some(relay(4)))
+        }
+        _ => 0,
+    });
+    move_to(&mut world, bob, relay(4));
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(fetches.get(), 1);
 }
