@@ -18,17 +18,18 @@ use crate::harness::{Puppet, Relays, contents, eventually, new_user, set, soon};
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The puppet's newest list of key packages that its relay holds, with the list's generation.
+///
+/// Only that relay's answer to this call counts. An earlier one, or another relay's, may have an older list.
 fn published(puppet: &Puppet) -> (u64, Vec<KeyPackage>) {
     let (user, mut directory) = (puppet.user(), None::<Directory>);
-    puppet.lock().heard.clear();
+    let nonce = getrandom::u64().unwrap();
     eventually(|| {
-        puppet.send(Request::Lookup {
-            user,
-            nonce: 0,
-            breadth: Breadth::All { records_from: tessellate_wire::RelayId::ALL.into_iter().collect() },
-        });
+        puppet.send(Request::Lookup { user, nonce, breadth: Breadth::Nearest });
         for message in &puppet.lock().heard {
-            if let ToDevice::Directory(listing) = message {
+            if let ToDevice::Directory(listing) = message
+                && listing.signed.statement.nonce == nonce
+                && !listing.records.0.is_empty()
+            {
                 let directory = directory.get_or_insert_with(|| Directory::new(user));
                 directory.insert(listing.records.iter(), |_| true);
             }
@@ -186,4 +187,24 @@ async fn four_bad_key_packages_among_300_hold_up_nobody_and_their_devices_join_l
 
     bad.iter().for_each(|puppet| puppet.lock().is_offline = false);
     eventually(|| bad.iter().all(|puppet| puppet.is_member(group)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn these_tests_take_no_late_answer_for_the_current_list() {
+    let mut relays = Relays::start();
+    let bob = Puppet::new_user(&relays, 0);
+    let (generation, packages) = published(&bob);
+    let is_listing = |message: &ToDevice| matches!(message, ToDevice::Directory(_));
+    let late = bob.lock().heard.iter().find(|message| is_listing(message)).cloned().unwrap();
+    publish_and_go(&mut relays, &bob, packages[..1].to_vec());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for _ in 0..20 {
+                bob.lock().heard.push(late.clone());
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            bob.lock().is_offline = false;
+        });
+        assert_eq!(published(&bob).0, generation + 1);
+    });
 }
