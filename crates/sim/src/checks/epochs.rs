@@ -8,9 +8,10 @@ use memchr::memmem;
 use tessellate_consensus::{Tally, is_valid_certificate};
 use tessellate_device::membership::Event;
 use tessellate_relay::Boot;
+use tessellate_wire::crypto::{signature_memo, usage};
 use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, Shards, encode};
+use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, Shards, Signature, encode};
 
 use crate::{Dev, Place};
 
@@ -35,8 +36,9 @@ struct Acceptor {
     lives: Vec<(Incarnation, Shards)>,
     /// Set from a start on a doubtful disk until it signs under a newer one.
     owes_incarnation: bool,
-    /// The same for these alone, which it has gained while it ran.
-    gained: Shards,
+    /// The same for these alone, which it has gained while it ran, each with the count of signatures made until then.
+    /// What it had signed by then may still wait for its disk, and leave later.
+    gains: Vec<(u64, Shards)>,
     /// Its promises and votes in each group, within that incarnation.
     words: Map<GroupId, (Vec<Promised>, Vec<Choice>)>,
 }
@@ -85,8 +87,8 @@ impl Epochs {
     }
 
     pub fn see_gain(&mut self, node: NodeId, shards: &Shards) {
-        let gained = &mut self.acceptors.entry(node).or_default().gained;
-        *gained = &*gained | shards;
+        let gain = (usage::signatures_of_this_thread().0, shards.clone());
+        self.acceptors.entry(node).or_default().gains.push(gain);
         self.held.retain(|(group, relay), _| *relay != node.relay || !shards.contains(&group.shard().0));
     }
 
@@ -106,7 +108,12 @@ impl Epochs {
     pub fn see_own_vote(&mut self, node: NodeId, vote: &Vote) {
         let (choice, place) = (vote.statement.choice, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();
-        acceptor.sign_as(node, choice.group, vote.statement.incarnations[node.relay.index()]);
+        acceptor.sign_as(
+            node,
+            choice.group,
+            vote.statement.incarnations[node.relay.index()],
+            &vote.signature,
+        );
         assert!(
             choice.slot == 0 || acceptor.has_synced(&choice.value.0),
             "{place:?} voted before syncing {choice:?}"
@@ -128,9 +135,9 @@ impl Epochs {
     }
 
     pub fn see_own_promise(&mut self, node: NodeId, promise: &Promise) {
-        let (promise, place) = (&promise.statement, Place::from(node));
+        let (promise, signature, place) = (&promise.statement, &promise.signature, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();
-        acceptor.sign_as(node, promise.group, promise.incarnations[node.relay.index()]);
+        acceptor.sign_as(node, promise.group, promise.incarnations[node.relay.index()], signature);
         let is_durable = promise.ballot == Ballot::ZERO || acceptor.has_synced(&encode(&promise.ballot));
         assert!(is_durable, "{place:?} promised before syncing {promise:?}");
         let (promises, votes) = acceptor.words.entry(promise.group).or_default();
@@ -196,10 +203,14 @@ impl Acceptor {
     }
 
     /// Incarnations are compared shard by shard, so a node may use a number again for other shards.
-    fn sign_as(&mut self, node: NodeId, group: GroupId, incarnation: Incarnation) {
+    fn sign_as(&mut self, node: NodeId, group: GroupId, incarnation: Incarnation, signature: &Signature) {
+        let made_as = signature_memo::last_made_as(signature).unwrap_or(u64::MAX);
+        let earlier_gains = self.gains.partition_point(|(count, _)| *count < made_as);
+        let is_gained =
+            self.gains[..earlier_gains].iter().any(|(_, shards)| shards.contains(&group.shard().0));
         let current = self.lives.last().map_or(Incarnation::default(), |(last, _)| *last);
-        if incarnation != current || self.owes_incarnation || self.gained.contains(&group.shard().0) {
-            self.begin_life(node, incarnation);
+        if incarnation != current || self.owes_incarnation || is_gained {
+            self.begin_life(node, incarnation, earlier_gains);
         }
         assert!(
             self.lives.last().is_none_or(|(_, shards)| shards.contains(&group.shard().0)),
@@ -208,7 +219,7 @@ impl Acceptor {
         );
     }
 
-    fn begin_life(&mut self, node: NodeId, incarnation: Incarnation) {
+    fn begin_life(&mut self, node: NodeId, incarnation: Incarnation, earlier_gains: usize) {
         let announced = self.announced.clone().unwrap_or_else(Shards::all);
         let is_spent = |(earlier, shards): &(Incarnation, Shards)| {
             *earlier >= incarnation && shards.overlaps(&announced)
@@ -218,7 +229,7 @@ impl Acceptor {
             "{:?} may have forgotten its votes, and signs as {incarnation:?} again",
             Place::from(node)
         );
-        self.gained = &self.gained - &announced;
+        self.gains[..earlier_gains].iter_mut().for_each(|(_, shards)| *shards = &*shards - &announced);
         self.lives.push((incarnation, announced));
         self.owes_incarnation = false;
         self.words.clear();

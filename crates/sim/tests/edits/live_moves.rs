@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Place, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
@@ -195,4 +196,37 @@ fn a_gain_lists_only_the_gained_shards_in_full() {
     tell_all(&mut world);
     world.run_until("it has moved", |world| world.has_handed_over(relay(0)));
     assert!(gained.get() > 0 && others.get() == 0, "{others:?} other topics were listed");
+}
+
+/// The first vote is signed before the move and leaves after it, as if the network had held it. The next needs a new life.
+#[test]
+fn shards_go_away_and_come_back_while_a_vote_waits_for_the_disk() {
+    let mut world = World::with(two_owners(20));
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let ([owner, other], home) = (owners_of(&world, group), layout(&world, |_| false));
+    move_to(&mut world, ann, relay(1));
+    world.kill(bob);
+    world.kill(other);
+    world.slow_disk(owner, ms(3_000));
+    world.commit(ann, group, Change::Rotate);
+    move_place_of(&mut world, group);
+    world.move_shards(relay(0), &home);
+    world.tell_map(owner);
+    let [old, new] = [false, true].map(|is_new| {
+        meter(&mut world, move |packet| match &packet.message {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote)))
+                if packet.from == owner.into() =>
+            {
+                usize::from((vote.statement.incarnations[0].count > 0) == is_new)
+            }
+            _ => 0,
+        })
+    });
+    world.run_until("the vote leaves", |_| old.get() > 0);
+    world.slow_disk(owner, ms(0));
+    world.run_for(ms(10_000));
+    world.commit(ann, group, Change::Rotate);
+    world.run_until("it votes in a new life", |_| new.get() > 0);
+    world.settle();
 }
