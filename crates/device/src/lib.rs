@@ -46,6 +46,8 @@ pub use context::Context;
 pub use device::attachments::Piece;
 pub use device::diagnosis::Finding;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
+#[cfg(feature = "yrs")]
+pub use device::postponed::{KeyEdit, Postponed};
 pub use device::spaces::{BoardInfo, subdocument_board};
 pub use device::versions::{Version, VersionError};
 pub use device::{Device, prepare_upgrade};

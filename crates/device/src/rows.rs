@@ -126,6 +126,8 @@ pub(crate) enum Table {
     Census = b'z',
     /// By board: the board is to keep history once it is synced, and these deletions with it.
     HistoryWish = b'y',
+    /// By board: edits of keys that wait until the board has been read.
+    Postponed = b'{',
 }
 
 impl Table {
@@ -163,7 +165,7 @@ impl Table {
 
     /// The first bytes of the keys that the census covers.
     pub fn counted() -> impl Iterator<Item = u8> {
-        (b'A'..=b'z').filter(|table| Table::is_counted(*table))
+        (b'A'..=b'{').filter(|table| Table::is_counted(*table))
     }
 
     pub fn is_counted(table: u8) -> bool {
@@ -213,7 +215,7 @@ pub(crate) fn parse_numbered(key: &[u8]) -> Option<(Topic, u64)> {
     Some((Topic::from_key(topic)?, u64::from_be_bytes(*number)))
 }
 
-fn parse_board(key: &[u8]) -> Option<BoardId> {
+pub(crate) fn parse_board(key: &[u8]) -> Option<BoardId> {
     Topic::from_key(key.get(1..)?)?.board()
 }
 

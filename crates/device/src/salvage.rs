@@ -66,6 +66,14 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
         Ok(SalvagedBoard { update, is_whole })
     }
 
+    /// `None` if they are damaged.
+    #[cfg(feature = "yrs")]
+    #[doc(hidden)]
+    pub fn postponed(&self, board: BoardId) -> Result<Option<Vec<crate::Postponed>>, StoreError> {
+        let key = Table::Postponed.of_board(board);
+        Ok(if self.store.keys(&key)?.is_empty() { Some(Vec::new()) } else { self.row(&key) })
+    }
+
     /// The board's attachments that this device added, and that relays may lack.
     pub fn unsent_attachments(&self, board: impl Into<BoardId>) -> Result<Vec<BlobId>, StoreError> {
         let board = board.into();

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use tessellate_device::{BadUpdate, BoardState, Contest, Document, KeyOutcome, MapKey, YrsDocument};
-use tessellate_wire::StreamId;
+use tessellate_device::{BadUpdate, BoardState, Document, KeyOutcome, MapKey, YrsDocument};
 use yrs::{Transact, Transaction, TransactionMut};
 
 use crate::options::fresh_random;
@@ -91,42 +90,11 @@ impl Board {
 
     /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.
     pub fn keep_as_refused(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<()> {
-        self.keep(change, Core::keep_refused)
-    }
-
-    /// The same for a request that was put off, and which a copy of this device may have carried out.
-    #[doc(hidden)]
-    pub fn keep_put_off(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<()> {
-        self.keep(change, Core::keep_put_off)
-    }
-
-    fn keep(
-        &self,
-        change: impl FnOnce(&mut TransactionMut),
-        keep: fn(&mut Core, BoardId, Vec<u8>),
-    ) -> Result<()> {
         let ((), update) = self.copy_with_refused()?.edit(change);
         self.shared().act(|state| {
-            update.into_iter().for_each(|update| keep(&mut state.device, self.id, update));
+            update.into_iter().for_each(|update| state.device.keep_refused(self.id, update));
             Ok(())
         })
-    }
-
-    /// Follows this device's edits so far with a marker, which [`Board::find_markers`] finds.
-    #[doc(hidden)]
-    pub fn mark_edits(&self, marker: StreamId) -> Result<()> {
-        self.shared().act(|state| Ok(state.device.mark_edits(self.id, marker)?))
-    }
-
-    /// Which of these markers a copy of this device had saved, before it lost the right to write.
-    #[doc(hidden)]
-    pub async fn find_markers(&self, markers: &[StreamId]) -> Result<Vec<StreamId>> {
-        let board = self.id;
-        self.shared().act(|state| {
-            state.device.ask_for_markers(board, markers);
-            Ok(())
-        })?;
-        self.shared().wait_for(|state| Ok(state.device.found_markers(board, markers))).await
     }
 
     /// Like [`Board::read`], but on a copy that also has the edits which were refused.
@@ -139,13 +107,6 @@ impl Board {
     #[doc(hidden)]
     pub fn outcome_of(&self, key: MapKey, update: &[u8]) -> Result<Option<KeyOutcome>> {
         self.shared().act(|state| Ok(state.device.outcome_of(self.id, key, update)))
-    }
-
-    /// Whether a contested edit has lost, and nobody has edited the key since.
-    #[doc(hidden)]
-    pub fn has_lost(&self, key: MapKey, contest: &Contest) -> Result<bool> {
-        self.shared()
-            .read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.has_lost(key, contest)))
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.

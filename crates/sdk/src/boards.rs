@@ -38,7 +38,7 @@ impl Client {
         self.change(|device| device.discard_refused(id))
     }
 
-    fn change(&self, change: impl FnOnce(&mut Core)) -> Result<()> {
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Core)) -> Result<()> {
         self.shared.act(|state| {
             change(&mut state.device);
             Ok(())

@@ -23,6 +23,7 @@ mod group;
 mod link;
 mod options;
 mod outside_edits;
+mod postponed;
 mod shared;
 mod storage;
 mod tcp;
@@ -49,7 +50,7 @@ pub use tessellate_device::{
     VersionError, VersionId, check_import,
 };
 #[doc(hidden)]
-pub use tessellate_device::{Contest, KeyOutcome, MapKey};
+pub use tessellate_device::{Contest, KeyEdit, KeyOutcome, MapKey, Postponed};
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{
     BlobId, BoardId, BoardKey, DeviceId, Federation, GroupId, NodeId, RelayId, UserId,

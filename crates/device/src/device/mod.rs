@@ -10,6 +10,8 @@ pub(crate) mod diagnosis;
 pub(crate) mod import;
 mod inbound;
 mod lost_attachments;
+#[cfg(feature = "yrs")]
+pub(crate) mod postponed;
 mod recovering;
 mod refused;
 mod renewals;

@@ -44,11 +44,6 @@ impl<S: Store, D: Document> Device<S, D> {
         self.set_update_aside(id, update, false);
     }
 
-    /// The same for a request that was put off, and which a copy of the device may have carried out.
-    pub fn keep_put_off(&mut self, id: BoardId, update: Vec<u8>) {
-        self.set_update_aside(id, update, self.core.standing(id.group) != Standing::Reader);
-    }
-
     /// Follows the edits so far with a marker. A copy of the device that knows its name can
     /// [ask for it](Device::ask_for_markers) even after its removal, and so learn that those edits were made.
     pub fn mark_edits(&mut self, id: BoardId, marker: StreamId) -> Result<(), Error> {
@@ -73,7 +68,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.counted_markers(&mut self.core, id, markers)
     }
 
-    fn set_update_aside(&mut self, id: BoardId, update: Vec<u8>, may_be_saved: bool) {
+    pub(super) fn set_update_aside(&mut self, id: BoardId, update: Vec<u8>, may_be_saved: bool) {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let edits = Edits { first, count: 0 };
         let refused =
@@ -152,6 +147,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut boards = self.outbox.boards().map(|id| self.board_status(id));
         self.boards_with_refused_work().next().is_some()
             || boards.any(|status| status.unsaved_work() + status.refused > 0)
+            || !self.core.context.rows.keys(&Table::Postponed.key()).is_empty()
             || self.drafts.are_any_unfinished()
             || self.core.membership.owes_work()
     }

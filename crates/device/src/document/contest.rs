@@ -12,7 +12,7 @@ use super::state::BoardState;
 use super::union::Union;
 
 /// A key of one of the document's root maps.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub struct MapKey<'a> {
     pub map: &'a str,
     pub key: &'a str,

@@ -244,8 +244,7 @@ impl Service {
             }
             is_of_use = false;
             let is_empty = client.groups()?.iter().all(|info| info.status == Status::Joining)
-                && !client.has_unsaved_work()?
-                && session.postponed.boards()?.is_empty();
+                && !client.has_unsaved_work()?;
             ensure!(
                 is_empty,
                 "the device in {} was set up with a key or code that is of no use; recover in a new home",

@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use clap::Subcommand;
-use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
-use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, BoardId, EditId, Error, Event, GroupId, KeyOutcome, MapKey, MembershipEvent};
+use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut};
+use tessellate_sdk::{
+    Board, BoardId, Contest, EditId, Error, Event, GroupId, KeyEdit, KeyOutcome, MembershipEvent, Postponed,
+};
 
 use super::salvage::Wanted;
 use super::session::{NotConfirmed, Session, as_unconfirmed, drain, outcome_of};
@@ -96,56 +97,6 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Edit {
-    Set { key: String, value: String },
-    Unset { key: String },
-}
-
-impl Edit {
-    pub fn apply(&self, transaction: &mut TransactionMut) {
-        let map = transaction.get_or_insert_map(MAP);
-        match self {
-            Edit::Set { key, value } => _ = map.insert(transaction, key.as_str(), value.as_str()),
-            Edit::Unset { key } => _ = map.remove(transaction, key),
-        }
-    }
-
-    fn apply_to(&self, entries: &mut serde_json::Map<String, Value>) {
-        match self {
-            Edit::Set { key, value } => entries.insert(key.clone(), value.as_str().into()),
-            Edit::Unset { key } => entries.remove(key),
-        };
-    }
-
-    pub fn key(&self) -> &str {
-        let (Edit::Set { key, .. } | Edit::Unset { key }) = self;
-        key
-    }
-
-    pub fn is_shown(&self, board: &Board) -> anyhow::Result<bool> {
-        let shown = board.read(|document| entries(document, MAP))??;
-        let mut edited = shown.clone();
-        self.apply_to(&mut edited);
-        Ok(edited == shown)
-    }
-
-    pub fn map_key(&self) -> MapKey<'_> {
-        MapKey { map: MAP, key: self.key() }
-    }
-
-    /// Also returns its update.
-    fn make(&self, board: &Board) -> Result<(Option<EditId>, Vec<u8>), Error> {
-        let mut update = Vec::new();
-        let made = board.edit(|transaction| {
-            self.apply(transaction);
-            update = transaction.encode_update_v1();
-        })?;
-        Ok((made, update))
-    }
-}
-
 impl Command {
     pub fn wanted(&self) -> Option<Wanted> {
         let Command::Export { board_id, yjs, output, .. } = self else { return None };
@@ -157,8 +108,10 @@ impl Command {
             Command::Create { group, title } => board_list::create(session, group, &title).await,
             Command::List { group, format } => board_list::print(session, group, format).await,
             Command::Rename { board_id, title } => board_list::rename(session, board_id, &title).await,
-            Command::Set { board_id, key, value } => edit(session, board_id, Edit::Set { key, value }).await,
-            Command::Unset { board_id, key } => edit(session, board_id, Edit::Unset { key }).await,
+            Command::Set { board_id, key, value } => {
+                edit(session, board_id, key_edit(key, Some(value))).await
+            }
+            Command::Unset { board_id, key } => edit(session, board_id, key_edit(key, None)).await,
             Command::Show { board_id, format } => session.report(board_id, |board| show(board, format)).await,
             Command::Watch { board_id } => watch(session, board_id).await,
             Command::Export { board_id, yjs: false, .. } => export(session, board_id),
@@ -197,19 +150,42 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
         .collect()
 }
 
-/// The entries of the board's map as these edits would leave them.
+/// The entries of the board's map as the postponed edits that have yet to be made would leave them.
 pub fn entries_after(
     document: &impl ReadTxn,
-    edits: &[Edit],
+    postponed: &[Postponed],
 ) -> serde_json::Result<serde_json::Map<String, Value>> {
     let mut entries = entries(document, MAP)?;
-    edits.iter().for_each(|edit| edit.apply_to(&mut entries));
+    for Postponed { edit, .. } in postponed.iter().filter(|it| it.contest.is_none()) {
+        match &edit.value {
+            Some(value) => entries.insert(edit.key.clone(), value.as_str().into()),
+            None => entries.remove(&edit.key),
+        };
+    }
     Ok(entries)
 }
 
-async fn edit(session: &Session, board_id: BoardId, edit: Edit) -> anyhow::Result<()> {
-    let postpone =
-        |cause: anyhow::Error| session.postponed.push(board_id, edit.clone(), None).and(Err(cause));
+pub fn key_edit(key: String, value: Option<String>) -> KeyEdit {
+    KeyEdit { map: MAP.into(), key, value }
+}
+
+/// Also returns its update.
+fn make(board: &Board, edit: &KeyEdit) -> Result<(Option<EditId>, Vec<u8>), Error> {
+    let mut update = Vec::new();
+    let made = board.edit(|transaction| {
+        edit.apply(transaction);
+        update = transaction.encode_update_v1();
+    })?;
+    Ok((made, update))
+}
+
+fn postpone(session: &Session, id: BoardId, edit: KeyEdit, contest: Option<Contest>) -> anyhow::Result<()> {
+    let ids = vec![format!("{:016x}", rand::random::<u64>())];
+    Ok(session.client.postpone(id, Postponed { edit, ids, contest })?)
+}
+
+async fn edit(session: &Session, board_id: BoardId, edit: KeyEdit) -> anyhow::Result<()> {
+    let postpone = |cause: anyhow::Error| postpone(session, board_id, edit.clone(), None).and(Err(cause));
     // Kept for later, a deletion could take a value that someone saves meanwhile.
     let cannot_tell = |cause: anyhow::Error| {
         anyhow::anyhow!("cannot tell what there is to delete, so nothing was changed ({cause})")
@@ -217,38 +193,43 @@ async fn edit(session: &Session, board_id: BoardId, edit: Edit) -> anyhow::Resul
     let (board, is_read) = match session.read_board(board_id).await.map_err(as_unconfirmed) {
         Ok(Some(read)) => read,
         Ok(None) => return postpone(session.not_confirmed()?.into()),
-        Err(error) if error.is::<NotConfirmed>() && matches!(edit, Edit::Unset { .. }) => {
+        Err(error) if error.is::<NotConfirmed>() && edit.value.is_none() => {
             return Err(cannot_tell(error));
         }
         Err(error) if error.is::<NotConfirmed>() => return postpone(error),
         Err(error) => return Err(error),
     };
     let mut is_synced = is_read && board.status()?.is_synced;
-    let (mut made, update) = edit.make(&board)?;
-    session.postponed.give_way_to(&board, &edit)?;
+    let (mut made, update) = make(&board, &edit)?;
+    board.supersede_postponed(edit.map_key())?;
     // Only a majority shows that there is nothing to delete.
     if made.is_none() && !is_synced {
         match session.confirm(board.sync()).await.map_err(as_unconfirmed) {
             Err(error) if error.is::<NotConfirmed>() => return Err(cannot_tell(error)),
             synced => synced?,
         }
-        (made, is_synced) = (edit.make(&board)?.0, true);
+        (made, is_synced) = (make(&board, &edit)?.0, true);
     }
     confirm_saved(session, &board, made).await?;
     if is_synced { Ok(()) } else { outrank_unread(session, &board, edit, &update).await }
 }
 
 /// A saved edit need not have replaced a value that was unread, and the relays that have just saved it may hold one.
-async fn outrank_unread(session: &Session, board: &Board, edit: Edit, update: &[u8]) -> anyhow::Result<()> {
+async fn outrank_unread(
+    session: &Session,
+    board: &Board,
+    edit: KeyEdit,
+    update: &[u8],
+) -> anyhow::Result<()> {
     session.confirm(board.read_relays_in_reach()).await.map_err(as_unconfirmed)?;
     let mut outcome = session.confirm(outcome_of(board, &edit, update)).await.map_err(as_unconfirmed)?;
     if outcome == KeyOutcome::Lost {
-        let (made, update) = edit.make(board)?;
+        let (made, update) = make(board, &edit)?;
         confirm_saved(session, board, made).await?;
         outcome = session.confirm(outcome_of(board, &edit, &update)).await.map_err(as_unconfirmed)?;
     }
     let KeyOutcome::Contested(contest) = outcome else { return Ok(()) };
-    session.postponed.push(board.id(), edit, Some(contest))?;
+    postpone(session, board.id(), edit, Some(contest))?;
     let cause = "a former writer's edit of this key may yet count, and that takes a majority to tell";
     Err(NotConfirmed(cause.into()).into())
 }
@@ -301,7 +282,7 @@ async fn print_changes(session: &Session, board_id: BoardId) -> anyhow::Result<(
 
 fn export(session: &Session, board_id: BoardId) -> anyhow::Result<()> {
     let board = session.client.open_board(board_id)?;
-    let postponed = session.postponed.edits(board_id)?;
+    let postponed = session.client.postponed(board_id)?;
     let entries = board.read_with_refused(|document| entries_after(document, &postponed))??;
     if entries.is_empty() && board.status()?.refused > 0 {
         output::note("note: refused edits may show only once `sync` has read the board");

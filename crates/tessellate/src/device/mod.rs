@@ -10,6 +10,7 @@ mod invite;
 mod salvage;
 mod session;
 mod transfer;
+mod upgrade;
 mod versions;
 
 use std::path::PathBuf;

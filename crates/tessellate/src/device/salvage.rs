@@ -7,8 +7,8 @@ use serde_json::Value;
 use tessellate_sdk::yrs::Transact;
 use tessellate_sdk::{BlobId, BoardId, Error, Salvage, SqliteStorage, document_of};
 
-use super::board;
-use super::session::{Postponed, Session, SessionArguments, open_storage_for};
+use super::session::{Session, SessionArguments, open_storage_for};
+use super::{board, upgrade};
 use crate::output;
 
 const DAMAGED: &str = "some of this board was damaged, and may be missing";
@@ -56,7 +56,11 @@ impl Wanted {
                 salvage.attachment(board_id, blob)?.context("it has no sound copy of that attachment")?;
             return output::bytes(&content, file.as_deref());
         }
-        let postponed = Postponed::in_home(home, None).edits(board_id)?;
+        let stored = salvage.postponed(board_id)?;
+        let unconverted =
+            upgrade::unconverted_edits(home, None)?.into_iter().filter(|(id, _)| *id == board_id);
+        let postponed: Vec<_> =
+            stored.iter().flatten().cloned().chain(unconverted.map(|(_, edit)| edit)).collect();
         ensure!(
             salvage.boards()?.contains(&board_id) || !postponed.is_empty(),
             "it has nothing of that board"
@@ -74,7 +78,7 @@ impl Wanted {
         }
         let document = document_of(salvaged.update)?;
         output::line(Value::Object(board::entries_after(&document.transact(), &postponed)?))?;
-        ensure!(salvaged.is_whole, DAMAGED);
+        ensure!(salvaged.is_whole && stored.is_some(), DAMAGED);
         Ok(())
     }
 }

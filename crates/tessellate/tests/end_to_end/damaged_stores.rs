@@ -133,6 +133,27 @@ fn unsent_work_outlasts_damage_to_any_other_row() {
 }
 
 #[test]
+fn a_postponed_edit_outlasts_damage_to_another_row_and_is_never_lost_unnoticed() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    let copy = Home::empty(relays.path("copy"));
+    let export_after = |table: &[u8], is_lost: bool| {
+        copy_folder(&bob.path, &copy.path);
+        let (key, value) = SqliteStorage::open(&copy.path).unwrap().scan(table).unwrap().remove(0);
+        change_rows(&copy, Batch::from([(key, (!is_lost).then(|| flipped(&value, 0)))]));
+        copy.run(&["board", "export", &group])
+    };
+    let export = export_after(b"A", false);
+    assert!(export.stdout == r#"{"unsent":"1"}"# && export.stderr.contains("what is left"), "{export:?}");
+    for export in [false, true].map(|is_lost| export_after(b"{", is_lost)) {
+        assert!(export.code == Some(1) && export.stderr.contains("damaged"), "{export:?}");
+    }
+}
+
+#[test]
 fn a_key_that_changed_before_the_upgrade_stops_the_device() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");

@@ -114,6 +114,40 @@ fn a_backup_from_before_the_upgrade_does_not_make_a_postponed_edit_again() {
 }
 
 #[test]
+fn the_postponed_edits_of_release_0_5_are_made_once_even_if_their_conversion_is_cut_short() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let rival = Doc::with_client_id(9);
+    rival.get_or_insert_map("board").insert(&mut rival.transact_mut(), "lost", "rival");
+    rival.get_or_insert_map("tessellate/postponed").insert(&mut rival.transact_mut(), "4", true);
+    let file = relays.path("rival.yjs");
+    std::fs::write(&file, rival.transact().encode_state_as_update_v1(&StateVector::default())).unwrap();
+    alice.ok(&["board", "import", &group, file.to_str().unwrap()]);
+    ["set", "unset", "made", "stands"].iter().for_each(|key| alice.set(&group, key, "hers"));
+    let contest = json!({
+        "own": null,
+        "rivals": [{ "client": 9, "start": 0, "end": 1 }],
+        "winner": { "id": { "client": 9, "clock": 0 }, "is_deleted": false },
+    });
+    let set = |key| json!({ "set": { "key": key, "value": "his" } });
+    let edits = json!([
+        { "group": group, "edit": set("set"), "ids": ["1", "2"] },
+        { "group": group, "edit": { "unset": { "key": "unset" } }, "ids": ["3"] },
+        { "group": group, "edit": set("made"), "ids": ["4"] },
+        { "group": group, "edit": set("lost"), "ids": ["5"], "contest": contest },
+        { "group": group, "edit": set("stands"), "ids": ["6"], "contest": contest },
+    ]);
+    for _ in 0..2 {
+        std::fs::write(bob.path.join("postponed.json"), edits.to_string()).unwrap();
+        bob.ok(&["whoami"]);
+        assert!(!bob.path.join("postponed.json").exists());
+    }
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group), json!({ "set": "his", "made": "hers", "lost": "his", "stands": "hers" }));
+}
+
+#[test]
 fn recover_in_a_used_home_judges_the_key_that_it_is_given() {
     let mut relays = Relays::start();
     let (alice, federation, file) = (relays.user("alice"), relays.federation(), relays.path("new-key"));

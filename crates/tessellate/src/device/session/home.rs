@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use futures_util::TryFutureExt;
 use tessellate_sdk::{
     Client, DeviceStanding, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store,
 };
@@ -14,7 +15,8 @@ use tessellate_wire::ids::RELAYS;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Notices, POLL_INTERVAL, Postponed, Session, count_waiting};
+use super::{Notices, POLL_INTERVAL, Session, count_waiting};
+use crate::device::upgrade;
 use crate::output;
 
 const FEDERATION_FILE: &str = "federation.toml";
@@ -49,7 +51,7 @@ impl Session {
         let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
         let relays = relay_names(&options);
         let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session::start(client, relays, home, deadline, notices)?.run(work).await
+        Session::start(client, relays, deadline, notices)?.run(home, work).await
     }
 
     /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
@@ -70,7 +72,7 @@ impl Session {
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
         let relays = relay_names(&options);
         let client = Client::create(storage, options, enrolment()?)?;
-        let result = Session::start(client, relays, home, deadline, notices)?.run(work).await;
+        let result = Session::start(client, relays, deadline, notices)?.run(home, work).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
             vacate(home, &arguments).await?;
         }
@@ -80,24 +82,19 @@ impl Session {
     fn start(
         client: Client,
         relay_names: [String; RELAYS],
-        home: &Path,
         deadline: Instant,
         notices: watch::Receiver<Notices>,
     ) -> Result<Session, Error> {
         let waiting_at_start = count_waiting(&client)?;
-        Ok(Session {
-            postponed: Postponed::in_home(home, Some(client.device())),
-            client,
-            relay_names,
-            deadline,
-            waiting_at_start,
-            notices,
-            boards: Default::default(),
-        })
+        Ok(Session { client, relay_names, deadline, waiting_at_start, notices, boards: Default::default() })
     }
 
-    async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let mut result = work(&self).await;
+    async fn run(
+        self,
+        home: &Path,
+        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut result = upgrade::convert(home, &self.client).and_then(|()| work(&self)).await;
         let is_outside = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::NotMember));
         if is_outside {
             // News of a revocation can come after that of the removal.

@@ -2,15 +2,15 @@
 
 mod home;
 mod notices;
-mod postponed;
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tessellate_sdk::{
-    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyOutcome, Pending, Status,
+    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -22,8 +22,6 @@ pub use self::home::{
     write_private,
 };
 use self::notices::Notices;
-pub use self::postponed::Postponed;
-use super::board::Edit;
 use crate::output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,7 +37,6 @@ pub struct ShutOut(Refusal);
 
 pub struct Session {
     pub client: Client,
-    pub postponed: Postponed,
     relay_names: [String; RELAYS],
     deadline: Instant,
     waiting_at_start: usize,
@@ -175,7 +172,7 @@ impl Session {
     }
 
     pub async fn sync_everything(&self) -> anyhow::Result<()> {
-        for id in self.postponed.boards()? {
+        for id in self.client.boards_with_postponed()? {
             self.confirm_postponed(id).await?;
         }
         self.confirm(sync_and_flush_all(&self.client)).await
@@ -207,6 +204,44 @@ impl Session {
         Ok(())
     }
 
+    pub async fn confirm_postponed_in(&self, group: GroupId) -> anyhow::Result<()> {
+        for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group) {
+            self.confirm_postponed(id).await?;
+        }
+        Ok(())
+    }
+
+    async fn confirm_postponed(&self, id: BoardId) -> anyhow::Result<()> {
+        if self.send_postponed(id, true).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
+    }
+
+    /// Reads the board for its postponed edits, and returns whether it could.
+    async fn send_postponed(&self, id: BoardId, needs_majority: bool) -> anyhow::Result<bool> {
+        let board = self.client.open_board(id)?;
+        // A relay is also cut off for a moment as the others return, and may lack what they hold.
+        let sync_by =
+            match self.client.postponed(id)?.iter().any(|it| it.edit.value.is_some() && it.contest.is_none())
+            {
+                _ if needs_majority => self.deadline,
+                true => self.halfway(),
+                false => Instant::now(),
+            };
+        let mut sync = self.wait_until(sync_by, board.sync().map(Ok)).await?;
+        if sync.is_none() {
+            if needs_majority {
+                return Ok(false);
+            }
+            let Some(read) = self.wait_until(self.deadline, self.read(&board).map(Ok)).await? else {
+                return Ok(false);
+            };
+            sync = read.err().map(Err);
+        }
+        if let Some(cause) = board.send_postponed(sync, self.halfway()).await? {
+            output::note(format!("note: an earlier edit was refused: {cause}"));
+        }
+        Ok(true)
+    }
+
     fn open_board(&self, id: BoardId) -> Result<Board, Error> {
         self.boards.lock().expect("nothing panics under it").push(self.client.open_board(id)?);
         self.client.open_board(id)
@@ -232,7 +267,7 @@ impl Session {
     /// A device that has yet to find its Welcome must not report that it is no member, even if it was once
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
-        for id in self.postponed.boards()?.into_iter().filter(|id| id.group == group.id()) {
+        for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group.id()) {
             if !self.send_postponed(id, false).await? {
                 return Ok(false);
             }
@@ -310,7 +345,7 @@ fn count_waiting(client: &Client) -> Result<usize, Error> {
 }
 
 /// [`Board::outcome_of`], once it can tell.
-pub async fn outcome_of(board: &Board, edit: &Edit, update: &[u8]) -> Result<KeyOutcome, Error> {
+pub async fn outcome_of(board: &Board, edit: &KeyEdit, update: &[u8]) -> Result<KeyOutcome, Error> {
     loop {
         match board.outcome_of(edit.map_key(), update)? {
             Some(outcome) => return Ok(outcome),

@@ -1,0 +1,229 @@
+//! Edits of a map's key that wait until the device has read the board, so that they replace what others wrote.
+//!
+//! An update names the value that it replaces, so these enter the outbox only once that value is known. A backup of
+//! the store holds them too, so the board itself records which have been made. For a backup that can no longer read
+//! the board, each is also followed by a marker.
+//! An edit that is saved waits here too while a former writer's may yet beat it, and is made again only if one has.
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::{BoardId, Hash, StreamId};
+use yrs::{Map, ReadTxn, Transact, TransactionMut, WriteTxn};
+
+use super::Device;
+use crate::context::Standing;
+use crate::rows::{Table, parse_board};
+use crate::{
+    BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Store, YrsDocument,
+};
+
+/// The board's map of the ids of those that have been made, or replaced by an edit that has.
+const MADE: &str = "tessellate/postponed";
+
+/// Sets or deletes a key of one of the document's root maps.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct KeyEdit {
+    pub map: String,
+    pub key: String,
+    pub value: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Postponed {
+    pub edit: KeyEdit,
+    /// Those of the edits that it has replaced, and last its own, which no other edit of the board may have.
+    pub ids: Vec<String>,
+    /// If the edit has been made once.
+    pub contest: Option<Contest>,
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// It replaces any earlier one of its key.
+    pub fn postpone(&mut self, id: BoardId, mut new: Postponed) {
+        let mut all = self.load_postponed(id);
+        for mut old in all.extract_if(.., |old| old.edit.map_key() == new.edit.map_key()) {
+            old.ids.retain(|id| !new.ids.contains(id));
+            new.ids.splice(..0, old.ids);
+        }
+        all.push(new);
+        self.store_postponed(id, &all);
+    }
+
+    /// Oldest first.
+    pub fn postponed(&self, id: BoardId) -> Result<Vec<Postponed>, Error> {
+        let all = self.load_postponed(id);
+        self.core.context.rows.check()?;
+        Ok(all)
+    }
+
+    pub fn boards_with_postponed(&self) -> Vec<BoardId> {
+        self.core
+            .context
+            .rows
+            .keys(&Table::Postponed.key())
+            .iter()
+            .filter_map(|key| parse_board(key))
+            .collect()
+    }
+
+    /// Those that can be made on a board that is not synced. That leaves out a deletion of a key that the device has
+    /// not seen, and an edit of a key that is contested. `None` as for [`Device::outcome_of`].
+    pub fn postponed_without_majority(&mut self, id: BoardId) -> Result<Option<Vec<Postponed>>, Error> {
+        let mut ready = Vec::new();
+        for postponed in self.postponed(id)?.into_iter().filter(|it| it.contest.is_none()) {
+            let Some(outcome) = self.outcome_of(id, postponed.edit.map_key(), &[]) else { return Ok(None) };
+            ready.extend((outcome == KeyOutcome::Stands).then_some(postponed));
+        }
+        let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
+        ready.retain(|it| it.edit.value.is_some() || has_key(&board, it.edit.map_key()));
+        Ok(Some(ready))
+    }
+
+    /// Moves these to the outbox, in one batch. It changes nothing if the device may not write.
+    pub fn make_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<(), Error> {
+        self.check_writable(id)?;
+        let (board, due) = self.due_among(id, ready)?;
+        self.mark_as_made(id, &board, &due, |change| due.iter().for_each(|it| it.edit.apply(change)))?;
+        self.forget_postponed(id, ready);
+        Ok(())
+    }
+
+    /// The key has been edited directly, which takes the place of any postponed edit of it.
+    pub fn supersede_postponed(&mut self, id: BoardId, key: MapKey) -> Result<(), Error> {
+        if let Some(old) = self.postponed(id)?.into_iter().find(|old| old.edit.map_key() == key) {
+            let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
+            self.mark_as_made(id, &board, &[&old], |_| {})?;
+            self.forget_postponed(id, &[old]);
+        }
+        Ok(())
+    }
+
+    /// For a device that cannot read the board: asks whether a copy of it has made these. Returns what to
+    /// [wait for](Device::found_markers).
+    pub fn ask_about_postponed(&mut self, id: BoardId, ready: &[Postponed]) -> Result<Vec<StreamId>, Error> {
+        if self.connectivity() == Connectivity::Offline {
+            return Ok(Vec::new());
+        }
+        let (_, due) = self.due_among(id, ready)?;
+        let markers: Vec<StreamId> = due.iter().filter_map(|it| it.markers().next_back()).collect();
+        if !markers.is_empty() {
+            self.ask_for_markers(id, &markers);
+        }
+        Ok(markers)
+    }
+
+    /// Keeps these as refused, but for those that the board or the `found` markers show to be made. Returns whether
+    /// that left any.
+    pub fn refuse_postponed(
+        &mut self,
+        id: BoardId,
+        ready: &[Postponed],
+        found: &[StreamId],
+    ) -> Result<bool, Error> {
+        let (_, mut due) = self.due_among(id, ready)?;
+        due.retain(|it| it.markers().next_back().is_none_or(|marker| !found.contains(&marker)));
+        let with_refused = self.draft_of(id, self.export(id)?.unwrap_or_default())?;
+        if let ((), Some(update)) =
+            with_refused.edit(|change| due.iter().for_each(|it| it.edit.apply(change)))
+        {
+            self.set_update_aside(id, update, self.core.standing(id.group) != Standing::Reader);
+        }
+        self.forget_postponed(id, ready);
+        Ok(!due.is_empty())
+    }
+
+    /// Those that the board still needs, and a draft on which to make them.
+    fn due_among<'a>(
+        &mut self,
+        id: BoardId,
+        ready: &'a [Postponed],
+    ) -> Result<(YrsDocument, Vec<&'a Postponed>), Error> {
+        let board = self.draft_of(id, self.open_state(id)?.encode_with(&[]))?;
+        let state = self.open_state(id)?;
+        let is_due = |Postponed { edit, ids, contest }: &&Postponed| {
+            !ids.last().is_some_and(|key| has_key(&board, MapKey { map: MADE, key }))
+                && contest.as_ref().is_none_or(|contest| state.has_lost(edit.map_key(), contest))
+        };
+        let due = ready.iter().filter(is_due).collect();
+        Ok((board, due))
+    }
+
+    /// Makes one edit of `change` and the marks.
+    fn mark_as_made(
+        &mut self,
+        id: BoardId,
+        board: &YrsDocument,
+        made: &[&Postponed],
+        change: impl FnOnce(&mut TransactionMut),
+    ) -> Result<(), Error> {
+        let ((), update) = board.edit(|transaction| {
+            change(transaction);
+            let marks = transaction.get_or_insert_map(MADE);
+            made.iter()
+                .flat_map(|it| &it.ids)
+                .for_each(|id| _ = marks.insert(transaction, id.as_str(), true));
+        });
+        update.map(|update| self.apply_edit(id, update)).transpose()?;
+        // Markers wait until the edit is saved, so with few relays they would hold up later edits.
+        let is_synced = self.board_status(id).is_synced;
+        let mut markers = made.iter().flat_map(|it| it.markers()).filter(|_| is_synced);
+        markers.try_for_each(|marker| self.mark_edits(id, marker))
+    }
+
+    fn open_state(&self, id: BoardId) -> Result<&BoardState, BadUpdate> {
+        self.board_state(id).ok_or_else(|| BadUpdate("its board is not open".into()))
+    }
+
+    /// A document of the device's own with this content, since the app's may be of any kind.
+    fn draft_of(&mut self, id: BoardId, content: Vec<u8>) -> Result<YrsDocument, Error> {
+        let mut draft = YrsDocument::new(u32::from_le_bytes(random_bytes(&mut self.core.context.rng)).into());
+        draft.apply(&self.open_state(id)?.showable_of(content)?)?;
+        Ok(draft)
+    }
+
+    fn forget_postponed(&mut self, id: BoardId, ended: &[Postponed]) {
+        let mut all = self.load_postponed(id);
+        all.retain(|it| !ended.contains(it));
+        self.store_postponed(id, &all);
+    }
+
+    fn load_postponed(&self, id: BoardId) -> Vec<Postponed> {
+        self.core.context.rows.get(&Table::Postponed.of_board(id)).unwrap_or_default()
+    }
+
+    fn store_postponed(&mut self, id: BoardId, all: &[Postponed]) {
+        let (rows, key) = (&mut self.core.context.rows, Table::Postponed.of_board(id));
+        match all {
+            [] => rows.delete(key),
+            _ => rows.put(key, &all),
+        }
+        rows.ticket();
+    }
+}
+
+impl KeyEdit {
+    pub fn map_key(&self) -> MapKey<'_> {
+        MapKey { map: &self.map, key: &self.key }
+    }
+
+    pub fn apply(&self, transaction: &mut TransactionMut) {
+        let map = transaction.get_or_insert_map(self.map.as_str());
+        match &self.value {
+            Some(value) => _ = map.insert(transaction, self.key.as_str(), value.as_str()),
+            None => _ = map.remove(transaction, &self.key),
+        }
+    }
+}
+
+impl Postponed {
+    /// One for each of its ids.
+    fn markers(&self) -> impl DoubleEndedIterator<Item = StreamId> {
+        let hashes = self.ids.iter().map(|id| Hash::of("tessellate postponed marker", id));
+        hashes.map(|hash| StreamId(std::array::from_fn(|index| hash.0[index])))
+    }
+}
+
+fn has_key(board: &YrsDocument, MapKey { map, key }: MapKey) -> bool {
+    let document = board.doc().transact();
+    document.get_map(map).is_some_and(|map| map.contains_key(&document, key))
+}
