@@ -102,14 +102,14 @@ impl Keeper {
         Ok(())
     }
 
-    /// For as long as the process lives. A relay that has never blocked anyone makes no calls after its start.
+    /// For as long as the process lives. An empty list is no reason to stop, since it may be the one that is behind.
     pub fn keep_comparing(self: Arc<Self>) -> std::io::Result<()> {
         let compare = move || {
             let mut siblings = SIBLINGS_AT_FIRST;
             while let Ok(home) = self.mailbox.ask(Input::Home) {
                 self.compare(&home, siblings);
                 std::thread::sleep(COMPARE_BLOCKLISTS_EVERY);
-                siblings = (!self.is_empty()).into();
+                siblings = 1;
             }
         };
         std::thread::Builder::new().name("blocklist".into()).spawn(compare).map(drop)

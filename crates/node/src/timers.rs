@@ -14,7 +14,7 @@ pub const WATCH_CLOSELY_EVERY: Duration = Duration::from_millis(10);
 pub const SHARE_EVERY: Duration = Duration::from_millis(200);
 /// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
-/// A node that has a blocklist compares it with one sibling's.
+/// A node compares its blocklist with one sibling's.
 pub const COMPARE_BLOCKLISTS_EVERY: Duration = Duration::from_secs(5);
 /// Either end gives up a request to the admin port.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);

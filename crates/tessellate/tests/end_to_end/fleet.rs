@@ -127,6 +127,27 @@ async fn a_block_ends_sessions_and_outlasts_restarts_and_reaches_a_node_that_was
 }
 
 #[test]
+fn a_node_that_started_alone_with_no_blocklist_asks_again() {
+    let mut relays = Relays::start_with(2, |_| {});
+    let user = relays.user("alice").user;
+    relays.kill([1]);
+    assert_eq!(order(&relays, &format!("block --user {user}")).expect(0), "blocked at 1 of 2 nodes");
+    relays.kill([0]);
+    // The first node's own calls go elsewhere, as most do in a large relay.
+    let elsewhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let first = &mut relays.cluster.nodes[0];
+    first.config.routes.insert("washington-1".into(), elsewhere.local_addr().unwrap());
+    first.save().unwrap();
+
+    relays.restart([1]);
+    relays.wait_until_ready();
+    // A call that nobody answers is given up after three seconds.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    relays.restart([0]);
+    eventually(|| relays.node(1).report().unwrap().core.blocked_users == 1);
+}
+
+#[test]
 fn a_block_passes_to_the_node_that_replaces_a_relays_only_one() {
     let mut relays = Relays::start();
     let user = relays.user("alice").user;
