@@ -9,6 +9,6 @@ After a `file://` bucket was emptied, `status` called the node ready while every
 A folder that cannot be made now counts as an outage, and no longer stops the node. `status` says when the bucket fails.
 
 **Not changed.** A folder that has been deleted looks like a volume that is away, so the operator has to make it again. The manual now says so.
-For the same reason a new node, which has no objects, still makes the folder while the volume is away. That is a known issue.
+For the same reason a new node, which has no objects, still makes the folder while the volume is away. [A later fix](folder-in-a-volumes-place.md) ended both.
 
 **Test.** `a_node_refuses_a_restart_that_its_buckets_settings_would_not_survive`

@@ -3,6 +3,7 @@
 mod credentials;
 pub mod settings;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -24,11 +25,13 @@ use self::settings::{Blobs, Location};
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
 use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS};
-use crate::{Home, Report};
+use crate::{Home, Report, files};
 
 /// The core tries again by itself. These only spare it a passing fault, such as a connection that had been closed.
 const RETRIES: usize = 2;
 const NEEDS_BUCKET: &str = "this node has attachments in a bucket, so node.toml needs its `[blobs]`";
+const MOUNT_POINT: &str =
+    "this is a mount point, which stays when its volume is away; name a folder within it";
 
 pub struct BucketJobs {
     pub settings: BucketSettings,
@@ -40,7 +43,7 @@ pub struct BucketJobs {
 
 struct ObjectStorage {
     store: Box<dyn ObjectStore>,
-    /// Of a `file://` URL. The library would make it again, in the place of a volume that is away.
+    /// This relay's, within that of a `file://` URL.
     folder: Option<PathBuf>,
 }
 
@@ -56,12 +59,6 @@ impl BucketJobs {
             return Ok(None);
         };
         let bucket = ObjectStorage::open(blobs, home)?;
-        let is_unused = !objects::are_any(store) && !objects::are_any_due(store);
-        if let Some(folder) = bucket.folder.as_ref().filter(|_| is_unused)
-            && let Err(error) = std::fs::create_dir_all(folder)
-        {
-            tracing::warn!(%error, "cannot make {}", folder.display());
-        }
         let runtime = Builder::new_multi_thread()
             .worker_threads(home.config.tuning.worker_threads())
             .thread_name("bucket")
@@ -80,10 +77,19 @@ impl BucketJobs {
         }))
     }
 
-    /// Fails where `start` would. A running node has locked its store, so it is asked whether it has objects.
+    /// Fails where `start` would, or every call. A running node has locked its store, so it is asked whether it has objects.
     pub fn check(home: &Home) -> anyhow::Result<()> {
         if let Some(blobs) = &home.config.blobs {
-            return ObjectStorage::open(blobs, home).map(drop);
+            if let Some(folder) = ObjectStorage::open(blobs, home)?.folder {
+                let named = files::folder_of(&folder);
+                // A volume that is away keeps no node from starting.
+                anyhow::ensure!(
+                    !is_mount_point(named).unwrap_or(false),
+                    "{}: {MOUNT_POINT}",
+                    named.display()
+                );
+            }
+            return Ok(());
         }
         let running = Report::fetch(home.config.listen.admin).ok().filter(|report| report.id == home.id);
         let bucket = running.and_then(|report| report.core.bucket);
@@ -155,11 +161,15 @@ impl ObjectStorage {
         })
     }
 
+    /// The folder that the URL names shows that its volume is there, so the library must never get to make it.
     async fn reach(&self) -> Result<&dyn ObjectStore, BucketError> {
-        if let Some(folder) = &self.folder
-            && let Err(error) = tokio::fs::metadata(folder).await
-        {
-            return Err(BucketError(format!("{}: {error}", folder.display())));
+        if let Some(named) = self.folder.as_deref().map(files::folder_of) {
+            let (path, fail) =
+                (named.to_owned(), |why: String| BucketError(format!("{}: {why}", named.display())));
+            let looked = tokio::task::spawn_blocking(move || is_mount_point(&path)).await;
+            if looked.unwrap_or_else(|error| Err(error.into())).map_err(|error| fail(error.to_string()))? {
+                return Err(fail(MOUNT_POINT.into()));
+            }
         }
         Ok(&*self.store)
     }
@@ -189,7 +199,7 @@ impl Bucket for ObjectStorage {
         if let Some(folder) = &self.folder {
             for name in &names {
                 // This fails unless the blob's folder is now empty.
-                _ = tokio::fs::remove_dir(crate::files::folder_of(&folder.join(name))).await;
+                _ = tokio::fs::remove_dir(files::folder_of(&folder.join(name))).await;
             }
         }
         Ok(())
@@ -214,6 +224,10 @@ impl HttpConnector for DirectConnector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.0.clone()))
     }
+}
+
+fn is_mount_point(folder: &std::path::Path) -> std::io::Result<bool> {
+    Ok(folder.metadata()?.dev() != folder.join("..").metadata()?.dev())
 }
 
 fn failure(error: Error) -> BucketError {

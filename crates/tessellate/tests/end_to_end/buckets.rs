@@ -68,6 +68,30 @@ fn an_attachment_waits_out_an_outage_is_read_from_the_bucket_and_is_erased_there
 }
 
 #[test]
+fn nodes_that_first_start_while_their_bucket_is_away_fill_it_once_it_is_back() {
+    let bucket = Bucket::new();
+    let mut relays = bucket.while_away(|| {
+        let relays = Relays::start_with(1, |config| config.blobs = Some(bucket.settings.clone()));
+        let alice = relays.user("alice");
+        attach(&relays, &alice, &alice.group_with(&[]));
+        relays
+    });
+    await_upload(&mut relays);
+    assert!(bucket.names().len() >= 10);
+}
+
+#[test]
+fn a_mount_point_is_refused_as_a_bucket() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = tessellate_node::cluster::Layout::local(1).unwrap().create(folder.path()).unwrap();
+    let node = &mut cluster.nodes[0];
+    node.config.blobs = Some(Blobs { url: "file:///dev/shm".into(), ..Bucket::new().settings });
+    node.save().unwrap();
+    Outcome::of(tessellate().args(["node", "--check", "--config"]).arg(node.config_path()))
+        .expect_failure("is a mount point");
+}
+
+#[test]
 fn a_lost_object_and_a_damaged_one_are_repaired() {
     let (bucket, mut relays, alice, group) = start();
     attach(&relays, &alice, &group);

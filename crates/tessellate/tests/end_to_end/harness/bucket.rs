@@ -52,6 +52,7 @@ impl Bucket {
         self.give_secret("revoked");
         std::fs::rename(&here, &away).unwrap();
         let outcome = work();
+        assert!(!here.exists(), "a node has made the folder in the volume's place");
         std::fs::rename(&away, &here).unwrap();
         self.give_secret(NAME);
         outcome
