@@ -85,6 +85,7 @@ pub fn open_store(
     let options = Options {
         distrusts_page_cache: has_failed || proof.is_none(),
         cache_bytes: home.config.disk.cache_mib.saturating_mul(1 << 20),
+        wanted_free_bytes: home.config.disk.wanted_free_bytes(),
         ..Options::default()
     };
     let at_events = prover.clone();

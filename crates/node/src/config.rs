@@ -154,6 +154,13 @@ impl NodeFile {
     }
 }
 
+impl Disk {
+    /// With less, the node makes room where it can, so as not to reach its reserve.
+    pub(crate) fn wanted_free_bytes(&self) -> u64 {
+        self.reserve_mib.saturating_mul(2 << 20)
+    }
+}
+
 impl Default for Disk {
     fn default() -> Disk {
         Disk {

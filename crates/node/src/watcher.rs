@@ -39,6 +39,7 @@ pub struct Watcher {
     sync_delay_ms: Arc<AtomicU64>,
     data: PathBuf,
     reserve_bytes: u64,
+    wanted_free_bytes: u64,
     space: Option<DiskSpace>,
 }
 
@@ -72,6 +73,7 @@ impl Watcher {
             sync_delay_ms: Arc::default(),
             data: home.dir.join(&config.disk.data),
             reserve_bytes: config.disk.reserve_mib.saturating_mul(1 << 20),
+            wanted_free_bytes: config.disk.wanted_free_bytes(),
             space: None,
         })
     }
@@ -142,7 +144,8 @@ impl Watcher {
         let headroom_bytes =
             free_bytes.saturating_sub(unflushed).saturating_sub(self.reserve_bytes) >> 20 << 20;
         let total_bytes = stats.f_blocks.saturating_mul(stats.f_frsize);
-        Some(DiskSpace { free_bytes, headroom_bytes, total_bytes, is_nearly_full })
+        let shortfall_bytes = self.wanted_free_bytes.saturating_sub(free_bytes.saturating_sub(unflushed));
+        Some(DiskSpace { free_bytes, headroom_bytes, shortfall_bytes, total_bytes, is_nearly_full })
     }
 }
 

@@ -250,6 +250,11 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_nearly_full(is_nearly_full);
     }
 
+    /// The disk should have this much more free space. What trims have dropped is erased early to make it.
+    pub fn set_disk_shortfall(&mut self, bytes: u64) {
+        self.owner.shared.set_disk_shortfall(bytes);
+    }
+
     /// While set, devices are told to try again shortly and background repair waits.
     pub fn set_disk_behind(&mut self, is_behind: bool) {
         self.owner.set_disk_behind(is_behind);

@@ -112,6 +112,18 @@ fn giving_space_back_needs_room_for_part_of_one_file() {
 }
 
 #[test]
+fn a_disk_that_is_short_gets_space_back_before_half_is_dead() {
+    let dir = tempfile::tempdir().unwrap();
+    let (Opened { mut store, .. }, reports) =
+        open(dir.path(), Options { wanted_free_bytes: u64::MAX, ..eager() });
+    fill(&mut store, &reports, 100);
+    fill_topic(&mut store, &reports, &Topic::of_group(GroupId([2; 32])), 15, 1000);
+    wait_until(&mut store, |store| store.table_bytes() > 25_000_000);
+    store.remove(&TOPIC);
+    wait_until(&mut store, |store| store.table_bytes() < 18_000_000);
+}
+
+#[test]
 fn space_that_died_before_a_restart_is_given_back() {
     let dir = tempfile::tempdir().unwrap();
     let (Opened { mut store, .. }, reports) = open(dir.path(), eager());

@@ -47,6 +47,8 @@ pub struct Options {
     /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.
     pub scrub_bytes_per_s: u64,
     pub scrub_interval: Duration,
+    /// While the disk has less free, dead space is given back without waiting for more.
+    pub wanted_free_bytes: u64,
     /// The log's files are cut down to what they have needed in this time.
     pub log_review_interval: Duration,
     /// Whether to read the store from the disk itself on opening. After a failed write, the system's page cache
@@ -163,6 +165,7 @@ impl Default for Options {
             max_unsynced_bytes: 16 << 20,
             scrub_bytes_per_s: 16 << 20,
             scrub_interval: Duration::from_secs(6 * 3600),
+            wanted_free_bytes: 0,
             log_review_interval: Duration::from_secs(60),
             distrusts_page_cache: false,
         }

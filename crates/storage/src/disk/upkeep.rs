@@ -29,9 +29,11 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
     let (mut dead_bytes, mut heap_bytes) = (0, table.heap_bytes());
     // What died before the start is unknown.
     let (mut maybe_dead, mut is_search_due) = (heap_bytes, !table.has_room_for(heap_bytes)?);
+    let mut newly_dead = 0;
     loop {
         match flushes.recv_timeout(if Instant::now() < next_scrub { IDLE_STEP } else { SCRUB_STEP }) {
             Ok(Flushed { freed, rows }) => {
+                newly_dead += freed;
                 (dead_bytes, maybe_dead) = (dead_bytes + freed, maybe_dead + freed + rows)
             }
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -53,12 +55,16 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
         // Waiting until half is dead means that a byte is rewritten about once for this.
         let is_half_dead = dead_bytes > table.disk_bytes() / 2;
         let has_doubled = table.heap_bytes() > 2 * heap_bytes.max(MIN_HEAP_BYTES);
+        // The tail is as good as written.
+        let is_needed = newly_dead > LEAST_SEARCHED_BYTES
+            && !table.has_room_for(options.wanted_free_bytes.saturating_add(options.tail_bytes as u64))?;
         if std::mem::take(&mut is_search_due)
+            || is_needed
             || is_half_dead
             || (has_doubled && maybe_dead > table.heap_bytes() / 4)
         {
             table.reclaim_heap()?;
-            (heap_bytes, maybe_dead) = (table.heap_bytes(), 0);
+            (heap_bytes, maybe_dead, newly_dead) = (table.heap_bytes(), 0, 0);
         }
         if is_half_dead || is_index_sparse {
             if table.has_room_for(table.index.disk_bytes())? {
