@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_first;
 use crate::device::{Request, ToRelay};
-use crate::{DeviceId, Shards, Topic, UserId, framed};
+use crate::{DeviceId, RelaySet, Shards, Topic, UserId, framed};
 
 /// Frames are numbered so that either side notices a loss. The link then ends, and its sessions restart.
 /// A frame without messages keeps the link alive.
@@ -91,6 +91,8 @@ pub enum Down {
     Brake(bool),
     /// It is sent like `Lagging`.
     Filling(Filling),
+    /// While this owner is congested, the relays that are busy, with its own. Otherwise none, as a new link assumes.
+    Congested(RelaySet),
     /// Of a later release. New variants go above it.
     #[serde(skip)]
     Unknown(Bytes),

@@ -71,6 +71,7 @@ impl Gateway {
             }
             Down::Lagging(is_lagging) => self.uplinks.handle_lagging(cx, from, is_lagging),
             Down::Filling(filling) => self.uplinks.handle_filling(cx, from, filling),
+            Down::Congested(busy) => self.uplinks.handle_congested(from, busy),
             Down::Unknown(_) => cx.counters.unknown_messages += 1,
             Down::Brake(is_on) => self.brake.set(from, is_on),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),

@@ -333,7 +333,7 @@ impl Gateway {
 
     fn send_pong(&mut self, cx: &mut Context, id: SessionId) {
         self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
-        if cx.health.is_congested {
+        if self.outlook.is_congested(cx) {
             self.answer(cx, id, &ToDevice::Congested);
         }
     }

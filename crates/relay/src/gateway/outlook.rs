@@ -13,20 +13,27 @@ use crate::context::Context;
 
 pub struct Outlook {
     told: RelaySet,
-    /// All that a node with no shards, and so no peers, knows of the other relays.
+    /// A node with no shards has no peers, and knows of the other relays only from its links to owners.
     silent_stand_ins: RelaySet,
+    /// Likewise. See [`Uplinks::congestion`].
+    congestion: RelaySet,
 }
 
 impl Default for Outlook {
     fn default() -> Outlook {
-        Outlook { told: RelayId::ALL.into_iter().collect(), silent_stand_ins: RelaySet::default() }
+        Outlook {
+            told: RelayId::ALL.into_iter().collect(),
+            silent_stand_ins: RelaySet::default(),
+            congestion: RelaySet::default(),
+        }
     }
 }
 
 impl Outlook {
     pub fn tell_changes(&mut self, cx: &mut Context, sessions: &mut Sessions, uplinks: &Uplinks) {
         let has_peers = cx.peers.iter().next().is_some();
-        self.silent_stand_ins = if has_peers { RelaySet::default() } else { uplinks.silent_abroad(cx) };
+        (self.silent_stand_ins, self.congestion) =
+            if has_peers { Default::default() } else { (uplinks.silent_abroad(cx), uplinks.congestion(cx)) };
         let (now, reachable) = (cx.now(), self.reachable(cx));
         let earlier = std::mem::replace(&mut self.told, reachable);
         if earlier == reachable {
@@ -37,6 +44,10 @@ impl Outlook {
         for id in sessions.matching(|session| now - session.written_at < ACTIVE_WITHIN) {
             sessions.push(cx, id, if is_urgent { Pace::Soon } else { Pace::Lazy }, &message, usize::MAX);
         }
+    }
+
+    pub fn is_congested(&self, cx: &Context) -> bool {
+        cx.health.is_congested || !self.congestion.is_empty()
     }
 
     pub fn pong(&self, cx: &Context, has_refugees: bool) -> ToDevice {
@@ -54,7 +65,7 @@ impl Outlook {
         };
         ToDevice::Pong(Pong {
             reachable: self.reachable(cx),
-            busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
+            busy: RelayId::ALL.into_iter().filter(is_busy).chain(self.congestion.iter()).collect(),
             swamped: RelayId::ALL.into_iter().filter(is_swamped).collect(),
             round_trips_ms: RelayId::ALL.map(round_trip_ms),
             unix_s: cx.clock.unix_s,

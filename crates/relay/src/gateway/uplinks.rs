@@ -50,6 +50,8 @@ struct Uplink {
     /// `None` until the owner has said.
     is_lagging: Option<bool>,
     filling: Filling,
+    /// See [`Down::Congested`].
+    congested: RelaySet,
     /// Since the last sweep, and for more than the routine checks of closed boards.
     was_asked: bool,
     activity: Activity,
@@ -75,6 +77,7 @@ impl Uplink {
 
     fn reopen(&mut self, cx: &mut Context) {
         (self.end, self.activity, self.filling) = (open(cx), Activity::Awake, Filling::default());
+        self.congested = RelaySet::default();
     }
 
     fn set_activity(&mut self, cx: &Context, activity: Activity) {
@@ -123,6 +126,7 @@ impl Links {
             is_silent: false,
             is_lagging: None,
             filling: Filling::default(),
+            congested: RelaySet::default(),
             was_asked: true,
             activity: Activity::Awake,
             checked_at: cx.now(),
@@ -182,6 +186,22 @@ impl Uplinks {
         if was_lagging == Some(true) && !is_lagging {
             self.links.strikes.entry(from).or_default().add(IF_RELAPSED, cx.now());
         }
+    }
+
+    pub fn handle_congested(&mut self, from: NodeId, busy: RelaySet) {
+        self.links.remote.entry(from).and_modify(|link| link.congested = busy);
+    }
+
+    /// The busy relays, if half of this relay's owners in use are congested or behind a full trunk. Otherwise none.
+    pub fn congestion(&self, cx: &Context) -> RelaySet {
+        let owners =
+            || self.links.remote.iter().filter(|(owner, link)| owner.relay == cx.id.relay && !link.is_silent);
+        let full =
+            owners().filter(|(owner, link)| !link.congested.is_empty() || cx.peers.is_trunk_full(**owner));
+        if full.count() < owners().count().div_ceil(2).max(1) {
+            return RelaySet::default();
+        }
+        owners().flat_map(|(_, link)| link.congested.iter()).chain([cx.id.relay]).collect()
     }
 
     pub fn send(&mut self, cx: &mut Context, owner: NodeId, message: Up, bytes: usize) {

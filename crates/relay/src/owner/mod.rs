@@ -64,7 +64,7 @@ use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, NodeId, Shards, Time};
+use tessellate_wire::{GroupId, NodeId, RelayId, Shards, Time};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -532,6 +532,10 @@ impl<S: Store> Owner<S> {
         let has_room = !self.reserve.is_reached() && !self.reserve.has_left_gaps();
         self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
+        let cx = &self.shared.cx;
+        let is_busy = |relay: &RelayId| *relay == cx.id.relay || cx.peers.is_partly_busy(*relay);
+        let busy = RelayId::ALL.into_iter().filter(|_| cx.health.is_congested).filter(is_busy);
+        self.shared.audiences.links.set_congested(busy.collect());
         self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
         self.shared.audiences.links.set_filling(self.moves.filling(&self.shared.cx));
     }

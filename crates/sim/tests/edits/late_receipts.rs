@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tessellate_device::EditId;
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{GroupId, NodeId, RelayId};
 
 use crate::{await_key, meter, move_to, relay_of, request_from, team};
 
@@ -51,6 +51,61 @@ fn a_relay_with_two_clear_trunks_is_not_congested() {
     world.act(ann, |core| core.reconnect_now());
     world.run_for(Duration::from_secs(1));
     assert_eq!(said.get(), 0, "it calls itself congested");
+}
+
+/// The typist is at the first relay's node without shards, which is returned too.
+fn at_a_gateway() -> (World, Dev, GroupId, NodeId) {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(3) });
+    let ([ann, _], group) = team(&mut world);
+    let owner = world.federation().owner(relay(0), group.shard());
+    world.cut(ann, owner);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(relay_of(&world, ann), Some(relay(0)));
+    let gateway = world.nodes().into_iter().find(|node| node.relay == relay(0) && *node != owner).unwrap();
+    (world, ann, group, gateway)
+}
+
+fn meter_warnings(world: &mut World, node: NodeId) -> std::rc::Rc<std::cell::Cell<usize>> {
+    meter(world, move |packet| {
+        (packet.from == node.into() && matches!(packet.message, Message::ToDevice(ToDevice::Congested)))
+            .into()
+    })
+}
+
+#[test]
+fn a_node_that_is_only_a_gateway_has_its_typists_hold_back_while_the_network_is_full() {
+    let (mut world, ann, group, gateway) = at_a_gateway();
+    let warnings = meter_warnings(&mut world, gateway);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(_) if packet.from.relay() != packet.to.relay() => Fate::Delay(ms(600)),
+        _ => Fate::Deliver,
+    });
+    world.run_for(Duration::from_secs(30));
+    type_for(&mut world, &[ann], group, 100, 5);
+    let records = meter_records(&mut world, ann);
+    let edits = type_for(&mut world, &[ann], group, 100, 10);
+    assert!(warnings.get() > 0, "the gateway has said nothing");
+    assert!(records.get() < edits.len() / 3, "{} records", records.get());
+
+    world.stop_tampering();
+    type_for(&mut world, &[ann], group, 100, 3);
+    let records = meter_records(&mut world, ann);
+    let edits = type_for(&mut world, &[ann], group, 100, 2);
+    assert_eq!(records.get(), edits.len());
+    world.settle();
+}
+
+#[test]
+fn a_node_that_is_only_a_gateway_says_when_its_own_trunks_are_full_and_no_longer() {
+    let (mut world, ann, group, gateway) = at_a_gateway();
+    for full in [vec![world.federation().owner(relay(0), group.shard())], Vec::new()] {
+        world.feed_node(gateway, |core| core.set_full_trunks(full.clone()));
+        world.run_for(Duration::from_secs(1));
+        let warnings = meter_warnings(&mut world, gateway);
+        world.run_for(Duration::from_secs(300));
+        assert_eq!(warnings.get() == 0, full.is_empty());
+    }
+    assert_eq!(relay_of(&world, ann), Some(relay(0)));
 }
 
 fn type_for(world: &mut World, typists: &[Dev], group: GroupId, gap_ms: u64, seconds: u64) -> Vec<EditId> {

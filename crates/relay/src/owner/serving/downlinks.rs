@@ -7,7 +7,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::{Down, Filling, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Refusal, Time, encode};
+use tessellate_wire::{NodeId, Refusal, RelaySet, Time, encode};
 
 use crate::beats::Haste;
 use crate::context::Context;
@@ -54,6 +54,8 @@ pub struct Downlinks {
     has_gaps: bool,
     is_braking: bool,
     filling: Filling,
+    /// See [`Down::Congested`].
+    congested: RelaySet,
     /// See [`Up::Rest`].
     resting: BTreeSet<NodeId>,
 }
@@ -67,6 +69,12 @@ impl Downlinks {
         }
         if std::mem::replace(&mut self.has_gaps, has_gaps) != has_gaps {
             self.local.push(Down::Lagging(has_gaps));
+        }
+    }
+
+    pub fn set_congested(&mut self, busy: RelaySet) {
+        if std::mem::replace(&mut self.congested, busy) != busy {
+            self.links.values_mut().for_each(|(_, end)| end.push(Down::Congested(busy), 0));
         }
     }
 
@@ -123,6 +131,7 @@ impl Downlinks {
             | Down::Lagging(_)
             | Down::Brake(_)
             | Down::Filling(_)
+            | Down::Congested(_)
             | Down::Unknown(_) => 0,
         };
         if bytes > MAX_MESSAGE_BYTES {
@@ -197,6 +206,9 @@ impl Downlinks {
         self.send(number, Down::Lagging(self.is_lagging));
         self.send(number, Down::Brake(self.is_braking));
         self.send(number, Down::Filling(self.filling.clone()));
+        if !self.congested.is_empty() {
+            self.send(number, Down::Congested(self.congested));
+        }
         number
     }
 
