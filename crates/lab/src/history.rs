@@ -114,6 +114,9 @@ pub struct Sent {
     pub saved: Micros,
     /// The size of its update.
     pub bytes: u32,
+    /// No call or event has named this number. A large edit takes one for each fragment, and goes by the last.
+    #[serde(default)]
+    pub is_skipped: bool,
     /// It is a frame of a drag, and not the first.
     #[serde(default)]
     pub continues_drag: bool,
@@ -238,8 +241,10 @@ impl Seat {
     /// The entries for these edits of the device's own, made if they are missing.
     pub fn sent_mut(&mut self, stream: StreamId, sequences: Range<u32>, now: Micros) -> &mut [Sent] {
         let (sent, end) = (self.sent.entry(stream).or_default(), sequences.end as usize);
-        sent.resize(sent.len().max(end), Sent::new(now));
-        &mut sent[sequences.start as usize..end]
+        sent.resize(sent.len().max(end), Sent { is_skipped: true, ..Sent::new(now) });
+        let named = &mut sent[sequences.start as usize..end];
+        named.iter_mut().for_each(|edit| edit.is_skipped = false);
+        named
     }
 
     pub fn start_catching_up(&mut self, now: Micros) {
@@ -301,6 +306,7 @@ impl Sent {
             made,
             saved: NEVER,
             bytes: 0,
+            is_skipped: false,
             continues_drag: false,
             added,
             added_to_receipt,

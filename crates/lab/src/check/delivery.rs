@@ -34,8 +34,9 @@ pub fn invented_edit(group: &Group) -> Option<Finding> {
 
 pub fn unsaved_edit(group: &Group) -> Option<Finding> {
     group.streams.values().find_map(|(author, sent)| {
-        let first =
-            sent.iter().position(|edit| edit.saved == NEVER && group.is_owed_saving(*author, edit))?;
+        let first = sent.iter().position(|edit| {
+            edit.saved == NEVER && !edit.is_skipped && group.is_owed_saving(*author, edit)
+        })?;
         let detail =
             format!("edit {first} of device {author}, made at {} µs, was never saved", sent[first].made);
         Some((Promise::Progress, detail))

@@ -100,8 +100,9 @@ impl Recorder {
     ) {
         let now = self.access.clock.now();
         self.with_seat(board, |seat| {
-            let known = seat.sent.get(&stream).map_or(0, Vec::len);
-            self.unsaved.fetch_add((sequences.end as usize).saturating_sub(known) as i64, Relaxed);
+            let known = seat.sent.get(&stream).map_or(&[][..], Vec::as_slice);
+            let is_new = |sequence: &u32| known.get(*sequence as usize).is_none_or(|edit| edit.is_skipped);
+            self.unsaved.fetch_add(sequences.clone().filter(is_new).count() as i64, Relaxed);
             seat.sent_mut(stream, sequences, now).iter_mut().for_each(change);
         });
     }
@@ -126,6 +127,10 @@ impl Recorder {
                 self.with_sent(board(group), edits.first.stream, sequences(edits), |edit| {
                     edit.write = edit.write.or(write).filter(|_| edit.saved == NEVER);
                 });
+            }
+            // One that the SDK has made by itself is owed saving even if it never leaves.
+            Event::Edits { group, edits, state: EditState::Local } => {
+                self.with_sent(board(group), edits.first.stream, sequences(edits), |_| {})
             }
             Event::Edits { group, edits, state: EditState::Saved } => self.saved(board(group), edits, now),
             Event::Edits { group, edits, state: EditState::Refused } => {
@@ -268,6 +273,26 @@ mod tests {
     use super::*;
     use crate::network::tests::network;
     use crate::time::RunClock;
+
+    #[test]
+    fn a_large_edit_is_owed_saving_under_its_own_number_and_not_its_fragments() {
+        let access = Access::new(Arc::new(network("", "")), RunClock::default(), RelayId::ALL[0], 1);
+        let (recorder, group, stream) = (Recorder::new(access, true), GroupId([1; 32]), StreamId([2; 8]));
+        let unsaved_after = |sequence, state| {
+            let edits = Edits { first: EditId { author: DeviceId([3; 32]), stream, sequence }, count: 1 };
+            recorder.observe(&Event::Edits { group, edits, state });
+            let is_found = recorder.with_seat(group.first_board(), |seat| {
+                crate::check::Group::new(vec![seat], &[])
+                    .outstanding()
+                    .any(|(_, it)| it.contains("never saved"))
+            });
+            (recorder.unsaved.load(Relaxed), is_found)
+        };
+        assert_eq!(unsaved_after(3, EditState::Saved), (0, false));
+        assert_eq!(unsaved_after(7, EditState::Local), (1, true));
+        assert_eq!(unsaved_after(7, EditState::Saved), (0, false));
+        assert_eq!(unsaved_after(5, EditState::Local), (1, true), "an edit that is named late counts too");
+    }
 
     #[test]
     fn an_edit_that_no_writer_made_does_not_hide_one_that_is_in_flight() {
