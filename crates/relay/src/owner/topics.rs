@@ -5,7 +5,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{BoardId, Hash, Set, Time, Topic};
+use tessellate_wire::{BoardId, Hash, RelayId, Set, Time, Topic};
 
 use super::bucket::objects;
 use super::fences::Authors;
@@ -28,6 +28,8 @@ pub struct TopicState {
     pub group: GroupState,
     /// For each log, the furthest head that its own origin has told this node.
     pub first_hand: Heads,
+    /// Branches whose last page fell short of its story's end, each with the relay that sent it.
+    unfinished: Vec<(LogId, RelayId)>,
     pub recent: Recent,
     /// Digests of the records that this node has rescued into its own log.
     pub handed_in: Set<Hash>,
@@ -93,6 +95,23 @@ impl TopicState {
         match self.first_hand.iter_mut().find(|(name, _)| *name == log) {
             Some((_, told)) => *told = head,
             None => self.first_hand.push((log, head)),
+        }
+    }
+
+    /// Only a story's end shows whether its pages were true. So nobody else may add to a branch that a relay is
+    /// part of the way through, or a liar could spoil each copy of a long story.
+    pub fn is_open_to(&self, teller: RelayId, log: LogId) -> bool {
+        self.teller_of_unfinished(log).is_none_or(|relay| relay == teller)
+    }
+
+    pub fn teller_of_unfinished(&self, log: LogId) -> Option<RelayId> {
+        self.unfinished.iter().find(|(branch, _)| *branch == log).map(|(_, teller)| *teller)
+    }
+
+    pub fn note_extended(&mut self, log: LogId, teller: RelayId, is_cut_short: bool) {
+        self.unfinished.retain(|(branch, _)| *branch != log);
+        if is_cut_short && log.is_branch() {
+            self.unfinished.push((log, teller));
         }
     }
 

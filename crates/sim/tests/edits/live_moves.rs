@@ -230,3 +230,33 @@ fn shards_go_away_and_come_back_while_a_vote_waits_for_the_disk() {
     world.run_until("it votes in a new life", |_| new.get() > 0);
     world.settle();
 }
+
+#[test]
+fn an_heir_that_peers_tell_of_a_later_map_pulls_nothing_that_it_would_drop() {
+    let mut world = World::with(two_owners(171));
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let edit = world.set(ann, group, "kept", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    let [keeper, heir] = owners_of(&world, group);
+    move_place_of(&mut world, group);
+    [keeper, heir].into_iter().for_each(|node| world.tell_map(node));
+    move_place_of(&mut world, group);
+    world.nodes().into_iter().filter(|node| node.relay != relay(0)).for_each(|node| world.tell_map(node));
+    world.cut(keeper, heir);
+    world.run_for(ms(500));
+    world.heal();
+    let pulls = meter(&mut world, move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pull { cursors, .. }))
+            if packet.from == heir.into() =>
+        {
+            cursors.iter().any(|(topic, _)| topic.group() == Some(group)).into()
+        }
+        _ => 0,
+    });
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(pulls.get(), 0);
+    // It must not take itself for having caught up.
+    move_place_of(&mut world, group);
+    world.settle();
+}

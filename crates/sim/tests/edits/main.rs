@@ -32,6 +32,7 @@ mod level;
 mod liars;
 mod live_moves;
 mod lone_copies;
+mod long_stories;
 mod many_boards;
 mod moves;
 mod names;

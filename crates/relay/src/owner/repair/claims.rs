@@ -3,7 +3,7 @@
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Hash, Topic};
+use tessellate_wire::{Hash, RelayId, Topic};
 
 use crate::owner::topics::{TopicState, passes_through};
 use crate::owner::vetting::SPARE_LOGS;
@@ -44,13 +44,16 @@ pub fn holds_claimed(
 }
 
 /// For each of the teller's logs, every place from which this node could go on reading it.
-pub fn cursor_for(state: &TopicState, store: &impl Store, holding: &Holding) -> Heads {
+pub fn cursor_for(state: &TopicState, store: &impl Store, teller: RelayId, holding: &Holding) -> Heads {
     let mut cursor = state.heads();
     for &(log, head) in &holding.heads {
         if !holds_claimed(state, store, holding, log, head) {
             cursor.retain(|(named, _)| *named != log);
             let shorter = state.kin(log).filter(|span| span.head.position < head.position);
-            cursor.extend(shorter.map(|span| (log, span.head)));
+            let mut open = Vec::from_iter(shorter.filter(|span| state.is_open_to(teller, span.log)));
+            // The teller looks at only so many.
+            open.sort_by_key(|span| state.teller_of_unfinished(span.log).is_none());
+            cursor.extend(open.iter().map(|span| (log, span.head)));
         } else if state.has_branches() || log.is_branch() {
             let is_named = state.span(log).is_some_and(|span| {
                 head.hash == Hash::ZERO || passes_through(store, &holding.topic, span, head)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
-use tessellate_wire::log::{Head, Heads};
+use tessellate_wire::log::{Head, Heads, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Fill, InBucket, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
@@ -13,7 +13,7 @@ use super::feed::{Feed, Listing};
 use super::notes;
 use super::pull_window::MOST_PAGES;
 use crate::owner::Shared;
-use crate::owner::bucket::{READER_WAITS, Reader};
+use crate::owner::bucket::{READER_WAITS, ReadLogs, Reader};
 use crate::owner::serving::backfill::{Page, read_page};
 use crate::owner::topics::hash_at;
 use crate::scheduler::{Class, LOOKUP_BYTES};
@@ -199,7 +199,11 @@ fn pull_next(
     let from = on_own_stories(&shared.store, &topic, &logs, &cursor);
     let objects = shared.objects_for_heir(peer, pull.in_bucket.as_ref(), topic, &from);
     let page = if objects.is_empty() {
-        shared.read_or_download(topic, Reader::Peer, |source| read_page(source, &topic, &logs, &from, room))
+        let has_branches = logs.iter().any(|span| span.log.is_branch());
+        shared.read_or_download(topic, Reader::Peer, |source| match has_branches {
+            true => read_stories(source, &topic, &logs, &from, room, pull.id),
+            false => read_page(source, &topic, &logs, &from, room),
+        })
     } else {
         let bytes = objects.iter().map(|(object, _)| size_of_val(&object.digests[..])).sum();
         Some(Page { runs: Vec::new(), bytes, more: true })
@@ -216,6 +220,37 @@ fn pull_next(
     let revoked = shared.removal_mark(&topic);
     pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked, objects });
     Some(pull)
+}
+
+/// The asker can check a run only at its story's end, and may need a branch for each that it cannot check. So only the
+/// first is cut short. The logs take turns at being first, since a liar's may never end.
+fn read_stories(
+    source: &impl ReadLogs,
+    topic: &Topic,
+    logs: &[LogSpan],
+    cursor: &Heads,
+    max_bytes: usize,
+    turn: u64,
+) -> Page {
+    let mut unread = Vec::from_iter(
+        logs.iter()
+            .filter(|span| span.head.position > head_of(cursor, span.log).position.max(span.base.position)),
+    );
+    let first = turn % unread.len().max(1) as u64;
+    unread.rotate_left(first as usize);
+    let mut page = Page { runs: Vec::new(), bytes: 0, more: false };
+    for span in unread {
+        let Some(room) = max_bytes.checked_sub(page.bytes).filter(|_| !page.more) else {
+            return Page { more: true, ..page };
+        };
+        let story = read_page(source, topic, &[*span], cursor, room);
+        page.more = story.more;
+        if !story.more || page.runs.is_empty() {
+            page.bytes += story.bytes;
+            page.runs.extend(story.runs);
+        }
+    }
+    page
 }
 
 /// For each log, the furthest of a peer's heads of that name that is not on another story.

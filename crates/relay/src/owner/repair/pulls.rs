@@ -50,7 +50,8 @@ pub struct Pulls {
 #[derive(Default)]
 struct Backlog {
     ready: VecDeque<Holding>,
-    /// Held back until the group's epochs and Welcomes are here, or a blob's keeper is done. With when they were last asked for.
+    /// Held back until the group's epochs and Welcomes are here, a blob's keeper is done, or the node has a map that peers
+    /// have told of. With when they were last asked for.
     awaiting_epochs: Vec<(Holding, Time)>,
     /// Held back until another pull of the same topic ends.
     deferred: usize,
@@ -311,8 +312,15 @@ impl Pulls {
                 continue;
             }
             *allowed = allowed.saturating_sub(shared.peek_cost(&topic));
+            if !shared.cx.owns(topic.shard()) {
+                // Only peers have told of its move, so far. It may come back, and must not pass for copied.
+                if !is_urgent {
+                    self.backlog_of(peer).awaiting_epochs.push((holding, now));
+                }
+                continue;
+            }
             let compare = |state: &TopicState, store: &_| {
-                let plan = || (cursor_for(state, store, &holding), state.heads());
+                let plan = || (cursor_for(state, store, peer.relay, &holding), state.heads());
                 (state.epoch(), lacks(state, store, &holding).then(plan))
             };
             let (epoch, plan) = shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());

@@ -3,6 +3,8 @@
 //! A second story is kept as a branch. Relays that met the stories in another order name them differently,
 //! so wherever a branch is involved, logs are matched by their hashes. A story that is already held is then
 //! never stored again, and the number of branches is bounded by the number of lies.
+//!
+//! A branch has its own copy of what it shares with other stories. That may take many pages, none of them new.
 
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
@@ -33,6 +35,17 @@ pub enum Absorbed {
     Unverifiable,
 }
 
+/// A run as one relay tells it.
+#[derive(Clone, Copy)]
+pub(in crate::owner) struct Told<'a> {
+    pub teller: RelayId,
+    pub run: &'a Run,
+    /// Those of its records.
+    pub digests: &'a [Hash],
+    /// The teller's story goes on, to a head that this node lacks.
+    pub is_cut_short: bool,
+}
+
 impl<S: Store> Owner<S> {
     /// Takes a run from its origin. `digests` are those of its records, and `end` is where they lead.
     pub(super) fn absorb(&mut self, topic: &Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
@@ -48,7 +61,7 @@ impl<S: Store> Owner<S> {
             return Absorbed::Held;
         }
         self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
-        self.absorb_from(*topic, run.log.relay, run, digests)
+        self.absorb_from(*topic, Told { teller: run.log.relay, run, digests, is_cut_short: false })
     }
 
     /// A run is found by the hash at its end, which also matches if the log here begins inside it. Nothing need hold
@@ -90,40 +103,54 @@ impl<S: Store> Owner<S> {
             return false;
         }
         let length = self.shared.topic(&topic).length();
-        let mut absorbed = self.absorb_from(topic, teller, run, &digests);
+        let lacks_story = |owner: &mut Self| {
+            !owner
+                .shared
+                .peek(&topic, |state, store| holds_claimed(state, store, &page.holding, run.log, claimed))
+        };
+        let told = Told { teller, run, digests: &digests, is_cut_short: end != claimed && lacks_story(self) };
+        let mut absorbed = self.absorb_from(topic, told);
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
         // Without a known lie, a gap only means that this node has yet to adopt the teller's snapshot.
-        let may_part_later =
-            absorbed == Absorbed::Gap && branches_of(self.shared.topic(&topic), run.log.relay) > 0;
+        let (own_log, state) = (self.origin.log(), self.shared.topic(&topic));
+        let may_part_later = absorbed != Absorbed::Unverifiable && branches_of(state, run.log.relay) > 0;
         let went_back = run.after == head_of(&page.trimmed, run.log)
             && (run.log.is_branch() || may_part_later || head_of(had, run.log).position > run.after.position);
+        let can_go_on =
+            |span: &LogSpan| span.head == end && span.log != own_log && state.is_open_to(teller, span.log);
         if went_back
-            && self.shared.topic(&topic).length() == length
-            && !self.shared.topic(&topic).is_gone()
-            && !self
-                .shared
-                .peek(&topic, |state, store| holds_claimed(state, store, &page.holding, run.log, claimed))
+            && state.length() == length
+            && !state.is_gone()
+            && !state.kin(run.log).any(can_go_on)
+            && lacks_story(self)
         {
-            absorbed = self.start_log(topic, teller, run, &digests);
+            absorbed = self.start_log(topic, told);
         }
+        let state = self.shared.topic(&topic);
+        // Another story may have taken the place that was offered for this one.
+        let is_displaced = absorbed == Absorbed::Gap
+            && state.has_branches()
+            && ![head_of(&page.trimmed, run.log), state.head(own_log)].contains(&run.after);
         absorbed == Absorbed::Held
+            || is_displaced
             || (run.after != Head::START
-                && self.shared.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position))
+                && state.kin(run.log).all(|span| span.head.position < run.after.position))
     }
 
-    fn absorb_from(&mut self, topic: Topic, teller: RelayId, run: &Run, digests: &[Hash]) -> Absorbed {
+    fn absorb_from(&mut self, topic: Topic, told: Told) -> Absorbed {
+        let Told { teller, run, digests, is_cut_short } = told;
         let state = self.shared.topic(&topic);
         if state.is_gone() {
             return Absorbed::Unverifiable;
         }
         let is_next = !run.log.is_branch() && !state.has_branches() && state.head(run.log) == run.after;
         if is_next && run.after.position > 0 && run.log != self.origin.log() {
-            return self.extend(topic, teller, run.log, run.after, run, digests);
+            return self.extend(topic, run.log, run.after, told);
         }
         let state = self.shared.topic(&topic);
         let kin: SmallVec<[LogSpan; 1]> = state.kin(run.log).copied().collect();
-        let (mut extendable, mut is_trimmed) = (None, false);
+        let (mut extendable, mut is_trimmed, mut is_held) = (None, false, false);
         for span in kin {
             let Some(known) = span.head.position.checked_sub(run.after.position) else { continue };
             let known = digests.len().min(known as usize);
@@ -131,9 +158,12 @@ impl<S: Store> Owner<S> {
             match hash_at(&self.shared.store, &topic, &span, meeting.position) {
                 None => is_trimmed |= span.log == run.log,
                 Some(hash) if hash != meeting.hash => {}
+                // Another story has these records too, and this one needs them in its own branch.
+                Some(_) if known == digests.len() && is_cut_short => is_held = true,
                 Some(_) if known == digests.len() => return Absorbed::Held,
                 // Nobody else can know more of this node's own log than it does.
                 Some(_) if span.log == self.origin.log() => {}
+                Some(_) if !self.shared.topic(&topic).is_open_to(teller, span.log) => {}
                 Some(_) if extendable.is_none() || span.log == run.log => {
                     extendable = Some((span.log, meeting))
                 }
@@ -141,23 +171,19 @@ impl<S: Store> Owner<S> {
             }
         }
         match extendable {
-            Some((log, _)) if !self.heeds(topic, teller, log, run, digests) => Absorbed::Unverifiable,
-            Some((log, meeting)) => self.extend(topic, teller, log, meeting, run, digests),
+            Some((log, _)) if !self.heeds(topic, log, told) => Absorbed::Unverifiable,
+            Some((log, meeting)) => self.extend(topic, log, meeting, told),
+            None if is_held => Absorbed::Held,
             None if is_trimmed => Absorbed::Unverifiable,
-            None if run.after == Head::START => self.start_log(topic, teller, run, digests),
+            None if run.after == Head::START => self.start_log(topic, told),
             None => Absorbed::Gap,
         }
     }
 
     /// Stores a run as a new log, under a branch's name if its own is taken. One that does not begin at the
     /// start is grafted onto a snapshot.
-    pub(in crate::owner) fn start_log(
-        &mut self,
-        topic: Topic,
-        teller: RelayId,
-        run: &Run,
-        digests: &[Hash],
-    ) -> Absorbed {
+    pub(in crate::owner) fn start_log(&mut self, topic: Topic, told: Told) -> Absorbed {
+        let Told { teller, run, digests, is_cut_short } = told;
         let is_own = run.log == self.origin.log();
         let state = self.shared.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
@@ -166,9 +192,10 @@ impl<S: Store> Owner<S> {
         let end = run.after.followed_by(digests);
         let mut log = if is_taken { rename(run.log, &end.hash) } else { run.log };
         // A liar may have given that name to another story. This one would then be pulled for ever.
+        // So may one that begins with the same page.
         while let Some(span) = self.shared.topic(&topic).span(log).copied()
             && span.base.position <= end.position
-            && hash_at(&self.shared.store, &topic, &span, end.position) != Some(end.hash)
+            && (is_cut_short || hash_at(&self.shared.store, &topic, &span, end.position) != Some(end.hash))
         {
             log = rename(run.log, &Hash::of("tessellate next name", &(log, end.hash)));
         }
@@ -177,7 +204,7 @@ impl<S: Store> Owner<S> {
         {
             return Absorbed::Unverifiable;
         }
-        if !self.heeds(topic, teller, log, run, digests) || !self.admits_new_log(topic, log, teller) {
+        if !self.heeds(topic, log, told) || !self.admits_new_log(topic, log, teller) {
             return Absorbed::Unverifiable;
         }
         if is_taken {
@@ -186,11 +213,7 @@ impl<S: Store> Owner<S> {
         if is_graft {
             self.skip_to(topic, log, run.after);
         }
-        if digests.is_empty() {
-            Absorbed::Held
-        } else {
-            self.extend(topic, teller, log, run.after, run, digests)
-        }
+        if digests.is_empty() { Absorbed::Held } else { self.extend(topic, log, run.after, told) }
     }
 
     pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
@@ -202,7 +225,7 @@ impl<S: Store> Owner<S> {
 
     /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what
     /// it has itself told this node must wait. Only that is proof, since a liar can forge another's story.
-    fn heeds(&mut self, topic: Topic, teller: RelayId, log: LogId, run: &Run, digests: &[Hash]) -> bool {
+    fn heeds(&mut self, topic: Topic, log: LogId, Told { teller, run, digests, .. }: Told) -> bool {
         if teller != run.log.relay {
             return true;
         }
@@ -224,15 +247,8 @@ impl<S: Store> Owner<S> {
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.
-    fn extend(
-        &mut self,
-        topic: Topic,
-        teller: RelayId,
-        log: LogId,
-        meeting: Head,
-        run: &Run,
-        digests: &[Hash],
-    ) -> Absorbed {
+    fn extend(&mut self, topic: Topic, log: LogId, meeting: Head, told: Told) -> Absorbed {
+        let Told { teller, run, digests, is_cut_short } = told;
         let known = (meeting.position - run.after.position) as usize;
         self.shared.cx.counters.records_copied += (digests.len() - known) as u64;
         let mut head = meeting;
@@ -247,6 +263,7 @@ impl<S: Store> Owner<S> {
                 self.append(&topic, &Run { log, after, records }, digests, head, None);
             }
         }
+        self.shared.topic(&topic).note_extended(log, teller, is_cut_short);
         if teller == run.log.relay {
             self.shared.topic(&topic).note_first_hand(run.log, head);
         }

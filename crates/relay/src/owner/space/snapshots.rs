@@ -12,7 +12,7 @@ use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Owner;
-use crate::owner::replication::absorb::branches_of;
+use crate::owner::replication::absorb::{Told, branches_of};
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
@@ -274,7 +274,8 @@ impl<S: Store> Owner<S> {
             if may_skip && (matches!(topic, Topic::Board(_)) || self.may_begin_at_cut(topic, log, teller)) {
                 self.skip_to(topic, log, base);
             } else if !is_behind {
-                self.start_log(topic, teller, &Run { log, after: base, records: Records::default() }, &[]);
+                let run = &Run { log, after: base, records: Records::default() };
+                self.start_log(topic, Told { teller, run, digests: &[], is_cut_short: false });
             }
         }
     }
