@@ -233,14 +233,6 @@ pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete(Table::Cached.of_topic(topic));
 }
 
-/// Release 0.5 kept the blobs of large edits for a while after it had merged them.
-pub(crate) fn delete_merged_edits<S: Store>(rows: &mut Rows<S>) {
-    for key in rows.keys(&Table::Scarce.key()) {
-        Topic::from_key(&key[1..]).into_iter().for_each(|topic| delete(rows, topic));
-        rows.delete(key);
-    }
-}
-
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
 pub(crate) struct Download {
     pub is_attachment: bool,

@@ -8,8 +8,8 @@ use tessellate_cipher::{NONCE_BYTES, TAG_BYTES, decrypt, encrypt};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{Hash, Rng};
 
-use crate::device::{check_version, needs_upgrade};
 use crate::rows::{Table, damage, without_checksum};
+use crate::upgrade::{check_version, needs_upgrade};
 use crate::{Batch, Error, Pair, Store, StoreError};
 
 /// The row that shows a store to be encrypted. It is long, so that no damaged key turns into it.

@@ -37,12 +37,14 @@ mod sealing;
 mod seeking;
 mod store;
 mod timers;
+mod upgrade;
 
 pub use attachment_cache::keys_of_unfinished_downloads;
 pub use blob::{MAX_BLOB_BYTES, is_chunk_key};
 pub use code::Code;
 pub use config::Config;
 pub use context::Context;
+pub use device::Device;
 pub use device::attachments::Piece;
 pub use device::diagnosis::Finding;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
@@ -50,7 +52,6 @@ pub use device::import::{MAX_IMPORT_BYTES, check_import};
 pub use device::postponed::{KeyEdit, Postponed};
 pub use device::spaces::{BoardInfo, subdocument_board};
 pub use device::versions::{Version, VersionError};
-pub use device::{Device, prepare_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 #[doc(hidden)]
@@ -68,3 +69,4 @@ pub use rows::is_content_key;
 pub use salvage::{Salvage, SalvagedBoard};
 pub use sealing::unseal;
 pub use store::{Batch, MemoryStore, Pair, Store, StoreError};
+pub use upgrade::prepare_upgrade;

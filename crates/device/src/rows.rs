@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_wire::{BoardId, BoardKey, GroupId, StreamId, Topic, decode, encode};
 
-use crate::{Batch, Pair, Store, StoreError, census, is_chunk_key};
+use crate::{Batch, Pair, Store, StoreError, census};
 
 /// The first byte of a row's key. Most upper-case letters belong to membership, whose keys are made by [`Table::of`].
 #[derive(Debug, Clone, Copy)]
@@ -258,8 +258,7 @@ impl<S: Store> Rows<S> {
 
 impl<S: Store + ?Sized> Rows<S> {
     pub fn get_bytes(&self, key: &[u8]) -> Option<Bytes> {
-        let value = self.unwritten.get(key).cloned().unwrap_or_else(|| self.latch(self.store.get(key))?);
-        self.verified(key, value?)
+        self.verified(key, self.get_unverified(key)?)
     }
 
     pub fn scan_bytes(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
@@ -305,28 +304,12 @@ impl<S: Store + ?Sized> Rows<S> {
         }
     }
 
-    /// For a store of format 3, whose first census would take a damaged key for sound. Checksums cover keys too.
-    pub(crate) fn check_keys(&self) {
-        for key in self.keys(&[]).iter().filter(|key| !is_chunk_key(key) && **key != Table::Version.key()) {
-            let value = self.latch(self.store.get(key)).flatten().unwrap_or_default();
-            let Some((&table, rest)) = key.split_first().filter(|_| without_checksum(key, &value).is_none())
-            else {
-                continue;
-            };
-            let came_from = |table| without_checksum(&[&[table], rest].concat(), &value).is_some();
-            let origin = (b'A'..=b'z').find(|table| came_from(*table)).unwrap_or(table);
-            if Table::is_counted(origin) {
-                self.report_damage();
-            }
-        }
+    /// As it is stored, with its checksum if it has one.
+    pub(crate) fn get_unverified(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.unwritten.get(key).cloned().unwrap_or_else(|| self.latch(self.store.get(key))?)
     }
 
-    /// For a store of format 1 or 2, whose rows have none.
-    pub(crate) fn add_checksums(&mut self) {
-        self.scan_unverified(&[]).for_each(|(key, value)| self.put_bytes(key, value));
-    }
-
-    fn scan_unverified(&self, prefix: &[u8]) -> impl Iterator<Item = Pair> + use<S> {
+    pub(crate) fn scan_unverified(&self, prefix: &[u8]) -> impl Iterator<Item = Pair> + use<S> {
         let stored = self.latch(self.store.scan(prefix)).unwrap_or_default();
         let mut rows: Batch = stored.into_iter().map(|(key, value)| (key, Some(value))).collect();
         let newer = self.unwritten.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));

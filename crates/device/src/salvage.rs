@@ -10,9 +10,9 @@ use serde::de::DeserializeOwned;
 use tessellate_wire::{BlobId, BoardId, BoardKey, GroupId, Topic, decode};
 
 use crate::board::JournalRow;
-use crate::device::needs_upgrade;
 use crate::outbox::{Cargo, RefusedEdit};
 use crate::rows::{Table, without_checksum};
+use crate::upgrade::needs_upgrade;
 use crate::{BoardState, Store, StoreError, is_chunk_key};
 
 /// A device's store, read without starting the device.

@@ -47,35 +47,7 @@ use crate::reading::mailbox::Mailbox;
 use crate::reading::news::News;
 use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
-use crate::{Config, Connectivity, Document, Error, Store, StoreError, encrypted, learned_charter};
-
-/// An older release would misread a later version. So opening a store marks it as this one's.
-const STORE_VERSION: u32 = 5;
-/// The first version whose rows have checksums.
-const CHECKSUMMED: u32 = 3;
-
-fn stored_version(store: &(impl Store + ?Sized)) -> Result<Option<u32>, StoreError> {
-    Ok(store.get(&Table::Version.key())?.and_then(|version| tessellate_wire::decode(&version).ok()))
-}
-
-/// Whether its rows have no checksums yet.
-pub(crate) fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
-    matches!(stored_version(store), Ok(Some(..CHECKSUMMED)))
-}
-
-pub(crate) fn check_version(store: &impl Store) -> Result<(), Error> {
-    let later = stored_version(store)?.filter(|found| *found > STORE_VERSION);
-    later.map_or(Ok(()), |found| Err(Error::StoreVersion { found, supported: STORE_VERSION }))
-}
-
-/// Asks for the rows that opening a store of an old format will read. See [`Store::is_at_hand`].
-pub fn prepare_upgrade(store: &impl Store) {
-    match stored_version(store) {
-        Ok(Some(..CHECKSUMMED)) => _ = store.is_at_hand(&[]),
-        Ok(Some(CHECKSUMMED)) => Table::CONTENT.iter().for_each(|table| _ = store.is_at_hand(&table.key())),
-        _ => {}
-    }
-}
+use crate::{Config, Connectivity, Document, Error, Store, encrypted, learned_charter, upgrade};
 
 pub struct Device<S, D> {
     core: Core<S>,
@@ -122,7 +94,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if version.is_some() {
             return Err(Error::AlreadySetUp);
         }
-        context.rows.set_version(STORE_VERSION);
+        context.rows.set_version(upgrade::STORE_VERSION);
         let settings = context.config.membership.clone();
         let membership = Membership::enrol(&mut context, settings, enrolment);
         context.rows.ticket();
@@ -132,19 +104,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Resumes the device that the store holds.
     pub fn open(config: Config, store: S, clock: Clock) -> Result<Self, Error> {
         let (mut context, version) = Self::start(config, store, clock)?;
-        match version.ok_or(Error::NotSetUp)? {
-            STORE_VERSION => {}
-            found @ 1..STORE_VERSION => {
-                if found < CHECKSUMMED {
-                    context.rows.add_checksums();
-                } else if found == CHECKSUMMED {
-                    context.rows.check_keys();
-                }
-                crate::blob::delete_merged_edits(&mut context.rows);
-                context.rows.set_version(STORE_VERSION);
-            }
-            found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
-        }
+        upgrade::convert(&mut context.rows, version.ok_or(Error::NotSetUp)?)?;
         context.rows.check_census();
         context.rows.check()?;
         let settings = context.config.membership.clone();
