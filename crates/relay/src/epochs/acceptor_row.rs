@@ -70,9 +70,6 @@ impl AcceptorRow {
 
 /// The groups with a vote whose slot is undecided.
 pub fn open_votes(store: &mut dyn Store) -> Vec<GroupId> {
-    for (key, _) in Table::Proposals.scan_from(store, &[], usize::MAX) {
-        store.delete(&key);
-    }
     let open = ASSENTS.across_groups(store, &[], usize::MAX).into_iter();
     open.filter(|(_, slot)| !slot.proofs.is_empty()).map(|(group, _)| group).collect()
 }

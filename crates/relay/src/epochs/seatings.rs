@@ -6,7 +6,6 @@ use tessellate_wire::{GroupId, UserId};
 use super::rows::ROSTERS;
 use crate::rows::{Table, parse};
 
-const ROSTERS_PER_TICK: usize = 64;
 const SEATINGS_PER_TICK: usize = 1024;
 
 pub fn groups_of(store: &dyn Store, user: UserId) -> Vec<GroupId> {
@@ -27,16 +26,11 @@ pub fn forget(store: &mut dyn Store, from: &[u8], has_left: impl Fn(GroupId) -> 
     rows.get(SEATINGS_PER_TICK).map(|(key, _)| key[1..].to_vec())
 }
 
-/// A store of format 1 or 2 has rosters and no seatings. Each call notes those of a few more groups, and returns
-/// whether all are noted.
-pub fn migrate(store: &mut dyn Store) -> bool {
-    let Some(from) = Table::SeatingsDue.get(store, &[]).unwrap_or(Some(GroupId([0; 32]))) else {
-        return true;
-    };
-    let rosters = ROSTERS.across_groups(store, &from.0, ROSTERS_PER_TICK + 1);
-    for (group, roster) in rosters.iter().take(ROSTERS_PER_TICK) {
+/// Notes the seats of `count` groups, and returns the next group.
+pub fn note_rosters(store: &mut dyn Store, from: GroupId, count: usize) -> Option<GroupId> {
+    let rosters = ROSTERS.across_groups(store, &from.0, count + 1);
+    for (group, roster) in rosters.iter().take(count) {
         roster.seats().for_each(|(_, seat)| note(store, seat.user, *group));
     }
-    Table::SeatingsDue.put(store, &[], &rosters.get(ROSTERS_PER_TICK).map(|(next, _)| *next));
-    rosters.len() <= ROSTERS_PER_TICK
+    rosters.get(count).map(|(next, _)| *next)
 }

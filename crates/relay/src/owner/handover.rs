@@ -78,7 +78,7 @@ impl<S: Store> Owner<S> {
             .votes
             .iter()
             .for_each(|(shards, _)| self.follower.filling.note_filled(&mut self.shared.store, shards));
-        let has_its_welcomes = self.pulls.unwelcomed.is_searched() && self.pulls.backlog(keeper) == 0;
+        let has_its_welcomes = self.upgrade.has_noted_welcomes && self.pulls.backlog(keeper) == 0;
         if self.shared.epochs.is_recovered() && has_its_welcomes {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
         }

@@ -22,6 +22,7 @@ mod shared;
 mod space;
 mod timers;
 mod topics;
+mod upgrade;
 mod vetting;
 mod vitals;
 
@@ -65,6 +66,7 @@ use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, NodeId, RelayId, Shards, Time};
+use upgrade::Upgrade;
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -104,6 +106,7 @@ pub struct Owner<S> {
     allowances: Allowances,
     lookups: RunningLookups,
     carrying: Carrying,
+    upgrade: Upgrade,
 }
 
 impl<S: Store> Owner<S> {
@@ -131,6 +134,7 @@ impl<S: Store> Owner<S> {
             pledges: Pledges::open(&shared.store),
             reserve: Reserve::open(&shared.store, now),
             carrying: Carrying::open(&shared.store, now),
+            upgrade: Upgrade::open(&mut shared.store),
             pulls: Pulls::open(&shared.store),
             shared,
             shedding,
@@ -385,7 +389,7 @@ impl<S: Store> Owner<S> {
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
         let pledges = self.pledges.tick(&mut self.shared, &self.follower, self.origin.oldest_sent_at());
         self.publish_pledges(pledges);
-        self.pulls.search_for_welcomes(&mut self.shared);
+        self.continue_upgrade();
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);

@@ -10,7 +10,6 @@ use tessellate_group::{Mail, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::{GroupId, Shards, Time, Topic, UserId};
 
-use super::old_revocations::OldRevocations;
 use crate::epochs::seatings;
 use crate::owner::Shared;
 use crate::owner::timers::CARRYING_WAITS;
@@ -25,7 +24,6 @@ pub struct Carrying {
     /// They take turns, so that a user with many groups holds up no other.
     rounds: VecDeque<Round>,
     has_all_seatings: bool,
-    pub(super) old: OldRevocations,
 }
 
 /// A user's next round.
@@ -91,9 +89,9 @@ impl Carrying {
         self.rounds.push_back(Round { user, revocations, groups });
     }
 
-    /// Takes a step of the migration, if the store needs it. A node that is being filled lacks seatings too.
-    pub fn note_old_seatings(&mut self, store: &mut impl Store) {
-        if !self.has_all_seatings && seatings::migrate(store) {
+    /// Call it once the node has all its seatings, which it lacks while it is being filled or upgraded.
+    pub fn repeat_early_rounds(&mut self, store: &mut impl Store) {
+        if !self.has_all_seatings {
             self.has_all_seatings = true;
             for (user, revocations) in Table::EarlyRounds.values::<(UserId, Bytes)>(store) {
                 Table::EarlyRounds.delete(store, &user.0);

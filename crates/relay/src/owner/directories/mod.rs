@@ -4,7 +4,6 @@
 
 pub mod carrying;
 mod checking;
-mod old_revocations;
 
 use tessellate_group::{Directory, Revocation};
 use tessellate_storage::Store;
@@ -43,10 +42,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn tend_carrying(&mut self) {
-        if !self.follower.is_repairing() {
-            self.carrying.note_old_seatings(&mut self.shared.store);
+        if self.upgrade.has_noted_seatings && !self.follower.is_repairing() {
+            self.carrying.repeat_early_rounds(&mut self.shared.store);
         }
-        self.search_old_directories();
         for user in self.carrying.due(self.shared.cx.now()) {
             if !self.shared.cx.owns(Topic::Keys(user).shard())
                 || self.start_lookup(user, Purpose::Carry).is_ok()
@@ -62,7 +60,7 @@ impl<S: Store> Owner<S> {
     /// A thief need not tell its user which groups it joins, so every owner of this relay looks among its own.
     pub(super) fn carry_to_owners(&mut self, user: UserId, directory: &Directory) {
         let in_force = || directory.in_force().filter(|(known, _)| is_carried(known));
-        if self.carrying.old.note_searched(user) && in_force().next().is_some() {
+        if self.upgrade.directories.note_searched(user) && in_force().next().is_some() {
             return self.carrying.plan(&mut self.shared, user);
         }
         let takes_all = !self.carrying.awaits_confirmations(user, self.shared.cx.now());

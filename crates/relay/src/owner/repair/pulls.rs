@@ -7,7 +7,7 @@ use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
-use tessellate_wire::{Map, NodeId, Time, Topic};
+use tessellate_wire::{GroupId, Map, NodeId, Time, Topic};
 
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
@@ -134,9 +134,9 @@ impl Pulls {
             .insert(peer, Backlog { ready: self.unwelcomed.listings().collect(), ..Backlog::default() });
     }
 
-    pub fn search_for_welcomes(&mut self, shared: &mut Shared<impl Store>) {
-        let found = self.unwelcomed.search(shared);
-        self.backlogs.values_mut().for_each(|backlog| backlog.ready.extend(found.iter().cloned()));
+    pub fn want_missing_welcomes(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        let found = self.unwelcomed.note_all(shared, group);
+        self.backlogs.values_mut().for_each(|backlog| backlog.ready.extend(found.clone()));
     }
 
     pub fn retain_peers(&mut self, is_kept: impl Fn(NodeId) -> bool) {

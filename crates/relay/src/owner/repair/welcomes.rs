@@ -15,15 +15,11 @@ use crate::owner::timers::REPAIR_TIMEOUT;
 use crate::owner::{Owner, Shared};
 use crate::rows::{Table, parse};
 
-const GROUPS_PER_TICK: usize = 64;
-
 #[derive(Default)]
 pub struct Unwelcomed {
     /// Those that may have rows.
     groups: Set<GroupId>,
     questions: Map<(GroupId, NodeId), Question>,
-    /// An earlier release noted none, so its store is searched once.
-    is_searched: bool,
 }
 
 enum Question {
@@ -43,31 +39,16 @@ impl Unwelcomed {
         Table::Unwelcomed.put(store, &row_id(group, epoch), &(group, epoch));
     }
 
-    pub fn is_searched(&self) -> bool {
-        self.is_searched
-    }
-
     /// What a peer would list, so that it is asked though the groups are idle.
     pub fn listings(&self) -> impl Iterator<Item = Holding> {
         self.groups.iter().copied().map(listing)
     }
 
-    /// Takes a step of the search, and returns what to ask every peer about.
-    pub fn search(&mut self, shared: &mut Shared<impl Store>) -> Vec<Holding> {
-        let due = || Table::WelcomesDue.get(&shared.store, &[]).unwrap_or(Some(GroupId([0; 32])));
-        let Some(from) = (!self.is_searched).then(due).flatten() else {
-            self.is_searched = true;
-            return Vec::new();
-        };
-        let mut groups = shared.with_epochs(|held, host| held.groups(host, &from.0, GROUPS_PER_TICK + 1));
-        Table::WelcomesDue.put(&mut shared.store, &[], &groups.get(GROUPS_PER_TICK));
-        groups.truncate(GROUPS_PER_TICK);
-        groups.retain(|group| {
-            let epochs = shared.with_epochs(|held, host| held.unwelcomed(host, *group, |_| true));
-            epochs.iter().for_each(|epoch| self.note(&mut shared.store, *group, *epoch));
-            !epochs.is_empty()
-        });
-        groups.into_iter().map(listing).collect()
+    /// Notes all of the group's epochs that lack theirs, and returns what to ask every peer about.
+    pub fn note_all(&mut self, shared: &mut Shared<impl Store>, group: GroupId) -> Option<Holding> {
+        let epochs = shared.with_epochs(|held, host| held.unwelcomed(host, group, |_| true));
+        epochs.iter().for_each(|epoch| self.note(&mut shared.store, group, *epoch));
+        (!epochs.is_empty()).then(|| listing(group))
     }
 
     /// Whether the peer's listing of the topic must wait for its answer.
