@@ -4,10 +4,12 @@
 
 **Cause.** The budget knew nothing of the disk.
 
-**Fix.** The driver tells the core how far free space is below twice the reserve. The core then takes its budget as spent, and erases that much, oldest first.
-It waits 30 s before it erases more, since space comes back only after a flush. Erasing for as long as the disk looked short would have taken everything.
-It spares the last two hours and boards with an unanswered objection. Otherwise whoever made a wrong snapshot could fill the disks to make it final. So two hours of trims can still bring a node to its reserve.
+**Fix.** Below twice its reserve, a node takes its budget as spent. Trims then stay on their groups' quotas, and a group that fills up gives up its older ones.
+What was retained before stays for its day, so many groups that are each within their quota can still bring a node to its reserve.
+
+**Rejected.** We first also erased the oldest trims early, sparing the last two hours and open objections (commit bd36d1c6). A model tester pointed out that this breaks the promise of a day in which to object,
+and that one liar can fill the others' disks. A node at its reserve costs only time, and an erased trim can cost saved edits.
 
 **Wrong guess.** We thought that erasing was enough. But the store gave space back only when half of the table was dead, or every six hours. On a short disk it now does so after 8 MiB.
 
-**Tests.** `a_node_that_is_short_of_disk_erases_its_oldest_trims_early_and_keeps_the_last_two_hours`, `a_node_that_is_short_of_disk_keeps_what_an_unanswered_objection_needs`, `a_disk_that_is_short_gets_space_back_before_half_is_dead`
+**Tests.** `a_disk_that_runs_short_stays_bounded_whatever_the_budget`, `a_disk_that_runs_short_still_keeps_a_quiet_groups_trim_for_its_day`, `a_disk_that_is_short_gets_space_back_before_half_is_dead`

@@ -270,7 +270,7 @@ impl Driver {
                     tracing::warn!(space.is_nearly_full, space.free_bytes, "free space crossed the reserve");
                     self.core.set_disk_nearly_full(space.is_nearly_full);
                 }
-                self.core.set_disk_shortfall(space.shortfall_bytes);
+                self.core.set_disk_short(space.is_short);
                 self.space = space;
             }
             Input::Charter(charter) => self.learn(now, &charter),

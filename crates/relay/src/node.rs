@@ -250,9 +250,9 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_nearly_full(is_nearly_full);
     }
 
-    /// The disk should have this much more free space. What trims have dropped is erased early to make it.
-    pub fn set_disk_shortfall(&mut self, bytes: u64) {
-        self.owner.shared.set_disk_shortfall(bytes);
+    /// While set, the budget for what trims have dropped counts as spent.
+    pub fn set_disk_short(&mut self, is_short: bool) {
+        self.owner.shared.set_disk_short(is_short);
     }
 
     /// While set, devices are told to try again shortly and background repair waits.

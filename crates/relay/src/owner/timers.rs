@@ -102,5 +102,3 @@ pub const ON_DEVICES_DISK_AFTER: Duration = Duration::from_secs(300);
 pub const LAST_SENT_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A peer may be prompted again to copy a board. Devices wait longer than this before they ask again.
 pub const PROMPT_EVERY: Duration = Duration::from_millis(100);
-/// A disk that is still short after an early erasure gets another. The store has had time to give the space back.
-pub const SPACE_RETURNS_WITHIN: Duration = Duration::from_secs(30);

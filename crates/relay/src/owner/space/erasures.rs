@@ -3,12 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::{BoardId, Time, Topic};
+use tessellate_wire::{BoardId, Topic};
 
-use super::retention::PERIODS;
 use crate::owner::rows::{Table, parse};
 use crate::owner::shared::Shared;
-use crate::owner::timers::SPACE_RETURNS_WITHIN;
 
 const BOARDS_PER_TICK: usize = 64;
 /// The id of the row with all entries' bytes. It sorts before them.
@@ -19,18 +17,7 @@ pub struct Erasures {
     pub bytes: u64,
     /// No entry is from before this.
     first_s: u64,
-    /// See [`crate::Node::set_disk_shortfall`].
-    shortfall_bytes: u64,
-    early: EarlyRound,
-}
-
-/// One pass over the queue, which erases as much as the disk was short of when it began.
-#[derive(Default)]
-struct EarlyRound {
-    owed_bytes: u64,
-    /// The id from which it goes on.
-    from: Vec<u8>,
-    next_at: Time,
+    is_disk_short: bool,
 }
 
 /// It outlasts its board's rows when their shard leaves, and so takes their bytes off the budget in time.
@@ -48,12 +35,12 @@ impl Erasures {
 }
 
 impl<S: Store> Shared<S> {
-    pub fn set_disk_shortfall(&mut self, bytes: u64) {
-        self.erasures.shortfall_bytes = bytes;
+    pub fn set_disk_short(&mut self, is_short: bool) {
+        self.erasures.is_disk_short = is_short;
     }
 
     pub(super) fn has_budget_for(&self, bytes: u64) -> bool {
-        self.erasures.shortfall_bytes == 0
+        !self.erasures.is_disk_short
             && self.erasures.bytes.saturating_add(bytes) <= self.cx.limits.keep_trimmed_bytes
     }
 
@@ -67,7 +54,6 @@ impl<S: Store> Shared<S> {
 
     pub(in crate::owner) fn tend_erasures(&mut self) {
         let Some(until_s) = self.erasable_until_s().map(|until_s| until_s.min(u64::MAX - 1)) else { return };
-        self.erase_early(until_s);
         if self.erasures.first_s > until_s {
             return;
         }
@@ -81,34 +67,6 @@ impl<S: Store> Shared<S> {
         for Entry { since_s, board, .. } in due {
             self.withdraw_erasure(board, since_s);
             self.erase_due(board);
-        }
-    }
-
-    /// Oldest first. It spares the last period's trims, so that members have time to object, and those that an
-    /// unanswered objection needs.
-    fn erase_early(&mut self, due_until_s: u64) {
-        let (now, keep_s) = (self.cx.now(), self.cx.limits.keep_trimmed_s);
-        let Erasures { shortfall_bytes, early, first_s, .. } = &mut self.erasures;
-        early.owed_bytes = early.owed_bytes.min(*shortfall_bytes);
-        if early.owed_bytes == 0 && *shortfall_bytes > 0 && now >= early.next_at {
-            (early.owed_bytes, early.from) = (*shortfall_bytes, first_s.to_be_bytes().into());
-        }
-        let until_s = due_until_s.saturating_add(keep_s - keep_s / PERIODS);
-        for _ in 0..BOARDS_PER_TICK {
-            let early = &mut self.erasures.early;
-            if early.owed_bytes == 0 {
-                return;
-            }
-            early.next_at = now + SPACE_RETURNS_WITHIN;
-            let next = Table::Erasures.scan_from(&self.store, &early.from, 1).pop();
-            let next = next.map(|(_, row)| parse::<Entry>(&row)).filter(|entry| entry.since_s <= until_s);
-            let Some(Entry { since_s, board, .. }) = next else { return early.owed_bytes = 0 };
-            early.from = [id(board, since_s), vec![0]].concat();
-            if !self.is_objected_to(board) {
-                self.withdraw_erasure(board, since_s);
-                let erased = self.erase_until(board, Some(since_s));
-                self.erasures.early.owed_bytes = self.erasures.early.owed_bytes.saturating_sub(erased);
-            }
         }
     }
 

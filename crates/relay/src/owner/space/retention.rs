@@ -18,7 +18,7 @@ use crate::owner::shared::Shared;
 
 /// Trims this close together, as a part of the time for which they are kept, are erased together. Only the snapshot
 /// before the first is kept, since the records lead from there to the others.
-pub(super) const PERIODS: u64 = 12;
+const PERIODS: u64 = 12;
 /// Trims of different epochs are kept apart, so that each member can go back to where it joined. Past this many
 /// they are not, and the newer members lose that.
 const MAX_APART: usize = 24;
@@ -224,24 +224,18 @@ impl<S: Store> Shared<S> {
 
     /// Erases what has been kept for long enough, by the date that relays agree on.
     pub(super) fn erase_due(&mut self, board: BoardId) {
-        self.erase_until(board, self.erasable_until_s());
-    }
-
-    /// Erases the trims that had ended by then, and returns their bytes.
-    pub(super) fn erase_until(&mut self, board: BoardId, until_s: Option<u64>) -> u64 {
         let mut retention = self.retention_of(board);
+        let until_s = self.erasable_until_s();
         let count = retention.trims.iter().take_while(|trim| Some(trim.ended_s) <= until_s).count();
         if count > 0 || retention.trims.is_empty() && Some(retention.objected_s) <= until_s {
             retention.objectors.clear();
         }
-        let bytes = retention.trims[..count].iter().map(|trim| trim.spared + trim.waiting).sum();
         self.erase_trims(board, &mut retention, count);
         if let Some(from) = retention.sweep_from {
             let first_kept = retention.trims.first().map_or(u64::MAX, |trim| trim.number);
             retention.sweep_from = self.sweep_blobs(board, from, first_kept);
         }
         self.save_retention(board, retention);
-        bytes
     }
 
     /// For a board that is erased whole.

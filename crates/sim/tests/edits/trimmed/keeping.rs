@@ -95,32 +95,6 @@ fn a_wiped_relay_and_an_heir_keep_it_too() {
     assert_eq!((blobs(&mut world, group), retained_bytes(&world, group)), (1, [0; 5]));
 }
 
-#[test]
-fn a_node_that_is_short_of_disk_erases_its_oldest_trims_early_and_keeps_the_last_two_hours() {
-    let mut world = world(6, |_| {});
-    let ([ann, _], group) = team(&mut world);
-    let attachments = [3, 3, 1].map(|hours| {
-        let attachment = add_attachment(&mut world, ann, group, 100_000);
-        remove_attachment(&mut world, ann, group, attachment);
-        snapshot(&mut world, ann, group);
-        pass_hours(&mut world, hours);
-        attachment
-    });
-    let node = world.federation().owner(relay(2), group.shard());
-    let mut copies_after = |shortfall_bytes, seconds| {
-        world.feed_node(node, |core| core.set_disk_shortfall(shortfall_bytes));
-        world.run_for(Duration::from_secs(seconds));
-        attachments.map(|attachment| relays_with(&mut world, group, attachment))
-    };
-    assert_eq!(copies_after(50_000, 20), [4, 5, 5]);
-    assert_eq!(copies_after(0, 600), [4, 5, 5]);
-    assert_eq!(copies_after(u64::MAX, 600), [4, 4, 5]);
-    assert_eq!(copies_after(0, 600), [4, 4, 5]);
-    world.settle();
-    pass_hours(&mut world, 24);
-    assert_eq!(retained_bytes(&world, group), [0; 5]);
-}
-
 /// Each round adds and removes nearly half a quota.
 fn churn(keep_trimmed_bytes: u64, mut after_round: impl FnMut(&mut World, GroupId, usize)) -> usize {
     let mut world = world(4, |limits| {
@@ -152,4 +126,28 @@ fn with_the_budget_spent_trims_wait_until_the_group_is_full_and_the_disk_stays_b
         assert!(round > 1 || retained_bytes(world, group) == [0; 5], "a trim has not waited");
         assert!(blobs(world, group) <= 8, "{} blobs are kept in round {round}", blobs(world, group));
     });
+}
+
+#[test]
+fn a_disk_that_runs_short_stays_bounded_whatever_the_budget() {
+    churn(1 << 30, |world, group, round| {
+        for node in world.nodes() {
+            world.feed_node(node, |core| core.set_disk_short(true));
+        }
+        assert!(blobs(world, group) <= 8, "{} blobs are kept in round {round}", blobs(world, group));
+    });
+}
+
+#[test]
+fn a_disk_that_runs_short_still_keeps_a_quiet_groups_trim_for_its_day() {
+    let mut world = world(6, |_| {});
+    let ([ann, _], group) = team(&mut world);
+    for node in world.nodes() {
+        world.feed_node(node, |core| core.set_disk_short(true));
+    }
+    let attachment = add_attachment(&mut world, ann, group, 100_000);
+    remove_attachment(&mut world, ann, group, attachment);
+    snapshot(&mut world, ann, group);
+    pass_hours(&mut world, 23);
+    assert_eq!(relays_with(&mut world, group, attachment), 5);
 }

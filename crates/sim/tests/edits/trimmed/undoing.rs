@@ -295,24 +295,6 @@ fn objections_neither_let_a_group_fill_the_disk_nor_keep_it_full() {
 }
 
 #[test]
-fn a_node_that_is_short_of_disk_keeps_what_an_unanswered_objection_needs() {
-    let mut world = world(11, |_| {});
-    let ([ann], group) = team(&mut world);
-    let viewer = absent_viewer(&mut world, ann, group);
-    snapshot(&mut world, ann, group);
-    open(&mut world, viewer, group);
-    world.kill(ann);
-    world.recover(viewer, group);
-    world.run_for(MINUTE);
-    pass_hours(&mut world, 5);
-    for node in world.nodes() {
-        world.feed_node(node, |core| core.set_disk_shortfall(u64::MAX));
-    }
-    world.run_for(MINUTE);
-    assert!(super::retained_bytes(&world, group).iter().all(|bytes| *bytes > 0));
-}
-
-#[test]
 fn an_objection_holds_no_longer_for_a_wrong_clock_of_the_relay_that_takes_it() {
     let mut world = world(10, |_| {});
     let ([ann], group) = team(&mut world);
