@@ -1,6 +1,7 @@
 //! What each device sent and got, as the SDK reported it.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -112,6 +113,9 @@ pub struct Sent {
     pub due: Micros,
     pub made: Micros,
     pub saved: Micros,
+    /// When it was first reported as refused. It may turn out to be saved all the same.
+    #[serde(default)]
+    pub refused: Option<NonZero<Micros>>,
     /// The size of its update.
     pub bytes: u32,
     /// No call or event has named this number. A large edit takes one for each fragment, and goes by the last.
@@ -305,6 +309,7 @@ impl Sent {
             due: NEVER,
             made,
             saved: NEVER,
+            refused: None,
             bytes: 0,
             is_skipped: false,
             continues_drag: false,

@@ -67,8 +67,10 @@ impl<'a> Measurer<'a> {
             self.record(Wait::GeneratorLag, seat.region, edit.due, edit.made);
             self.count(Count::EditsSaved, edit.saved);
             if seat.is_full && (edit.saved != NEVER || group.is_owed_saving(device, edit)) {
-                let sample =
-                    self.sample(edit.due..edit.saved, [seat; 2], |now| now.saved[seat.region.index()]);
+                // A removed author has its answer with the refusal, even if that is taken back later.
+                let refused = edit.refused.filter(|_| !group.is_owed_saving(device, edit));
+                let answered = refused.map_or(edit.saved, |at| edit.saved.min(at.get()));
+                let sample = self.sample(edit.due..answered, [seat; 2], |now| now.saved[seat.region.index()]);
                 let part = if edit.continues_drag { Wait::SavedRestExcess } else { Wait::SavedFirstExcess };
                 samples
                     .push(Sample { part: Some(part), ..sample.of_edit(seat, edit, edit.added_to_receipt) });
@@ -332,6 +334,19 @@ mod tests {
             measured(&history).longest_stall / SECOND
         };
         assert_eq!((stall(51 * SECOND), stall(31 * SECOND)), (4, 21));
+    }
+
+    #[test]
+    fn a_refusal_ends_the_wait_of_a_removed_author_and_of_no_other() {
+        let stall = |author: usize, refused_s: Micros| {
+            let (mut history, due) = (honest(), 19 * SECOND);
+            let refused = (refused_s * SECOND).try_into().ok();
+            history.seats.iter_mut().for_each(|seat| seat.watching.clear());
+            history.seats[author].sent_mut(stream(author), 0..1, 0)[0] =
+                Sent { due, refused, saved: 29 * SECOND, ..Sent::new(due) };
+            measured(&history).longest_stall / SECOND
+        };
+        assert_eq!([stall(2, 21), stall(2, 0), stall(1, 21)], [2, 10, 10]);
     }
 
     #[test]

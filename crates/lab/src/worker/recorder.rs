@@ -1,5 +1,6 @@
 //! Writes down what the SDK tells one device.
 
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -136,6 +137,7 @@ impl Recorder {
             Event::Edits { group, edits, state: EditState::Refused } => {
                 let mut refused = Vec::new();
                 self.with_sent(board(group), edits.first.stream, sequences(edits), |edit| {
+                    edit.refused = edit.refused.or(NonZero::new(now));
                     refused.push(edit.made)
                 });
                 self.with_seat(board(group), |seat| seat.edits_refused.extend(refused));

@@ -1,5 +1,6 @@
 //! The path of an edit, from a device's outbox to every other board, under scripted faults.
 
+mod added_again;
 mod alarms;
 mod at_scale;
 mod at_the_limits;
