@@ -7,8 +7,8 @@ import {
   type User,
   buildHarness,
   createBoard,
-  invite,
   newUser,
+  pair,
   resume,
   save,
   userWithQuota,
@@ -20,13 +20,6 @@ const root = await buildHarness(world);
 afterEach(() => world.closeProfiles());
 after(() => world.stop());
 
-async function pair(second = newUser(world, root)): Promise<[User, User, string]> {
-  const [ada, bo] = await Promise.all([newUser(world, root), second]);
-  const board = await createBoard(ada);
-  await invite(ada, bo, 'editor');
-  return [ada, bo, board];
-}
-
 test('an empty name is a name like any other', async () => {
   const ada = await newUser(world, root, { name: '' });
   await ada.page.reload();
@@ -35,7 +28,7 @@ test('an empty name is a name like any other', async () => {
 });
 
 test('a device whose unsent edit has gone from IndexedDB does not open, and the rest can be salvaged', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   await save(ada.page, 'saved', 'yes');
   ada.line.cut();
   const id = await ada.page.evaluate(async () => {
@@ -68,7 +61,7 @@ test('a device whose unsent edit has gone from IndexedDB does not open, and the 
 });
 
 test('a device whose whole outbox has gone from IndexedDB does not open', async () => {
-  const [ada] = await pair();
+  const [ada] = await pair(world, root);
   ada.line.cut();
   await ada.page.evaluate(async () => {
     map.set('unsent', 'yes');
@@ -88,7 +81,7 @@ test('a device whose whole outbox has gone from IndexedDB does not open', async 
 });
 
 test('a device says so, once, if the browser has lost its last transactions', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   await save(ada.page, 'saved', 'yes');
   ada.line.cut();
   await ada.page.evaluate(async () => {
@@ -132,7 +125,7 @@ test('attachments are stored in a browser that refuses blobs', async () => {
 
 for (const [kind, mask] of Object.entries({ download: 255, 'compressible download': 1 }))
   test(`a ${kind} that does not fit is given up, and the device goes on`, async () => {
-    const [ada, { page }, board] = await pair(userWithQuota(world, root, 4 << 20));
+    const [ada, { page }, board] = await pair(world, root, 'editor', userWithQuota(world, root, 4 << 20));
     const id = await ada.page.evaluate((mask) => {
       const parts = Array.from({ length: 300 }, () => crypto.getRandomValues(new Uint8Array(1 << 16)));
       return provider.board.addAttachment(new Blob(parts.map((part) => part.map((byte) => byte & mask))));
@@ -175,7 +168,7 @@ async function fillStorage({ page, line }: User): Promise<{ attachments: string[
 }
 
 test('a device whose own work fills the browser opens, exports that work and sends it', async () => {
-  const [ada, bo, board] = await pair(userWithQuota(world, root, 1 << 20));
+  const [ada, bo, board] = await pair(world, root, 'editor', userWithQuota(world, root, 1 << 20));
   const { attachments, keys } = await fillStorage(bo);
   assert.ok(attachments.length > 0);
   const close = () => client.close().catch((error: unknown) => (error as { code: string }).code);
@@ -197,7 +190,7 @@ test('a device whose own work fills the browser opens, exports that work and sen
 });
 
 test('signing out needs no room, and no script that a deployment may have removed', async () => {
-  const [, bo] = await pair(userWithQuota(world, root, 1 << 20));
+  const [, bo] = await pair(world, root, 'editor', userWithQuota(world, root, 1 << 20));
   await fillStorage(bo);
   await bo.page.evaluate(() => void Reflect.deleteProperty(globalThis, 'Worker'));
   await assert.rejects(

@@ -18,6 +18,7 @@ import {
   createBoard,
   invite,
   newUser,
+  pair,
   resume,
   save,
   shows,
@@ -30,13 +31,6 @@ afterEach(() => world.closeProfiles());
 after(() => world.stop());
 
 const browserTest = (name: string, body: () => Promise<void>) => void (IN_NODE || test(name, body));
-
-async function pair(role: 'viewer' | 'editor' = 'editor'): Promise<[User, User, string]> {
-  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
-  const board = await createBoard(ada);
-  await invite(ada, bo, role);
-  return [ada, bo, board];
-}
 
 test('a provider has the usual events, and sends what its document already held', async () => {
   const ada = await newUser(world, root);
@@ -119,7 +113,7 @@ test('awareness reaches those who come later, names its signer, and ends with it
 });
 
 test("a viewer cannot speak for another member's awareness client", async () => {
-  const [ada, bo, board] = await pair('viewer');
+  const [ada, bo, board] = await pair(world, root, 'viewer');
   const cy = await newUser(world, root);
   await invite(ada, cy, 'viewer');
   const id = await ada.page.evaluate(() => {
@@ -176,7 +170,7 @@ test('a removed attachment is not handed out by a device that has no provider fo
 });
 
 test('awareness holds a selection of 1,000 shapes, and a state past the limit is withdrawn', async () => {
-  const [ada, bo] = await pair('viewer');
+  const [ada, bo] = await pair(world, root, 'viewer');
   const select = (count: number) =>
     ada.page.evaluate((length) => {
       const selected = Object.fromEntries(Array.from({ length }, () => [crypto.randomUUID(), true]));
@@ -234,7 +228,7 @@ test('a browser and a native device share a board and its attachments', async ()
 });
 
 test('tabs are one device, and lose nothing when the tab that runs it closes under load', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   const tabs = [ada.page];
   for (let count = 0; count < 3; count++) tabs.push(await resume(await openTab(ada), board));
   const devices = await Promise.all(tabs.map((tab) => tab.evaluate(() => client.device)));
@@ -284,7 +278,7 @@ test('the recovery key is offered at every start until the user has kept it', as
 });
 
 test('a secret is refused where there is a device, until that is signed out in every tab', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   const second = await resume(await openTab(ada), board);
   const secrets = await bo.page.evaluate(async () => [
     { linkCode: await client.linkDevice() },
@@ -317,7 +311,7 @@ test('a secret is refused where there is a device, until that is signed out in e
 });
 
 test('an attachment made offline is not called saved, even after a reload', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   ada.line.cut();
   const id = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array([1, 2, 3])));
   assert.equal(await ada.page.evaluate(() => provider.saveState), 'local');
@@ -333,7 +327,7 @@ test('an attachment made offline is not called saved, even after a reload', asyn
 });
 
 test('attachments that do not stay in memory are uploaded and read from the store after a reload', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   ada.line.cut();
   const ids = await ada.page.evaluate(() => {
     const content = (nth: number) => Uint8Array.from({ length: 9e6 * nth }, (_, at) => (at * nth) % 251);
@@ -358,7 +352,7 @@ test('attachments that do not stay in memory are uploaded and read from the stor
 });
 
 test('a viewer’s edit is refused and can be exported, and goes out once it may write', async () => {
-  const [ada, bo] = await pair('viewer');
+  const [ada, bo] = await pair(world, root, 'viewer');
   await assert.rejects(save(bo.page, 'early', 'as a viewer'), /refused/);
   const exported = await bo.page.evaluate(async () => {
     const copy = new lib.Y.Doc();
@@ -376,7 +370,7 @@ test('a viewer’s edit is refused and can be exported, and goes out once it may
 });
 
 test('an editor who was demoted while offline is told to shed its edits', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await save(bo.page, 'kept', 'yes');
   bo.line.cut();
   const reset = bo.page.evaluate(() => new Promise<void>((resolve) => provider.once('reset', resolve)));
@@ -419,7 +413,7 @@ test('a linked device and a recovered one get the user’s boards', async () => 
 });
 
 test('a removal ends the open invites, unless it is told to keep them', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   const [cy, di] = await Promise.all([newUser(world, root), newUser(world, root)]);
   const link = await ada.page.evaluate(() => provider.board.createInvite('editor'));
   const open = () => ada.page.evaluate(async () => (await provider.board.invites()).map(({ id }) => id));
@@ -518,7 +512,7 @@ test('an old tab whose token has expired does not keep a new one offline', async
 });
 
 test('closing keeps an edit that was only just made, and ends the wait for it', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await ada.page.reload();
   ada.line.cut();
   const code = await ada.page.evaluate(async (board) => {
@@ -597,7 +591,7 @@ browserTest('a full disk stops the device, which claims nothing and resumes once
 });
 
 test('with three relays paused it is cut off but saves; with four it does not claim to', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   const relays = await ada.page.evaluate(() => client.connectivity.relays);
   const others = relays.filter(({ current }) => !current).map(({ name }) => name);
   try {
@@ -616,7 +610,7 @@ test('with three relays paused it is cut off but saves; with four it does not cl
 });
 
 test('everything called saved outlives its authors, though two relays die under load', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   const link = await ada.page.evaluate(() => provider.board.createInvite('viewer'));
   const edits = 400;
   const writing = [ada, bo].map(({ page }) =>
@@ -653,7 +647,7 @@ test('everything called saved outlives its authors, though two relays die under 
 });
 
 test('an attachment is waited for when the edit that names it arrives first', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   ada.line.cut();
   const id = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array(200_000).fill(7)));
   const bytes = bo.page.evaluate((id) => provider.board.attachment(id).then(({ length }) => length), id);
@@ -664,7 +658,7 @@ test('an attachment is waited for when the edit that names it arrives first', as
 });
 
 browserTest('a board whose stored bytes have changed is fetched again', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await save(ada.page, 'amount', 'one thousand');
   await shows(bo.page, { amount: 'one thousand' });
   await save(bo.page, 'own', 'edit');

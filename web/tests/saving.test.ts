@@ -9,8 +9,8 @@ import {
   type User,
   buildHarness,
   createBoard,
-  invite,
   newUser,
+  pair,
   resume,
   save,
   shows,
@@ -21,13 +21,6 @@ const world = await World.start();
 const root = await buildHarness(world);
 afterEach(() => world.closeProfiles());
 after(() => world.stop());
-
-async function pair(): Promise<[User, User, string]> {
-  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
-  const board = await createBoard(ada);
-  await invite(ada, bo, 'editor');
-  return [ada, bo, board];
-}
 
 const setRole = (admin: User, { id }: User, role: 'viewer' | 'editor') =>
   admin.page.evaluate(({ id, role }) => provider.board.setRole(id, role), { id, role });
@@ -40,8 +33,19 @@ async function exported(): Promise<unknown> {
 
 const signOut = () => client.signOut().catch((error: unknown) => (error as TessellateError).code);
 
+async function returnWithRefusedWork(ada: User, bo: User, board: string): Promise<void> {
+  await bo.page.reload();
+  await setRole(ada, bo, 'editor');
+  await resume(bo.page, board);
+  await becomes(bo.page, () => [provider.writable, provider.synced, provider.saveState], [
+    true,
+    true,
+    'refused',
+  ]);
+}
+
 test('inside an observer or an update listener, whenSaved() waits for the edit', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   await ada.page.evaluate(() => provider.whenSaved());
   ada.line.cut();
   const outcomes = await ada.page.evaluate(async () => {
@@ -64,7 +68,7 @@ test('inside an observer or an update listener, whenSaved() waits for the edit',
 });
 
 test('an update that is applied before the board has loaded reaches it', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await save(ada.page, 'replaced', 'old');
   await save(ada.page, 'deleted', 'old');
   await ada.page.evaluate(async (board) => {
@@ -103,7 +107,7 @@ test('a document that is opened before the device has joined is stored, and goes
 });
 
 test('edits are saved after an update listener has thrown', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   await save(ada.page, 'first', 'yes');
   await ada.page.evaluate(async () => {
     provider.doc.once('updateV2', () => JSON.parse('full') as never);
@@ -120,7 +124,7 @@ test('edits are saved after an update listener has thrown', async () => {
 });
 
 test('destroying a provider loses no edit, and whenSaved() goes on waiting', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await ada.page.evaluate(async (board) => {
     map.set('awaited', 'yes');
     const saved = provider.whenSaved();
@@ -137,7 +141,7 @@ test('destroying a provider loses no edit, and whenSaved() goes on waiting', asy
 });
 
 test('close() and signOut() reject if a document has edits that they would lose', async () => {
-  const [ada] = await pair();
+  const [ada] = await pair(world, root);
   await ada.page.evaluate(() => {
     provider.disconnect();
     map.set('apart', 'yes');
@@ -148,7 +152,7 @@ test('close() and signOut() reject if a document has edits that they would lose'
 });
 
 test('close() resolves for a saved document whose new provider never connected', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   await save(ada.page, 'key', 'saved');
   await ada.page.evaluate((board) => {
     const { doc } = provider;
@@ -159,7 +163,7 @@ test('close() resolves for a saved document whose new provider never connected',
 });
 
 test('signOut() compares such a document with the device’s copy, deletions included', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   await save(ada.page, 'key', 'saved');
   await ada.page.evaluate((board) => {
     const copy = new lib.Y.Doc();
@@ -174,7 +178,7 @@ test('signOut() compares such a document with the device’s copy, deletions inc
 });
 
 test('a disconnected document is not saved once its refused edits have been discarded', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   await setRole(ada, bo, 'viewer');
   await becomes(bo.page, () => provider.writable, false);
   await assert.rejects(save(bo.page, 'refused', 'yes'), /refused/);
@@ -188,7 +192,7 @@ test('a disconnected document is not saved once its refused edits have been disc
 });
 
 test('a board’s id may have white space and capitals, and a malformed one ends the wait', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   await ada.page.evaluate((board) => lib.open(`${board.toUpperCase()}\n`), board);
   await becomes(ada.page, () => [provider.access, provider.board.id], ['member', board]);
   for (const id of ['no such id', board + 'ab'.repeat(15), board + 'ff'.repeat(16)]) {
@@ -198,7 +202,7 @@ test('a board’s id may have white space and capitals, and a malformed one ends
 });
 
 test('an argument of the wrong type is turned down, and the device carries on', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   const outcomes = await ada.page.evaluate(async () => {
     const wrong = [{ id: 'an object' }, 7] as unknown as string[];
     const calls = wrong.flatMap((one) => [
@@ -216,7 +220,7 @@ test('an argument of the wrong type is turned down, and the device carries on', 
 });
 
 test('an attachment is saving until it is on disk, and unsaved for a disconnected provider too', async () => {
-  const [ada] = await pair();
+  const [ada] = await pair(world, root);
   await ada.page.evaluate(() => provider.whenSaved().then(() => provider.disconnect()));
   await becomes(ada.page, () => provider.saveState, 'saved');
   ada.line.cut();
@@ -233,7 +237,7 @@ test('an attachment is saving until it is on disk, and unsaved for a disconnecte
 });
 
 test('an attachment may be any kind of bytes, and nothing else', async () => {
-  const [ada] = await pair();
+  const [ada] = await pair(world, root);
   const contents = await ada.page.evaluate(() => {
     const { buffer } = Uint8Array.of(1, 2, 3, 4);
     const kinds = [buffer, new Blob([buffer]), new DataView(buffer, 1, 2), new Uint16Array(buffer)];
@@ -250,7 +254,7 @@ test('an attachment may be any kind of bytes, and nothing else', async () => {
 });
 
 test('refused work is exported and reported, also to a writer, until it is discarded', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await save(ada.page, 'goal', 'May');
   await save(ada.page, 'owner', 'Ada');
   await shows(bo.page, { goal: 'May', owner: 'Ada' });
@@ -268,39 +272,25 @@ test('refused work is exported and reported, also to a writer, until it is disca
   assert.deepEqual(await bo.page.evaluate(exported), { goal: 'June', owner: 'Ada' });
   assert.equal(await bo.page.evaluate(signOut), 'unsaved');
 
-  await bo.page.reload();
-  await setRole(ada, bo, 'editor');
-  await resume(bo.page, board);
-  await becomes(bo.page, () => [provider.writable, provider.synced, provider.saveState], [
-    true,
-    true,
-    'refused',
-  ]);
+  await returnWithRefusedWork(ada, bo, board);
   assert.equal(await ada.page.evaluate(async (id) => (await provider.board.attachment(id)).length, id), 1000);
   await bo.page.evaluate(() => provider.board.discardRefused().then(() => provider.whenSaved()));
   assert.deepEqual(await bo.page.evaluate(exported), { goal: 'May', owner: 'Ada' });
 });
 
 test('refused edits are saved by applying the export to a connected document', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await setRole(ada, bo, 'viewer');
   await becomes(bo.page, () => provider.writable, false);
   await assert.rejects(save(bo.page, 'goal', 'June'), /refused/);
-  await bo.page.reload();
-  await setRole(ada, bo, 'editor');
-  await resume(bo.page, board);
-  await becomes(bo.page, () => [provider.writable, provider.synced, provider.saveState], [
-    true,
-    true,
-    'refused',
-  ]);
+  await returnWithRefusedWork(ada, bo, board);
   await bo.page.evaluate(async () => lib.Y.applyUpdate(provider.doc, await provider.board.export()));
   await becomes(bo.page, () => provider.saveState, 'saved');
   await shows(ada.page, { goal: 'June' });
 });
 
 test('on a board that keeps history, a deleted letter does not keep restored work refused', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await ada.page.evaluate((board) => lib.open(board, new lib.Y.Doc({ gc: false })), board);
   await becomes(ada.page, () => provider.synced, true);
   await save(ada.page, 'history', 'kept');
@@ -324,7 +314,7 @@ test('on a board that keeps history, a deleted letter does not keep restored wor
 });
 
 test('an export of an open board has an edit that was saved just before, and its provider stays synced', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   bo.line.delayMs = 300;
   await save(ada.page, 'goal', 'May');
   const outcome = await bo.page.evaluate(async () => {
@@ -338,7 +328,7 @@ test('an export of an open board has an edit that was saved just before, and its
 });
 
 test('leaving waits for a document that was handed over just before', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   await bo.page.evaluate((board) => {
     provider.destroy();
     const doc = new lib.Y.Doc();
@@ -350,7 +340,7 @@ test('leaving waits for a document that was handed over just before', async () =
 });
 
 test('an edit made while disconnected, by someone who has become a viewer, asks for a reset', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   await bo.page.evaluate(() => {
     provider.disconnect();
     map.set('late', 'yes');
@@ -370,7 +360,7 @@ test('an edit made while disconnected, by someone who has become a viewer, asks 
 });
 
 test('signOut() keeps a waiting change, and an ended client erases nobody', async () => {
-  const [ada, bo] = await pair();
+  const [ada, bo] = await pair(world, root);
   ada.line.cut();
   await ada.page.evaluate((user) => void provider.board.remove(user).catch(() => undefined), bo.id);
   assert.equal(await ada.page.evaluate(signOut), 'unsaved');
@@ -415,7 +405,7 @@ test('a viewer’s edit that is made before the board is synced is never called 
 });
 
 test('an app that obeys a reset at once does not send the edits that it was told to shed', async () => {
-  const [ada, bo, board] = await pair();
+  const [ada, bo, board] = await pair(world, root);
   bo.line.cut();
   await bo.page.evaluate(() => void map.set('refused', 'yes'));
   await becomes(bo.page, () => provider.saveState, 'local');
@@ -442,7 +432,7 @@ test('an app that obeys a reset at once does not send the edits that it was told
 });
 
 test('signOut() knows of the edits that another tab holds back', async () => {
-  const [ada, , board] = await pair();
+  const [ada, , board] = await pair(world, root);
   const second = await resume(await openTab(ada), board);
   await second.evaluate(async () => {
     await provider.whenSaved();

@@ -63,6 +63,19 @@ export async function invite(admin: User, { page }: User, role: Role): Promise<v
   await becomes(page, () => provider.synced, true);
 }
 
+/** An admin, a second user, and the board that both have open. */
+export async function pair(
+  world: World,
+  root: string,
+  role: Role = 'editor',
+  second = newUser(world, root),
+): Promise<[User, User, string]> {
+  const [admin, invited] = await Promise.all([newUser(world, root), second]);
+  const board = await createBoard(admin);
+  await invite(admin, invited, role);
+  return [admin, invited, board];
+}
+
 export function save(page: Page, key: string, value: string): Promise<void> {
   return page.evaluate(
     ({ key, value }) => {
