@@ -15,3 +15,6 @@ That is safe. The vote is on the disk and names the old incarnation, so it is th
 
 **Fix.** The check asks when a vote or promise was signed. One that is signed after a gain still needs a new life. One that is signed before can no longer pay off that debt, which the old check allowed.
 `shards_go_away_and_come_back_while_a_vote_waits_for_the_disk` fails the old check, and catches the planted bug `returned-shards-keep-their-life`.
+
+**A second case.** Seed 171009326 failed at 3e3e241a with "which it announced for other shards". A node rebooted and got other shards within one sync. Its two announcements left peer by peer, the older last, and the check took the last for the current one.
+It now keeps the shards of each incarnation, and so also refuses one that was never announced. The script is `an_owner_announces_two_lives_after_one_sync_and_votes_in_the_later`.

@@ -9,7 +9,7 @@ use tessellate_consensus::{Tally, is_valid_certificate};
 use tessellate_device::membership::Event;
 use tessellate_relay::Boot;
 use tessellate_wire::crypto::{signature_memo, usage};
-use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
+use tessellate_wire::epoch::{Announced, Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, Shards, Signature, encode};
 
@@ -30,8 +30,8 @@ pub struct Epochs {
 #[derive(Default)]
 struct Acceptor {
     rows: Vec<Bytes>,
-    /// The shards of its latest announcement.
-    announced: Option<Shards>,
+    /// The shards of its latest announcement of each incarnation. Those of two may leave in any order.
+    announced: BTreeMap<Incarnation, Shards>,
     /// Each announced incarnation that it has signed under, with its shards.
     lives: Vec<(Incarnation, Shards)>,
     /// Set from a start on a doubtful disk until it signs under a newer one.
@@ -92,8 +92,12 @@ impl Epochs {
         self.held.retain(|(group, relay), _| *relay != node.relay || !shards.contains(&group.shard().0));
     }
 
-    pub fn see_announcement(&mut self, node: NodeId, shards: Shards) {
-        self.acceptors.entry(node).or_default().announced = Some(shards);
+    pub fn see_announcement(&mut self, node: NodeId, announced: &Announced) {
+        self.acceptors
+            .entry(node)
+            .or_default()
+            .announced
+            .insert(announced.incarnation, announced.shards.clone());
     }
 
     /// Stops holding the node to what it has said so far.
@@ -220,7 +224,7 @@ impl Acceptor {
     }
 
     fn begin_life(&mut self, node: NodeId, incarnation: Incarnation, earlier_gains: usize) {
-        let announced = self.announced.clone().unwrap_or_else(Shards::all);
+        let announced = self.announced.get(&incarnation).cloned().unwrap_or_default();
         let is_spent = |(earlier, shards): &(Incarnation, Shards)| {
             *earlier >= incarnation && shards.overlaps(&announced)
         };

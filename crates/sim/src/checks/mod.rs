@@ -132,7 +132,7 @@ impl Checks {
                     self.epochs.see_own_promise(node, promise);
                 }
                 EpochPeerMessage::Recover { announcement, .. } => {
-                    self.epochs.see_announcement(node, announcement.statement.shards.clone());
+                    self.epochs.see_announcement(node, &announcement.statement);
                 }
                 EpochPeerMessage::Holds { group, epoch, .. } => {
                     self.epochs.see_holds(node.relay, *group, *epoch)

@@ -260,3 +260,23 @@ fn an_heir_that_peers_tell_of_a_later_map_pulls_nothing_that_it_would_drop() {
     move_place_of(&mut world, group);
     world.settle();
 }
+
+/// They leave peer by peer, so the earlier one is the last to go.
+#[test]
+fn an_owner_announces_two_lives_after_one_sync_and_votes_in_the_later() {
+    let mut world = World::with(Setup { owners: [2, 1, 1, 1, 2], ..two_owners(21) });
+    let [ann, bob] = world.add_users();
+    let mut groups = std::iter::repeat_with(|| world.group_of(ann, &[bob]));
+    let group = groups.find(|group| group.shard().0 < SHARDS / 2).unwrap();
+    let [_, heir] = owners_of(&world, group);
+    world.power_off(heir);
+    world.slow_disk(heir, ms(1_000));
+    world.start(heir);
+    world.run_for(ms(900));
+    world.move_shards(relay(0), &[1, 0]);
+    tell_all(&mut world);
+    world.slow_disk(heir, ms(0));
+    world.run_for(ms(5_000));
+    world.commit(ann, group, Change::Rotate);
+    world.settle();
+}
