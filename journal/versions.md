@@ -41,7 +41,7 @@ To open a version, an admin uploads it again under the newest epoch. A flag in t
 ## Which attachments a version holds
 
 Scanning the content for ids fails for apps that encode them, and holding all that are removed later would let one named version pin every file for ever.
-So the catalogue notes when each was added and removed, by a logical clock. A board without versions makes no such notes while it is open.
+So the catalogue notes when each was added and removed, by a logical clock. At first the device that added one dated that note, [which was wrong](bugs/version-holds-a-later-attachment.md).
 
 One mistake was found by a script. Devices pruned the notes of unheld attachments as snapshots do, and the next version then took a tick below a forgotten removal, and held that file again. Only folds prune now.
 

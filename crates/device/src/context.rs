@@ -12,8 +12,8 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
-    BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet,
-    Rng, Set, StreamId, Time, Topic,
+    BlobId, BoardId, BoardKey, Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId,
+    RelaySet, Rng, Set, StreamId, Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -91,6 +91,8 @@ pub(crate) enum Errand {
     Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.
     Doubt(BoardId),
+    /// A refused attachment goes out after all. The edit that noted it for versions may have been refused too.
+    Reattach(BoardId, BlobId),
     /// The index has merged edits, or a closed board has news.
     Relist(BoardId),
     /// The edits and attachments that a change was waiting for are saved or refused.

@@ -38,7 +38,7 @@ pub(super) fn load<S: Store>(rows: &Rows<S>, board: BoardId) -> Option<BoardStat
     rows.get_bytes(&Row::Board.key(board)).map(state_of)
 }
 
-fn state_of(update: Bytes) -> BoardState {
+pub(super) fn state_of(update: Bytes) -> BoardState {
     let mut state = BoardState::default();
     add_all(&mut state, [update]);
     state.forgo_gaps();
@@ -129,7 +129,7 @@ impl<D: Document> Content<D> {
     pub fn end_interim<S: Store>(&mut self, core: &mut Core<S>) {
         if let Some(interim) = self.interim.take() {
             erase(&mut core.context.rows, self.board);
-            if !(self.has_shed && interim.encode() == self.state.encode()) {
+            if !(self.has_shed && interim.encode_with(&[]) == self.state.encode_with(&[])) {
                 self.show_afresh(core);
             }
         }

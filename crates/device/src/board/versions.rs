@@ -16,6 +16,8 @@ pub(crate) struct BoardCopy {
     /// The last whose newcomers may see it.
     pub epoch: u64,
     pub tick: u64,
+    /// The attachments that it is the first to hold.
+    pub first_held: Catalogue,
 }
 
 impl<D: Document> Board<D> {

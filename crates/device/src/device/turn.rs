@@ -238,6 +238,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 blob::delete(&mut context.rows, topic);
             }
             Errand::Doubt(id) => self.doubt_attachments(id),
+            Errand::Reattach(id, blob) => self.note_attachment_added(id, blob),
             Errand::Relist(id) => self.relist(id),
             Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(id) => {

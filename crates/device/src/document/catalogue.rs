@@ -19,6 +19,8 @@ use super::union::Union;
 
 /// A version that is made this soon after a removal, and without knowledge of it, still holds the attachment.
 const REMOVAL_SPREADS_S: u64 = 60;
+/// In place of an attachment's first tick, until a version is made with it. Its author may not know the last version.
+const IN_NO_VERSION: u64 = u64::MAX;
 
 byte_string!(
     /// Names a version within its board.
@@ -48,6 +50,7 @@ pub(crate) struct Entry {
 /// When each thing last happened to an attachment. Zero if it has not, or not while the board had versions.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Ticks {
+    /// That of the first version which was made with it.
     added: u64,
     removed: u64,
     /// That of the last removal which a restore has undone.
@@ -111,7 +114,7 @@ impl Catalogue {
         }
         for (blob, Ticks { added, removed, restored, absences }) in other.attachments {
             let known = self.attachments.entry(blob).or_default();
-            known.added = added.max(known.added);
+            known.added = [added, known.added].into_iter().filter(|tick| *tick > 0).min().unwrap_or(0);
             known.removed = removed.max(known.removed);
             known.restored = restored.max(known.restored);
             for (removal, last) in absences {
@@ -181,15 +184,30 @@ impl Catalogue {
 
     /// The tick for a new version.
     pub fn next_tick(&self, unix_s: u64) -> u64 {
-        let last_of = |it: &Ticks| it.absences.values().copied().fold(it.added.max(it.removed), u64::max);
-        let ticks = self.attachments.values().map(last_of);
+        let all =
+            self.attachments.values().flat_map(|it| it.absences.values().chain([&it.added, &it.removed]));
+        let ticks = all.copied().filter(|tick| *tick != IN_NO_VERSION);
         ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(unix_s)
     }
 
     /// Says that no version so far holds a new attachment.
-    pub fn adding(&self, blob: BlobId) -> Catalogue {
-        let added = self.last_version_tick().saturating_add(1);
-        Catalogue::of_attachments([(blob, Ticks { added, ..Ticks::default() })])
+    pub fn adding(blob: BlobId) -> Catalogue {
+        Catalogue::of_attachments([(blob, Ticks { added: IN_NO_VERSION, ..Ticks::default() })])
+    }
+
+    /// Whether an update says nothing else.
+    pub fn is_only_adding(update: &[u8]) -> bool {
+        let mut notes = Catalogue::default();
+        for blob in Catalogue::in_update(update).unwrap_or_default().attachments.into_keys() {
+            notes.merge(Catalogue::adding(blob));
+        }
+        !notes.is_empty() && notes.into_update() == update
+    }
+
+    /// Says that the version with this tick is the first to hold the attachments that none holds so far.
+    pub fn holding_from(&self, tick: u64) -> Catalogue {
+        let new = self.attachments.iter().filter(|(_, it)| it.added == IN_NO_VERSION && !it.is_removed());
+        Catalogue::of_attachments(new.map(|(blob, _)| (*blob, Ticks { added: tick, ..Ticks::default() })))
     }
 
     /// Says that no later version holds it.

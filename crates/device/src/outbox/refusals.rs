@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, Refusal, RelaySet, Topic, encode};
 
@@ -10,6 +11,7 @@ use super::quota::{carrier_of, removal_in};
 use super::{Cargo, Outbox, RefusedEdit};
 use crate::board::mark_to_shed;
 use crate::context::{Core, Errand, Standing};
+use crate::document::Catalogue;
 use crate::link::Trouble;
 use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
@@ -136,7 +138,8 @@ impl Outbox {
             let Some((edits, update)) = cargo.edits() else { continue };
             let edit = RefusedEdit {
                 edits,
-                update: update.clone(),
+                // An attachment is reported by itself, and is noted again if it goes out.
+                update: if Catalogue::is_only_adding(update) { Bytes::new() } else { update.clone() },
                 release: removal_in(&cargo),
                 may_be_saved: has_joined,
                 first_record: first_record.take().filter(|_| carrier_of(&cargo).is_none()),

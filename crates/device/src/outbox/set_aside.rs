@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Cargo, Outbox};
-use crate::context::{Context, Core, Standing};
+use crate::context::{Context, Core, Errand, Standing};
 use crate::rows::{Rows, Table, or_default};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditState, Edits, Event, Store, blob};
@@ -171,6 +171,9 @@ impl Outbox {
                 let Cargo::Chunk { index, .. } = chunk else { continue };
                 core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk);
                 self.enqueue(&mut core.context, topic, index, chunk);
+            }
+            if let Topic::Blob(_, blob) = topic {
+                core.context.errands.push_back(Errand::Reattach(board, blob));
             }
         }
     }

@@ -5,17 +5,15 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, StreamId, Topic, encode};
 
 use super::Device;
-use crate::document::Entry;
+use crate::document::{Catalogue, Entry};
 use crate::outbox::Cargo;
 use crate::{Document, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
-    /// Without this note, as on a closed board, all earlier versions hold the attachment too.
+    /// Without this note, all earlier versions would hold the attachment too.
     pub(in crate::device) fn note_attachment_added(&mut self, id: BoardId, blob: BlobId) {
-        let catalogue = self.catalogue(id);
-        if !catalogue.versions.is_empty() {
-            self.edit_catalogue(id, catalogue.adding(blob));
-        }
+        self.make_version_if_due(id);
+        self.edit_catalogue(id, Catalogue::adding(blob));
     }
 
     /// Call it ahead of the release. Returns whether a version is known to hold the attachment, or is about to.

@@ -68,7 +68,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(epoch) = last_joined.filter(|_| blob.version_epoch() < last_joined) else { return Ok(true) };
         let Some(content) = self.compressed_version(id, blob)? else { return Ok(false) };
         self.disclose_attachments(id, &entry, epoch);
-        self.begin_upload(id, epoch, content, entry);
+        self.begin_upload(id, epoch, content, entry, Catalogue::default());
         Ok(true)
     }
 
@@ -136,14 +136,15 @@ impl<S: Store, D: Document> Device<S, D> {
         let synced_in = self.boards.get(&id).and_then(Board::synced_in).min(self.core.epoch(id.group))?;
         let content = self.board_state(id)?.encode_version();
         let epoch = synced_in.max(self.own_joining(id));
-        let tick = self.catalogue(id).next_tick(self.core.context.calendar.best_guess());
-        Some(BoardCopy { content, epoch, tick })
+        let catalogue = self.catalogue(id);
+        let tick = catalogue.next_tick(self.core.context.calendar.best_guess());
+        Some(BoardCopy { content, epoch, tick, first_held: catalogue.holding_from(tick) })
     }
 
     pub(super) fn make_version(
         &mut self,
         id: BoardId,
-        BoardCopy { content, epoch, tick }: BoardCopy,
+        BoardCopy { content, epoch, tick, first_held }: BoardCopy,
         name: Option<&str>,
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
@@ -157,16 +158,25 @@ impl<S: Store, D: Document> Device<S, D> {
             bytes: content.len() as u64,
             name: name.map(|name| (name.into(), self.user())),
         };
-        self.begin_upload(id, epoch, content, entry);
+        self.begin_upload(id, epoch, content, entry, first_held);
         Ok(version)
     }
 
-    fn begin_upload(&mut self, id: BoardId, epoch: u64, content: Vec<u8>, entry: Entry) {
+    /// The edit that announces it also makes the `change`.
+    fn begin_upload(
+        &mut self,
+        id: BoardId,
+        epoch: u64,
+        content: Vec<u8>,
+        entry: Entry,
+        mut change: Catalogue,
+    ) {
         let entry = Entry { is_uploaded: false, ..entry };
         let blob = self.outbox.push_version(&mut self.core, id, epoch, &content.into());
         self.refused_versions.remove(&entry.id);
         self.core.context.rows.put(Table::VersionDraft.of_topic(Topic::Blob(id, blob)), &entry);
-        self.edit_catalogue(id, Catalogue::of_version(blob, entry));
+        change.merge(Catalogue::of_version(blob, entry));
+        self.edit_catalogue(id, change);
     }
 
     /// Returns the last of the edits that this takes.

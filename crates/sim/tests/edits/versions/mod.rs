@@ -2,6 +2,7 @@
 
 mod automatic;
 mod buckets;
+mod holding;
 mod named;
 mod seeded;
 

@@ -185,23 +185,6 @@ fn versions_and_what_they_hold_fill_the_quota_and_never_block_edits() {
 }
 
 #[test]
-#[should_panic(expected = "a later attachment is disclosed")]
-fn a_version_does_not_disclose_an_attachment_that_was_added_later_to_the_closed_board() {
-    let mut world = world(9, u64::MAX);
-    let ([ann, _], group) = team(&mut world);
-    let version = save(&mut world, ann, group).unwrap();
-    world.close(ann, group);
-    pass_hours(&mut world, 1);
-    let later = add_attachment(&mut world, ann, group, 1_000);
-    sync(&mut world, ann, group);
-    remove_attachment(&mut world, ann, group, later);
-    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
-    answer(&mut world, ann, |core| Ok(core.open_version(group.into(), version)?.then_some(()))).unwrap();
-    await_saved(&mut world, ann, group, version).unwrap();
-    assert!(read_attachment(&mut world, guest, group, later).is_err(), "a later attachment is disclosed");
-}
-
-#[test]
 #[should_panic(expected = "the version is gone")]
 fn an_editor_with_changed_code_cannot_delete_a_version() {
     let mut world = world(7, u64::MAX);
