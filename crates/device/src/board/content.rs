@@ -12,7 +12,7 @@ use super::interim;
 use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
-use super::replica::{Accepted, Replica, Unchecked, stream_of};
+use super::replica::{Accepted, Replica, StreamKey, Unchecked, stream_of};
 use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
@@ -387,6 +387,25 @@ impl<D: Document> Content<D> {
         }
     }
 
+    /// Call it before a snapshot is merged. A removed writer's edits in it count, though the evidence may be gone.
+    /// Their numbers do not show that, since the writer may have signed other edits under them.
+    pub fn end_doubts_within<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        streams: &Map<StreamKey, u64>,
+        state: &Bytes,
+    ) {
+        let mut snapshot = None;
+        for records in self.kept.doubted_within(streams) {
+            let snapshot = snapshot.get_or_insert_with(|| interim::state_of(state.clone()));
+            let update = self.merged_update(core, records.iter().map(|(_, record)| record));
+            if update.is_some_and(|update| snapshot.has_all(&[&update])) {
+                self.kept.forget(&records.into_iter().map(|(digest, _)| digest).collect());
+                self.replica.recallable = self.kept.first_sequences();
+            }
+        }
+    }
+
     /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
         if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.board, &self.kept, feed)
@@ -623,10 +642,19 @@ impl<D: Document> Content<D> {
         core: &mut Core<S>,
         records: impl Iterator<Item = &'a Bytes>,
     ) -> Option<Bytes> {
+        let merged = self.merged_update(core, records);
+        merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
+    }
+
+    /// `None` if the device no longer has the update of one of them apart.
+    fn merged_update<'a, S: Store>(
+        &self,
+        core: &mut Core<S>,
+        records: impl Iterator<Item = &'a Bytes>,
+    ) -> Option<Vec<u8>> {
         let updates: Option<Vec<Bytes>> =
             records.map(|record| self.replica.open_inline(core, &parse_authored(record)?)).collect();
-        let merged = updates.and_then(|updates| merge_updates(updates.iter().map(|update| &update[..])).ok());
-        merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
+        merge_updates(updates?.iter().map(|update| &update[..])).ok()
     }
 
     /// Says that the board has no use for a blob.

@@ -298,6 +298,7 @@ impl Snapshot {
         content.replica.pending.evidence.forget_found(is_unproven);
         let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
+        content.end_doubts_within(core, &streams, &self.state);
         content.add_and_store(core, self.state, false);
         content.echoes.handle_snapshot(&self.streams, self.pending.waiting_records());
         content.replica.absorb_fragments(self.fragments);

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessellate_wire::{Hash, Set, Time};
+use tessellate_wire::{Hash, Map, Set, Time};
 
 use super::{Kept, Merged};
 use crate::Store;
 use crate::board::evidence::Verdict;
-use crate::board::replica::Replica;
+use crate::board::replica::{Replica, StreamKey, stream_of};
 use crate::board::timers::{COPY_WITHIN, FENCES_WITHIN};
 use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::{Cursor, Place};
-use crate::sealing::parse_authored;
+use crate::sealing::{edits_of, parse_authored};
 
 /// A merged record that other members may never merge.
 pub(in crate::board) struct Lost {
@@ -67,6 +67,25 @@ impl Kept {
             false => COPY_WITHIN,
         };
         self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
+    }
+
+    /// For each stream of a removed writer, the records whose numbers a snapshot with these `streams` has merged.
+    pub fn doubted_within(&self, streams: &Map<StreamKey, u64>) -> Vec<Vec<(Hash, Bytes)>> {
+        let mut found = Map::<StreamKey, Vec<_>>::default();
+        for merged in self.records.iter().filter(|merged| merged.lost_in.is_some()) {
+            if let Some(edits) = parse_authored(&merged.record).and_then(|record| edits_of(&record))
+                && streams.get(&stream_of(&edits)) >= Some(&edits.sequences().end)
+            {
+                found.entry(stream_of(&edits)).or_default().push((merged.digest, merged.record.clone()));
+            }
+        }
+        found.into_values().collect()
+    }
+
+    /// Drops records that count, and that no relay will deliver again.
+    pub fn forget(&mut self, digests: &Set<Hash>) {
+        self.remove(digests);
+        self.are_rows_outdated = true;
     }
 
     /// Starts their time anew, since they are still being handed in.

@@ -320,11 +320,20 @@ fn a_snapshot_that_is_loaded_twice_is_not_taken_to_lack_its_own_edits() {
 }
 
 #[test]
-#[should_panic(expected = "he has published it again")]
 fn a_removed_writers_record_that_a_snapshot_has_is_not_published_again() {
+    reopen_after_a_snapshot_with_a_removed_writers("1");
+}
+
+#[test]
+fn nor_is_a_removed_writers_large_edit() {
+    let noise = (0..5_000u64).map(|part| Hash::of("noise", &part).to_string());
+    reopen_after_a_snapshot_with_a_removed_writers(&noise.collect::<String>());
+}
+
+fn reopen_after_a_snapshot_with_a_removed_writers(value: &str) {
     let mut world = world(150_000_001, |limits| limits.keep_trimmed_s = 0);
     let ([ann, bob, cat, _], group) = team(&mut world);
-    world.set(cat, group, "shape", "1");
+    world.set(cat, group, "shape", value);
     await_key(&mut world, bob, group, "shape");
     world.close(bob, group);
     world.run_for(ms(2_000));
@@ -333,6 +342,7 @@ fn a_removed_writers_record_that_a_snapshot_has_is_not_published_again() {
     world.open(bob, group);
     let edit = world.set(bob, group, "shape", "2");
     world.run_until("his edit is saved", |world| world.is_saved(edit));
+    world.settle();
     let republished = count_events(&world, bob, |event| matches!(event, Event::Republished { .. }));
     assert_eq!(republished, 0, "he has published it again");
 }
