@@ -169,10 +169,16 @@ impl<D: Document> Content<D> {
             }
         }
         let large: Map<EditId, LargeEdit> = outbox.large_edits(board).collect();
-        for (edits, update, _) in outbox.own_edits(board) {
-            if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
+        let own = Vec::from_iter(outbox.own_edits(board));
+        let last_noted = own.iter().rposition(|(edits, ..)| content.has_noted(edits));
+        for (index, (edits, update, _)) in own.into_iter().enumerate() {
+            if !content.has_noted(&edits) {
                 content.note_own_fragments(large.get(&edits.first).copied());
-                content.note_own(core, &edits, update.clone(), false);
+                // Only an edit that replaces a backlog gets ahead of earlier ones.
+                match Some(index) < last_noted {
+                    true => content.note_replacement(core, &edits, update.clone()),
+                    false => content.note_own(core, &edits, update.clone(), false),
+                }
             }
         }
         (content, cursor)
@@ -181,7 +187,7 @@ impl<D: Document> Content<D> {
     /// Forgets the board, to read it afresh without what does not count.
     pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
         let (has_shed, mut is_broken) = (interim::is_marked(&core.context.rows, self.board), false);
-        let mut interim = self.begin_interim(core);
+        let mut interim = self.begin_interim(core, outbox);
         Journal::erase(&mut core.context.rows, self.board);
         self.note_rebuild(core);
         self.footing.change(core, self.board, Footing::note_rebuild);
@@ -225,14 +231,28 @@ impl<D: Document> Content<D> {
 
     /// It is stored this turn, together with all that it may build on.
     pub fn note_own<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: Bytes, is_shown: bool) {
+        self.count_own(core, edits, &update);
+        self.add_and_store(core, update, is_shown);
+    }
+
+    /// The same for an edit that replaces unsaved ones. If it is refused, only one copy of those can be shed.
+    pub fn note_replacement<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: Bytes) {
+        self.count_own(core, edits, &update);
+        self.add_and_store(core, self.state.lacked_of(&update).into(), false);
+    }
+
+    fn count_own<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: &[u8]) {
         self.replica.note_own(edits);
         self.echoes.note_own(edits);
-        self.keep_own_deletions(core, &update);
+        self.keep_own_deletions(core, update);
         self.residue.last_own = Some(edits.first);
-        if leaves_residue(&update, self.state.keeps_history()) {
+        if leaves_residue(update, self.state.keeps_history()) {
             self.residue.add_own(&mut core.context, edits.first);
         }
-        self.add_and_store(core, update, is_shown);
+    }
+
+    fn has_noted(&self, edits: &Edits) -> bool {
+        self.replica.next(&stream_of(edits)) >= edits.sequences().end
     }
 
     /// Goes before [`Content::note_own`], for an edit that may be large.
@@ -412,7 +432,7 @@ impl<D: Document> Content<D> {
             && core.standing(self.board.group) == Standing::Writer
             // It would wait there too, and each start would add another.
             && !outbox.has_edits_behind_quota(self.board)
-            && let Some(update) = self.union(core, self.kept.records(serials.clone()))
+            && let Some(update) = self.union(core, outbox, self.kept.records(serials.clone()))
         {
             self.publish(core, outbox, update);
             self.premises.note_held(serials.end);
@@ -607,7 +627,7 @@ impl<D: Document> Content<D> {
     /// Makes lost records count, by sending their updates as an own edit.
     fn republish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         let lost = self.kept.lost(core.context.now());
-        let Some(update) = self.union(core, lost.iter().map(|lost| &lost.record)) else { return };
+        let Some(update) = self.union(core, outbox, lost.iter().map(|lost| &lost.record)) else { return };
         self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
         lost.iter().rev().for_each(|lost| self.replica.take_back(core, lost));
         self.publish(core, outbox, update);
@@ -625,7 +645,7 @@ impl<D: Document> Content<D> {
             tracing::warn!(board = ?self.board, "relays have lost edits, which this device publishes again");
             self.apply(core);
             outbox.end_stream(self.board);
-            self.publish(core, outbox, self.state.encode().into());
+            self.publish(core, outbox, self.encode_without_unsaved(outbox).into());
             self.replica
                 .pending
                 .spent
@@ -640,10 +660,16 @@ impl<D: Document> Content<D> {
     fn union<'a, S: Store>(
         &self,
         core: &mut Core<S>,
+        outbox: &Outbox,
         records: impl Iterator<Item = &'a Bytes>,
     ) -> Option<Bytes> {
         let merged = self.merged_update(core, records);
-        merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
+        merged.or_else(|| self.is_whole().then(|| self.encode_without_unsaved(outbox))).map(Bytes::from)
+    }
+
+    /// The whole board, for an edit that follows the unsaved ones.
+    fn encode_without_unsaved(&self, outbox: &Outbox) -> Vec<u8> {
+        self.state.without_unsaved(outbox.backlog(self.board)).as_ref().unwrap_or(&self.state).encode()
     }
 
     /// `None` if the device no longer has the update of one of them apart.

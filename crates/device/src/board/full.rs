@@ -244,7 +244,7 @@ impl<D: Document> Full<D> {
             && let Some((edits, large)) = outbox.replace_backlog(core, content.board, update.clone())
         {
             content.note_own_fragments(large);
-            content.note_own(core, &edits, update, false);
+            content.note_replacement(core, &edits, update);
         }
     }
 }

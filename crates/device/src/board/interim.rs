@@ -107,12 +107,15 @@ impl<D: Document> Content<D> {
         self.is_rebuild_due
     }
 
-    /// Call it as the board is rebuilt. Returns the interim board.
-    pub fn begin_interim<S: Store>(&mut self, core: &mut Core<S>) -> BoardState {
+    /// Call it as the board is rebuilt. Returns the interim board, which gets its unsaved edits from the outbox.
+    pub fn begin_interim<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) -> BoardState {
         let (interim, has_refused) = match marked_to_shed(&core.context.rows, self.board) {
             Some(shed) if is_marked(&core.context.rows, self.board) => self.shown().without(&shed),
-            shed => (std::mem::take(self.shown_mut()), shed.is_none()),
+            Some(_) => (std::mem::take(self.shown_mut()), false),
+            // Any of it may be refused.
+            None => (BoardState::default(), false),
         };
+        let interim = interim.without_unsaved(outbox.backlog(self.board)).unwrap_or(interim);
         let kept = self.kept_updates(core).filter(|_| !has_refused);
         let (rows, mut unconfirmed) =
             (&mut core.context.rows, kept.unwrap_or_else(|| vec![interim.encode().into()]));
@@ -137,12 +140,8 @@ impl<D: Document> Content<D> {
 
     /// Goes back to the copy from before the rebuild. What was shed is stored apart, so that it can be shed again.
     pub fn abandon_interim<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) {
-        let shed = self.interim.as_ref().and_then(|interim| interim.news_in(&copy).ok());
-        match &shed {
-            Some(shed) => mark_to_shed(&mut core.context.rows, self.board, shed.as_deref()),
-            None => core.context.rows.put(Table::Tainted.of_board(self.board), &()),
-        }
-        let rest = shed.map_or(Some(copy), |shed| shed.map(Bytes::from));
+        let rest = self.shown().news_in(&copy).map_or(Some(copy), |shed| shed.map(Bytes::from));
+        mark_to_shed(&mut core.context.rows, self.board, rest.as_deref());
         let interim = self.interim.as_ref().map(|interim| Bytes::from(interim.encode()));
         interim.into_iter().chain(rest).for_each(|update| self.add_and_store(core, update, false));
         if self.interim.take().is_some() {

@@ -62,6 +62,15 @@ impl Footprint {
 }
 
 impl BoardState {
+    /// The board without the `unsaved` edits, unless there are none. In a copy of the whole, they could not be shed.
+    pub(crate) fn without_unsaved(&self, unsaved: Vec<&[u8]>) -> Option<BoardState> {
+        (!unsaved.is_empty()).then(|| {
+            let mut footprint = Footprint::default();
+            footprint.add(unsaved);
+            self.without(&footprint).0
+        })
+    }
+
     /// The board without the updates that have left this footprint, and whether any of their ids are still in it.
     /// They are if another update has them too, or builds on them.
     pub(crate) fn without(&self, shed: &Footprint) -> (BoardState, bool) {

@@ -283,6 +283,12 @@ impl BoardState {
         Ok((!news.is_empty()).then(|| news.encode()))
     }
 
+    /// The same with the catalogue's news, for an update that has been checked. Empty if there are none.
+    pub(crate) fn lacked_of(&self, update: &[u8]) -> Vec<u8> {
+        let news = self.pruned_with(&[update]).beyond(&self.pruned_with(&[]));
+        if news.is_empty() && news.catalogue.is_empty() { Vec::new() } else { news.encode() }
+    }
+
     /// Whether the board has all of these updates, but perhaps for the content of what it has as deleted.
     pub(crate) fn has_all_but_deleted_content(&self, updates: &[&[u8]]) -> bool {
         let whole = self.encode_with(updates);

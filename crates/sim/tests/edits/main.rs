@@ -12,6 +12,7 @@ mod contested_edits;
 mod crowds;
 mod diagnosis;
 mod dialling;
+mod discarding;
 mod dormant;
 mod evidence;
 mod failing_over;

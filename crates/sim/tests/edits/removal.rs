@@ -238,6 +238,28 @@ fn a_removed_writer_does_not_deny_an_edit_whose_receipts_were_lost() {
     assert_is_saved(&mut world, bob, group, edit);
 }
 
+#[test]
+#[should_panic(expected = "a saved edit is called refused")]
+fn nor_one_that_an_earlier_release_sent_as_a_blob() {
+    let mut world = World::new(1);
+    world.sends_edits_in_blobs = true;
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    let edit = world.set(bob, group, "key", &"x".repeat(100_000));
+    world.run_for(Duration::from_secs(1));
+    let backup = world.copy_device(bob);
+    world.kill(backup);
+    world.heal();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(bob);
+    world.commit(ann, group, Change::Remove { user: world.user(backup) });
+    world.start(backup);
+    world.run_for(Duration::from_secs(60));
+    assert!(world.board(ann, group).contains_key("key"), "the edit is lost");
+    let state = world.device(backup).edit_state(group.first_board(), edit);
+    assert_eq!(state, Ok(EditState::Saved), "a saved edit is called refused");
+}
+
 fn assert_is_saved(world: &mut World, author: Dev, group: GroupId, edit: EditId) {
     for _ in 0..2 {
         let device = world.device(author);
