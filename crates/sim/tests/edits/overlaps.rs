@@ -111,11 +111,13 @@ fn a_viewer_goes_on_to_the_merged_record_if_its_later_edit_is_built_on() {
     world.settle();
 }
 
+fn has_republished(world: &World, writer: Dev) -> bool {
+    count_events(world, writer, |event| matches!(event, Event::Republished { .. })) > 0
+}
+
 /// That needs both to agree on how far each stream counts.
-fn confirm_a_snapshot(world: &mut World, [taker, checker]: [Dev; 2], group: GroupId) {
-    world.run_until("the checker has republished", |world| {
-        count_events(world, checker, |event| matches!(event, Event::Republished { .. })) > 0
-    });
+fn confirm_a_snapshot(world: &mut World, [taker, checker]: [Dev; 2], group: GroupId, republishes: bool) {
+    world.run_until("the checker has republished", |world| !republishes || has_republished(world, checker));
     world.settle();
     [(taker, 0), (checker, 1)].into_iter().for_each(|(device, seat)| move_to(world, device, relay(seat)));
     let confirmations = meter(world, notices_from(checker));
@@ -123,6 +125,7 @@ fn confirm_a_snapshot(world: &mut World, [taker, checker]: [Dev; 2], group: Grou
     world.run_for(Duration::from_secs(3));
     ask_to_confirm(world, checker, 1, group);
     world.run_until("it is confirmed", |_| confirmations.get() > 0);
+    assert_eq!(has_republished(world, checker), republishes);
 }
 
 #[test]
@@ -155,15 +158,26 @@ fn taking_back_a_merged_record_leaves_the_edit_in_it_that_counts() {
             world.restart(bob);
         }
         world.heal();
-        confirm_a_snapshot(&mut world, [ann, bob], group);
+        confirm_a_snapshot(&mut world, [ann, bob], group, true);
     }
 }
 
 #[test]
 fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
+    return_to_a_snapshot_with_a_doubted_edit(false);
+}
+
+/// Bob no longer has that one apart, so he cannot see that the snapshot has it.
+#[test]
+fn nor_is_one_in_a_blob_that_is_published_again() {
+    return_to_a_snapshot_with_a_doubted_edit(true);
+}
+
+fn return_to_a_snapshot_with_a_doubted_edit(is_in_blob: bool) {
     let mut world = world(4, 40);
+    world.sends_edits_in_blobs = is_in_blob;
     let ([ann, bob, _, eve], group) = team(&mut world);
-    world.set(eve, group, "key", "eve");
+    world.set(eve, group, "key", &"eve".repeat(if is_in_blob { 30_000 } else { 1 }));
     await_key(&mut world, bob, group, "key");
     world.isolate(bob);
     // A pledge would show Bob that the edit counts, and so would Eve's receipts.
@@ -175,5 +189,5 @@ fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
     write(&mut world, ann, group, 60);
     await_trim(&mut world, group);
     world.heal();
-    confirm_a_snapshot(&mut world, [ann, bob], group);
+    confirm_a_snapshot(&mut world, [ann, bob], group, is_in_blob);
 }
