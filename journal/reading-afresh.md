@@ -79,7 +79,7 @@ Others' edits are never shed from the interim board. A viewer builds on nothing,
 
 The stored ids now only say which updates are the refused ones. Hashes would not do, since the outbox merges edits. Each id accounts for one update, because a refused edit may have published the whole board again.
 
-A refused edit can now be on the interim board, so two things had to follow. It is not struck from the refused work for that, and an import that finds nothing new still publishes it.
+[Unsaved edits are kept apart](bugs/discarded-edit-is-published.md) so that they can be left out. One that another builds on can still be on the interim board, so two things had to follow. It is not struck from the refused work for that, and an import that finds nothing new still publishes it.
 
 ## What a snapshot covers may be read again
 
