@@ -86,6 +86,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
   useOwnName(client, info, name);
   const [isSharing, setSharing] = useState(false);
   const [showsHistory, setShowsHistory] = useState(false);
+  if (showsHistory && !writable) setShowsHistory(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
   const [isStoring, setStoring] = useState(false);
   const [lacksImages, setLacksImages] = useState(false);
@@ -157,7 +158,7 @@ function OpenBoard({ session, info, provider, onUnstored }: Props) {
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
       <Banners session={session} provider={provider} info={info} freshness={freshness} />
-      {showsHistory && writable && (
+      {showsHistory && (
         <History
           client={client}
           provider={provider}

@@ -1,7 +1,7 @@
 import './history.css';
 
 import { useCallback, useState } from 'react';
-import type { BoardInfo, Tessellate, TessellateProvider, Version, VersionId } from 'tessellate-sync';
+import type { BoardInfo, Tessellate, TessellateProvider, VersionId } from 'tessellate-sync';
 
 import { useAction, useAnswer, useLive } from '../hooks';
 import { Confirm, Dialog, Problem } from '../parts';
@@ -26,12 +26,16 @@ export function History({ client, provider, info, people, onClose }: Props) {
   const [changes, setChanges] = useState(0);
   const [picked, setPicked] = useState<VersionId>();
   const read = useCallback(
-    async () => ({ changes, all: (await board.versions()).reverse() }),
-    [board, changes],
+    async () => ({ changes, isSynced, all: (await board.versions()).reverse() }),
+    [board, changes, isSynced],
   );
   const versions = useAnswer(client, 'boards', read);
-  const shown = versions?.all.find(({ id }) => id === picked) ?? versions?.all[0];
-  const isBusy = isWaiting || !isSynced || versions?.changes !== changes;
+  const isListed = versions?.changes === changes && versions.isSynced === isSynced;
+  // Only the user changes which version the buttons act on.
+  if (!picked && isListed && !isWaiting && versions.all[0]) setPicked(versions.all[0].id);
+  const shown = versions?.all.find(({ id }) => id === picked);
+  const isBusy = isWaiting || !isSynced || !isListed;
+  const absence = picked ? 'This version has been deleted.' : 'There are no versions since you joined.';
 
   const change = (action: () => Promise<unknown>) =>
     run(() => action().finally(() => setChanges((count) => count + 1)));
@@ -39,13 +43,9 @@ export function History({ client, provider, info, people, onClose }: Props) {
     setPicked(await board.saveVersion(name.trim()));
     setName('');
   };
-  const restore = async ({ id }: Version) => {
-    // A full board must be restorable too.
-    await board.saveVersion('Before restoring').catch((error: unknown) => {
-      if (!confirm('The board as it is now could not be kept as a version. Restore anyway?')) throw error;
-    });
-    await board.restoreVersion(id);
-    onClose();
+  const remove = async (id: VersionId) => {
+    await board.deleteVersion(id);
+    setPicked((now) => (now === id ? undefined : now));
   };
 
   return (
@@ -88,7 +88,7 @@ export function History({ client, provider, info, people, onClose }: Props) {
         {shown ? (
           <Preview key={shown.id} board={board} version={shown.id} />
         ) : (
-          <p className="preview">{versions ? 'There are no versions since you joined.' : 'Loading…'}</p>
+          <p className="preview">{isListed && !isWaiting ? absence : 'Loading…'}</p>
         )}
       </div>
       <Problem>{error || (isSynced ? '' : 'Saving and restoring versions need a connection.')}</Problem>
@@ -99,7 +99,7 @@ export function History({ client, provider, info, people, onClose }: Props) {
               key={`delete ${shown.id}`}
               label="Delete version"
               question="Delete for everyone?"
-              onConfirm={() => change(() => board.deleteVersion(shown.id))}
+              onConfirm={() => change(() => remove(shown.id))}
             />
           )}
           {info.role === 'admin' && shown.closedToNewcomers && (
@@ -114,11 +114,38 @@ export function History({ client, provider, info, people, onClose }: Props) {
             {shown.closedToNewcomers &&
               'Some members joined after this version. Restoring it shows it to them.'}
           </small>
-          <button className="primary" onClick={() => change(() => restore(shown))}>
+          <button className="primary" onClick={() => change(() => restore(provider, shown.id).then(onClose))}>
             Restore
           </button>
         </fieldset>
       )}
     </Dialog>
   );
+}
+
+/** Keeps the board as it is, and then has it show the version. */
+async function restore(provider: TessellateProvider, id: VersionId): Promise<void> {
+  const { board } = provider;
+  // An outage can last for hours, and what others do meanwhile is in no version.
+  let wasCutOff = false;
+  const noteSync = (isSynced: boolean) => void (wasCutOff ||= !isSynced);
+  const expectNoOutage = () => {
+    if (wasCutOff) throw new Error('the connection was lost before the restore');
+  };
+  provider.on('synced', noteSync);
+  try {
+    // Nothing is kept for a version that cannot be had.
+    await board.version(id);
+    expectNoOutage();
+    // A full board must be restorable too.
+    await board.saveVersion('Before restoring').catch((error: unknown) => {
+      expectNoOutage();
+      const question = 'The board as it is now could not be kept as a version. Restore anyway?';
+      if (!provider.writable || !confirm(question)) throw error;
+    });
+    expectNoOutage();
+    await board.restoreVersion(id);
+  } finally {
+    provider.off('synced', noteSync);
+  }
 }

@@ -1,0 +1,15 @@
+# The History panel restores what its user did not choose
+
+Reading the code suggested the first and third of these, and a model tester then used the panel in Chromium. `history-panel.test.ts` has a test for each.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An admin deleted the chosen version, and the buttons then acted on another. | The panel fell back on the newest. | It says that the version is gone, and offers nothing until another is chosen. |
+| Someone saved a version, and that took the place of the one shown. | The same | The first one shown counts as chosen. |
+| A restore of a deleted version left a version "Before restoring", which only an admin can delete. | That was saved first. | The version is fetched first. |
+| A restore that an outage held up erased what others had written meanwhile, which no version had. | It waited for its upload, however long. | It is given up once the connection has been lost. |
+| The panel opened by itself when a viewer became an editor again. | It had only been hidden. | It closes. |
+
+Errors about versions now have the app's own words, and a list that was read offline is read again on reconnecting.
+
+**Left as it is.** "Before restoring" stays if the restore fails after its upload has begun, and it lacks what others write during that upload. An open panel does not hear of others' new versions by itself.
