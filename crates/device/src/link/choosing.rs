@@ -42,7 +42,8 @@ impl Link {
         self.review_detour(now);
         self.tend_standby(now, rng);
         let current = self.current(now);
-        let shown = self.candidates.iter().enumerate();
+        let may_move = self.save_awaited_until(now).is_none();
+        let shown = self.candidates.iter().enumerate().filter(|_| may_move);
         let shown = shown.filter_map(|(index, one)| Some((index, self.shown_by(one, now)?)));
         let best = choose(current, shown.clone()).or_else(|| {
             let suits_board = |index: usize| Some(self.candidates[index].node) == self.gateways.better;
@@ -74,8 +75,8 @@ impl Link {
         }
         let mut spent = Vec::new();
         // While the session is overdue, any candidate may yet say that it misses that relay too.
-        let is_overdue = self.is_overdue(now);
-        for candidate in self.candidates.iter().filter(|_| !is_overdue) {
+        let is_undecided = self.is_overdue(now) || self.save_awaited_until(now).is_some();
+        for candidate in self.candidates.iter().filter(|_| !is_undecided) {
             let node = candidate.node;
             if let Some(shown) = self.shown_by(candidate, now).filter(|_| candidate.word.is_some()) {
                 // One that was only too far has been measured now, and is not dialled again for that reason.
@@ -133,7 +134,7 @@ impl Link {
                 .into_iter()
                 .chain(avoided)
                 .chain([self.standby_at, self.standby_ping_due(), self.consulting_ends(), self.cut_off_at()])
-                .chain([self.consultant_due(now)])
+                .chain([self.consultant_due(now), self.save_awaited_until(now)])
         });
         let lapses = self.candidates.iter().map(|one| self.usual_expiry(one, now));
         let changes = changes.chain(lapses).flatten().filter(|at| now < *at);
@@ -149,6 +150,14 @@ impl Link {
 
     pub(super) fn is_in_trouble(&self, now: Time) -> bool {
         self.current(now).is_none_or(|current| current.condition > Condition::Ready)
+    }
+
+    /// A relay that saves edits, and is stuck on something else, gets a moment to finish the one that is on its way.
+    fn save_awaited_until(&self, now: Time) -> Option<Time> {
+        let session = self.session.as_ref().filter(|session| session.is_stuck(now))?;
+        let until = self.saved_at.filter(|at| Some(*at) < self.edited_at)? + STEP_WITHIN;
+        (now < until && session.condition(now) == Condition::Impaired && !self.is_overdue(now))
+            .then_some(until)
     }
 
     /// The standing of the relay in use.
