@@ -142,7 +142,7 @@ for (const closes of [true, false]) {
       const kept = await ada.page.getByText('Before restoring').count();
       if (kept) bo.line.cut();
       await ada.click('Close');
-      assert.ok(kept);
+      assert.ok(kept, 'nothing is kept yet');
     });
     await bo.sees('Saving and restoring versions need a connection.');
     if (closes) await bo.click('Close');
