@@ -11,6 +11,7 @@ the author was offline, its note was refused and only the upload went out later,
 | Date the note by the clock | A removal takes ticks a minute ahead of the date, so the leak stays for that minute. With a margin, a version can lose an attachment instead. |
 | Leave the date to whoever makes the next version | Chosen. It is synced, and no clock is needed. Of two such dates the earlier counts. |
 
-**Fix.** Every attachment gets a note, since even a synced board may have yet to hear of a first version. That costs one small edit, and about 45 bytes in snapshots. A refused note is not reported, and is made again when its upload resumes.
+**Fix.** Every attachment gets a note, since even a synced board may have yet to hear of a first version. That costs one small edit, and about 45 bytes in snapshots. A note is not counted as an unsaved edit during an upload. A refused one is not reported, and is made again when its upload resumes.
+The note precedes its author's edits that name the attachment. If another member names it first, a version that is made before the note arrives does not hold it.
 
 **Tests.** `versions/holding.rs` in the simulator has all four ways.

@@ -126,9 +126,10 @@ impl<S: Store, D: Document> Device<S, D> {
             refused_attachments: self.outbox.refused_attachments(id).count(),
             ..BoardStatus::default()
         };
-        for (edits, _, is_saved) in self.outbox.own_edits(id) {
+        for (edits, update, is_saved) in self.outbox.own_edits(id) {
+            let is_part_of_upload = status.unsaved_attachments > 0 && Catalogue::is_only_adding(update);
             status.unsettled += edits.count as usize;
-            status.unsaved += if is_saved { 0 } else { edits.count as usize };
+            status.unsaved += if is_saved || is_part_of_upload { 0 } else { edits.count as usize };
         }
         if status.unsaved_work() > 0 && self.is_uninvited(id) {
             status.refused_attachments += std::mem::take(&mut status.unsaved_attachments);

@@ -197,6 +197,10 @@ impl Catalogue {
 
     /// Whether an update says nothing else.
     pub fn is_only_adding(update: &[u8]) -> bool {
+        // Most have blocks, and need not be read.
+        if update.first() != Some(&0) {
+            return false;
+        }
         let mut notes = Catalogue::default();
         for blob in Catalogue::in_update(update).unwrap_or_default().attachments.into_keys() {
             notes.merge(Catalogue::adding(blob));
