@@ -1,10 +1,15 @@
 # A read of a range fetched chunks that nobody wanted
 
-Five seeds of 100,000 could not read the last 300 kB of an attachment in a minute at 64 kbit/s: 160006279, 160031839, 160075911, 160080031 and 160090503, at c82da240.
+Some seeds could not read the last 300 kB of an attachment in a minute at 64 kbit/s. There were three causes, and each hid the next.
 
-**Cause.** A reader needs the first chunk for its size, and asked for a whole page to get it. With pages of 256 KiB that was five chunks and 35 s. With the default of 64 KiB the waste came later, since pages grow: a range of two chunks cost six, where three will do.
-A later fetch of the whole likewise ran on into chunks that the range had brought. The same five seeds showed that once the first half was fixed.
+| Cause | Seeds | Chunks in its script | Fix |
+|---|---|---|---|
+| A reader asked for a whole page, even to get the first chunk for its size. | 160006279, 160031839, 160075911, 160080031 and 160090503, at c82da240 | 6, now 3 | A page is no larger than the chunks that are missing in a row. |
+| An author that changed relay left the first chunk in a short log. Relays serve the longest first, and the reader guessed only for a chunk beyond as many as it had read. So it read through the long log. | 171000087 at 3e3e241a, and 172007383 and 172009383 at e75b7139 | 48, now 4 | It skips in each log as far as that log's known chunk suggests. |
+| A fetch of the whole went in order, through the chunks that a range had brought. | Seven of those eight, once their range had come | Now only the missing 4 | It seeks the missing ones, as a reader does. |
 
-**Fix.** A page is no larger than the chunks that are missing. That limit doubles with each page that misses, so an unordered log costs only a few more round trips. A fetch of the whole still goes in order, through any held chunks that lie before a missing one.
+Our first answer to the third only made the last page smaller. That fails when the range is in the middle of a log.
 
-`a_range_costs_only_its_own_chunks_and_the_first` and `the_whole_after_its_end_costs_only_the_chunks_that_are_missing` show it. The five seeds still fail without the fix under the [corrected check](attachment-checks-ignore-the-line.md).
+Chunks that have come and wait to be opened must not count as missing. Otherwise the reader would skip every later log, and ask for an empty page.
+
+The scripts are in `streams.rs`. The [check was wrong too](attachment-checks-ignore-the-line.md), but the corrected one caught each of the three.

@@ -9,7 +9,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::WITH_ONE_SIGNER;
 use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::receipt::Holds;
-use tessellate_wire::record::Kind;
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, Refusal, RelayId, RelaySet, Time, Topic, decode, encode};
 
 use crate::Store;
@@ -236,7 +236,7 @@ pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
 pub(crate) struct Download {
     pub is_attachment: bool,
-    /// `None` if all of it is wanted.
+    /// `None` if all of it is read in order.
     pub seeking: Option<Seeking>,
     feed: Feed,
     /// It waits for the next turn, so that the relay is at work on the page after it meanwhile.
@@ -248,8 +248,6 @@ pub(crate) struct Download {
     /// How far each log had been read when it last gave a chunk. The cursor may since have started again.
     sources: Heads,
     failures: u32,
-    /// Pages in a row that had no new chunk.
-    stale_pages: u32,
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
@@ -306,7 +304,6 @@ impl Download {
             name,
             sources,
             failures: 0,
-            stale_pages: 0,
             has_seen_forgery: false,
             is_denied: false,
             question: None,
@@ -320,6 +317,16 @@ impl Download {
 
     pub fn holds(&self, index: u64) -> bool {
         self.held.contains(&index)
+    }
+
+    /// The app wants the whole of it. Chunks that reads of ranges have left beyond the cursor are skipped.
+    pub fn want_attachment(&mut self) {
+        self.is_attachment = true;
+        let read =
+            self.feed.cursor.heads().iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
+        if self.seeking.is_none() && self.held.len() as u64 > read {
+            self.seeking = self.count.map(Seeking::all);
+        }
     }
 
     pub fn restart(&mut self) {
@@ -400,24 +407,19 @@ impl Download {
             context.absent_blobs.insert(topic, Absence { until, reachable, witnesses });
             Progress::NotFound
         } else {
-            let unopened = self.unopened.as_ref().map_or(0, |page| page.arrivals.len());
-            if self.seeking.as_mut().is_none_or(|it| unopened < it.aim(&self.held).min(UNOPENED_CHUNKS)) {
+            let unopened = self.unopened.as_ref().map_or(&[][..], |page| &page.arrivals);
+            let has_come = |index| {
+                let mut headers = unopened.iter().filter_map(|arrival| Header::of(&arrival.record));
+                self.held.contains(&index) || headers.any(|header| header.sequence == index)
+            };
+            if self.seeking.as_mut().is_none_or(|it| it.aim(has_come) && unopened.len() < UNOPENED_CHUNKS) {
                 let guess = self.seeking.as_ref().and_then(|seeking| seeking.guess(&self.feed.cursor));
-                self.feed.limit_pages(self.wanted_chunks().map(|it| it.saturating_mul(CHUNK_RECORD_BYTES)));
+                let wanted = self.seeking.as_ref().and_then(Seeking::wanted_chunks);
+                self.feed.limit_pages(wanted.map(|chunks| chunks.saturating_mul(CHUNK_RECORD_BYTES)));
                 self.feed.fetch(context, guess.as_ref());
             }
             Progress::Fetching
         }
-    }
-
-    /// The most that are of use in the next page. Reads of ranges may have left an attachment only a few to fetch.
-    fn wanted_chunks(&self) -> Option<u32> {
-        if let Some(seeking) = &self.seeking {
-            return Some(seeking.wanted_chunks());
-        }
-        let come = self.held.len() + self.unopened.as_ref().map_or(0, |page| page.arrivals.len());
-        let missing = self.count.filter(|_| self.is_attachment)?.saturating_sub(come as u64).max(1) as u32;
-        Some(missing.saturating_mul(2_u32.saturating_pow(self.stale_pages)))
     }
 
     fn open_some<S: Store>(&mut self, core: &mut Core<S>, board: BoardId, mut page: Page) {
@@ -457,7 +459,6 @@ impl Download {
             self.feed.cursor = Cursor::at(page.after, false);
         }
         let has_helped = has_keys && !page.arrivals.is_empty();
-        self.stale_pages = if self.held.len() > held_before { 0 } else { self.stale_pages.saturating_add(1) };
         self.failures =
             if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
         if !has_helped && std::mem::take(&mut self.has_seen_forgery) {

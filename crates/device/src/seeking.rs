@@ -16,11 +16,15 @@ use crate::reading::cursor::{Arrival, Cursor};
 const GUESSES: u32 = 8;
 /// No blob's log is this long.
 const PAST_THE_END: u64 = 1 << 32;
+/// Even of the smallest chunks.
+const MOST_IN_A_PAGE: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Seeking {
     /// By reader.
     pub wanted: BTreeMap<u64, Range<u64>>,
+    /// All chunks, if they are wanted with no reader.
+    whole: Option<Range<u64>>,
     /// For each log, the number of records before some chunk, and that chunk's index.
     landmarks: BTreeMap<LogId, (u64, u64)>,
     sought: u64,
@@ -30,32 +34,46 @@ pub(crate) struct Seeking {
 }
 
 impl Seeking {
-    /// Returns how many wanted chunks are missing.
-    pub fn aim(&mut self, held: &BTreeSet<u64>) -> usize {
-        let missing =
-            BTreeSet::from_iter(self.wanted.values().cloned().flatten().filter(|it| !held.contains(it)));
-        let Some(&sought) = missing.first() else { return 0 };
+    pub fn all(count: u64) -> Seeking {
+        Seeking { whole: Some(0..count), ..Seeking::default() }
+    }
+
+    pub fn is_for_readers(&self) -> bool {
+        self.whole.is_none()
+    }
+
+    /// Returns whether any wanted chunk has yet to come.
+    pub fn aim(&mut self, has_come: impl Fn(u64) -> bool) -> bool {
+        let ranges = self.wanted.values().chain(&self.whole).cloned();
+        let missing = BTreeSet::from_iter(
+            ranges.flat_map(|range| range.filter(|it| !has_come(*it)).take(MOST_IN_A_PAGE)),
+        );
+        let Some(&sought) = missing.first() else { return false };
         if std::mem::replace(&mut self.sought, sought) != sought {
             self.misses = 0;
         }
         self.in_a_row = (sought..).take_while(|index| missing.contains(index)).count() as u32;
-        missing.len()
+        true
     }
 
-    /// How many a page should have. It doubles with each that misses the chunk.
-    pub fn wanted_chunks(&self) -> u32 {
-        self.in_a_row << self.misses
+    /// How many a page should have. Each log explains one miss, and any further one doubles it.
+    pub fn wanted_chunks(&self) -> Option<u32> {
+        (self.misses < GUESSES)
+            .then(|| self.in_a_row << self.misses.saturating_sub(self.landmarks.len() as u32))
     }
 
-    /// Where to fetch from, unless that is the `cursor`, which goes in order.
+    /// Where to fetch from: the `cursor`, which goes in order, or further on in each log that should not have the chunk there.
     pub fn guess(&self, cursor: &Cursor) -> Option<Cursor> {
-        let read: u64 = cursor.heads().iter().map(|(_, head)| head.position).sum();
         let start = |(log, (before, index)): (&LogId, &(u64, u64))| {
             let position = (before + self.sought).checked_sub(*index).unwrap_or(PAST_THE_END);
-            (*log, Head { position, ..Head::START })
+            (position > cursor.position(*log)).then_some((*log, Head { position, ..Head::START }))
         };
-        (self.sought > read && self.misses < GUESSES)
-            .then(|| Cursor::at(self.landmarks.iter().map(start).collect(), false))
+        let skips = Vec::from_iter(self.landmarks.iter().filter_map(start));
+        (!skips.is_empty() && self.misses < GUESSES).then(|| {
+            let mut heads = BTreeMap::from_iter(cursor.heads());
+            heads.extend(skips);
+            Cursor::at(heads.into_iter().collect(), false)
+        })
     }
 
     /// Returns the page's records if they lie beyond the cursor, as a guess has asked.

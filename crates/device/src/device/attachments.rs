@@ -124,6 +124,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(seeking) = self.downloads.get_mut(&topic).and_then(|it| it.seeking.as_mut()) {
             seeking.wanted.remove(&reader);
             if seeking.wanted.is_empty()
+                && seeking.is_for_readers()
                 && self.downloads.remove(&topic).is_some_and(|it| it.count().is_some())
             {
                 self.core.list_download(topic);

@@ -286,7 +286,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 Availability::Fetching => {}
             }
         }
-        self.download(topic).is_attachment = true;
+        self.download(topic).want_attachment();
         Ok(None)
     }
 

@@ -117,7 +117,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.link.note_bulk(context.clock.now);
             Download::resume(context, topic)
         });
-        if download.seeking.take().is_some() {
+        if download.seeking.take_if(|seeking| seeking.is_for_readers()).is_some() {
             context.agenda.touch(topic);
         }
         download

@@ -1,5 +1,7 @@
 //! What the users of a seeded run do.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
@@ -9,6 +11,7 @@ use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Rng, Topic, UserId};
 use super::boards::Boards;
 use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
+use crate::world::PATIENCE;
 use crate::{Dev, World, ms};
 
 const LARGEST_ATTACHMENT_BYTES: usize = 900_000;
@@ -178,7 +181,7 @@ impl Work {
             let expected =
                 if self.buckets_attachment == Some(blob) { PLAINTEXT.as_bytes() } else { &self.attachment };
             if let Some(end) = expected.get(RANGE_START..) {
-                let limit = world.patience_for_download(self.latecomer, expected.len() - SKIPPED_BYTES);
+                let limit = self.patience_for_range(world, Topic::Blob(board, blob));
                 let read =
                     world.read_range_within(limit, self.latecomer, board, blob, RANGE_START as u64..u64::MAX);
                 assert!(
@@ -195,6 +198,21 @@ impl Work {
             assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
             world.await_copies(Topic::Blob(board, blob));
         }
+    }
+
+    /// An author that changed relay has left several logs, and only a page of each shows which chunks it has.
+    fn patience_for_range(&self, world: &mut World, topic: Topic) -> Duration {
+        let honest = RelayId::ALL.into_iter().find(|relay| !world.checks.liars.contains(*relay));
+        let owner = world.federation().owner(honest.expect("at most one lies"), topic.shard());
+        let logs = world.store(owner).logs(&topic).iter().filter(|span| !span.log.is_branch()).count();
+        if logs <= 1 {
+            return PATIENCE;
+        }
+        let search = (logs - 1) * CHUNK_BYTES.max(world.device_config.page_bytes as usize);
+        world.patience_for_download(
+            self.latecomer,
+            self.attachment.len() - SKIPPED_BYTES.saturating_sub(search),
+        )
     }
 
     fn perform(&mut self, task: Task, device: Dev, board: BoardId, world: &mut World, rng: &mut Rng) {

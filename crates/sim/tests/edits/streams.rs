@@ -109,17 +109,34 @@ fn a_range_costs_only_its_own_chunks_and_the_first() {
 }
 
 #[test]
-fn the_whole_after_its_end_costs_only_the_chunks_that_are_missing() {
+fn the_whole_after_a_range_costs_only_the_chunks_that_are_missing() {
     let ((mut world, [ann, bob], board), content) = (pair(7), content(40 * CHUNK));
     let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
     world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
     world.settle();
-    world.read_range(ann, board, blob, 3 * CHUNK as u64..u64::MAX).unwrap();
+    world.read_range(ann, board, blob, 3 * CHUNK as u64..38 * CHUNK as u64).unwrap();
     let received = meter(&mut world, blob_bytes_to(ann));
     world.run_until("it is whole", |world| {
         world.act(ann, |core| core.attachment(board, blob)).unwrap().is_some()
     });
-    assert_eq!(received.get() / CHUNK, 2);
+    assert_eq!(received.get() / CHUNK, 4);
+}
+
+#[test]
+fn a_range_of_an_upload_that_changed_relay_costs_one_chunk_more() {
+    let ((mut world, [ann, bob], board), content) = (pair(8), content(60 * CHUNK));
+    world.narrow(bob, 2_000, 2_000);
+    let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
+    await_share(&mut world, bob, board, blob, 0.2);
+    move_to(&mut world, bob, relay(3));
+    world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
+    world.settle();
+    let received = meter(&mut world, blob_bytes_to(ann));
+    let read = world.read_range(ann, board, blob, 58 * CHUNK as u64..u64::MAX).unwrap();
+    assert!(read == content[58 * CHUNK..]);
+    assert_eq!(received.get() / CHUNK, 4);
+    assert!(world.read_range(ann, board, blob, 0..u64::MAX).unwrap() == content);
+    assert_eq!(received.get() / CHUNK, 60);
 }
 
 #[test]
