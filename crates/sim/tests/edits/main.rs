@@ -81,6 +81,7 @@ mod streams;
 mod swapped_blobs;
 mod synced;
 mod trimmed;
+mod undecided_removals;
 mod unreadable;
 mod versions;
 mod written_twice;

@@ -51,8 +51,8 @@ pub struct Pulls {
 struct Backlog {
     ready: VecDeque<Holding>,
     /// Held back until the group's epochs and Welcomes are here, a blob's keeper is done, or the node has a map that peers
-    /// have told of. With when they were last asked for.
-    awaiting_epochs: Vec<(Holding, Time)>,
+    /// have told of.
+    awaiting_epochs: Vec<HeldBack>,
     /// Held back until another pull of the same topic ends.
     deferred: usize,
     /// Held back while the peer may add no log, with when each is due. They do not keep this node from having caught
@@ -60,6 +60,13 @@ struct Backlog {
     put_off: BTreeMap<Topic, (Holding, Time)>,
     /// Some were dropped, since the disk had no room for their records.
     has_skipped: bool,
+}
+
+struct HeldBack {
+    holding: Holding,
+    /// It is looked at again once this epoch is here, or after a while.
+    epoch: Option<u64>,
+    since: Time,
 }
 
 /// A pull whose pages are being stored.
@@ -216,10 +223,12 @@ impl Pulls {
     }
 
     /// The topic's page came with a revocation that this node lacks. Its claim moves to where it waits for that.
+    /// One that is only proposed may never commit, so the claim does not take on its epoch.
     pub fn await_epoch(&mut self, answer: &mut Answer, topic: Topic, epoch: u64, now: Time) {
-        let heads = std::mem::take(&mut answer.claim(topic).heads);
+        let claim = answer.claim(topic);
+        let holding = Holding { heads: std::mem::take(&mut claim.heads), ..*claim };
         if let Some(backlog) = self.backlogs.get_mut(&answer.pull.peer) {
-            backlog.awaiting_epochs.push((Holding { topic, epoch: Some(epoch), heads }, now));
+            backlog.hold_back(Some(epoch), holding, now);
         }
     }
 
@@ -268,14 +277,14 @@ impl Pulls {
         }
         for Backlog { ready, awaiting_epochs, put_off, .. } in self.backlogs.values_mut() {
             ready.extend(put_off.extract_if(.., |_, (_, due)| *due <= now).map(|(_, (holding, _))| holding));
-            let is_due = |(holding, asked_at): &mut (Holding, Time)| {
+            let is_due = |HeldBack { holding, epoch, since }: &mut HeldBack| {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
                 let board =
                     holding.topic.group().and_then(|group| shared.topics.get(&Topic::of_group(group)));
-                let has_come = board.is_some_and(|state| state.epoch() >= holding.epoch);
-                has_come || now - *asked_at >= FETCH_TIMEOUT + 4 * shared.cx.own_lag()
+                let has_come = board.is_some_and(|state| state.epoch() >= *epoch);
+                has_come || now - *since >= FETCH_TIMEOUT + 4 * shared.cx.own_lag()
             };
-            ready.extend(awaiting_epochs.extract_if(.., is_due).map(|(holding, _)| holding));
+            ready.extend(awaiting_epochs.extract_if(.., is_due).map(|held| held.holding));
         }
         let topics = self.in_flight.values().map(|pull| pull.holdings.len());
         assert_eq!(self.busy.len(), topics.sum::<usize>(), "a topic is busy just while one pull has it");
@@ -315,7 +324,7 @@ impl Pulls {
             if !shared.cx.owns(topic.shard()) {
                 // Only peers have told of its move, so far. It may come back, and must not pass for copied.
                 if !is_urgent {
-                    self.backlog_of(peer).awaiting_epochs.push((holding, now));
+                    self.backlog_of(peer).hold_back(holding.epoch, holding, now);
                 }
                 continue;
             }
@@ -329,13 +338,13 @@ impl Pulls {
             } else if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal, and no
                 // page is thrown away for want of one.
-                self.backlog_of(peer).awaiting_epochs.push((holding, now));
+                self.backlog_of(peer).hold_back(holding.epoch, holding, now);
                 has_asked = true;
             } else if !is_urgent
                 && (self.unwelcomed.asks(shared, peer, topic)
                     || plan.is_some() && shared.awaits_keeper(peer, topic))
             {
-                self.backlog_of(peer).awaiting_epochs.push((holding, now));
+                self.backlog_of(peer).hold_back(holding.epoch, holding, now);
             } else if plan.is_some() && self.busy.contains_key(&topic) {
                 self.defer(Claim { peer: claimant, is_urgent, holding });
             } else if let Some((cursor, had)) = plan {
@@ -510,6 +519,10 @@ impl Answer {
 }
 
 impl Backlog {
+    fn hold_back(&mut self, epoch: Option<u64>, holding: Holding, since: Time) {
+        self.awaiting_epochs.push(HeldBack { holding, epoch, since });
+    }
+
     fn len(&self) -> usize {
         self.ready.len() + self.awaiting_epochs.len() + self.deferred
     }
