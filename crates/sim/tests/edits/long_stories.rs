@@ -1,5 +1,7 @@
 //! Every honest relay gets each of a liar's stories, although they are the same for several pages.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_sim::{Fate, Message, World, ms, relay};
@@ -80,7 +82,8 @@ fn a_liar_that_spoils_every_page_keeps_no_relay_from_an_attachment() {
         let board = group.first_board();
         (0..3).for_each(|seat| world.cut(relay(seat), relay(3)));
         world.distrust(relay(4));
-        let mut lies = 0_u32;
+        let healed = Rc::new(Cell::new(false));
+        let (is_healed, mut lies) = (healed.clone(), 0_u32);
         world.tamper(move |packet| {
             if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) =
                 &mut packet.message
@@ -88,21 +91,27 @@ fn a_liar_that_spoils_every_page_keeps_no_relay_from_an_attachment() {
             {
                 let of_blobs = pages.iter_mut().filter(|page| matches!(page.holding.topic, Topic::Blob(..)));
                 for run in of_blobs.flat_map(|page| &mut page.runs) {
-                    lies += 1;
+                    // The first lie comes late, so that the true story takes many pulls to tell apart.
+                    match (is_healed.get(), lies) {
+                        (false, 0) if run.after.position < 80 => continue,
+                        (false, 1..) => return Fate::Drop,
+                        _ => lies += 1,
+                    }
                     let spoil = |record: &[u8]| [&record[..record.len() - 4], &lies.to_le_bytes()].concat();
                     run.records = run.records.iter().map(spoil).collect();
                 }
             }
             Fate::Deliver
         });
-        let blob = world.attach_in_pieces(ann, board, &vec![7; 60 * CHUNK], CHUNK).unwrap();
+        let blob = world.attach_in_pieces(ann, board, &vec![7; 100 * CHUNK], CHUNK).unwrap();
         world.run_for(Duration::from_secs(20));
         let topic = Topic::Blob(board, blob);
         let [whole, spoiled] = [0, 3].map(|seat| {
             world.store(world.federation().owner(relay(seat), topic.shard())).logs(&topic)[0].head
         });
-        assert!(whole.position == 60 && spoiled != whole);
+        assert!(whole.position == 100 && spoiled != whole);
         world.heal();
+        healed.set(true);
         assert_all_get(&mut world, topic, &[whole]);
         assert_pulls_end(&mut world);
     }
