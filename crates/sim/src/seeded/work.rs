@@ -201,18 +201,18 @@ impl Work {
     }
 
     /// An author that changed relay has left several logs, and only a page of each shows which chunks it has.
+    /// A relay that still lies can spoil another.
     fn patience_for_range(&self, world: &mut World, topic: Topic) -> Duration {
         let honest = RelayId::ALL.into_iter().find(|relay| !world.checks.liars.contains(*relay));
         let owner = world.federation().owner(honest.expect("at most one lies"), topic.shard());
         let logs = world.store(owner).logs(&topic).iter().filter(|span| !span.log.is_branch()).count();
-        if logs <= 1 {
+        let lost_pages = logs.saturating_sub(1) + usize::from(world.checks.do_lies_last);
+        if lost_pages == 0 {
             return PATIENCE;
         }
-        let search = (logs - 1) * CHUNK_BYTES.max(world.device_config.page_bytes as usize);
-        world.patience_for_download(
-            self.latecomer,
-            self.attachment.len() - SKIPPED_BYTES.saturating_sub(search),
-        )
+        let lost = lost_pages * CHUNK_BYTES.max(world.device_config.page_bytes as usize);
+        world
+            .patience_for_download(self.latecomer, self.attachment.len() - SKIPPED_BYTES.saturating_sub(lost))
     }
 
     fn perform(&mut self, task: Task, device: Dev, board: BoardId, world: &mut World, rng: &mut Rng) {

@@ -93,7 +93,7 @@ fn a_liar_that_spoils_every_page_keeps_no_relay_from_an_attachment() {
                 for run in of_blobs.flat_map(|page| &mut page.runs) {
                     // The first lie comes late, so that the true story takes many pulls to tell apart.
                     match (is_healed.get(), lies) {
-                        (false, 0) if run.after.position < 80 => continue,
+                        (false, 0) if run.after.position < 230 => continue,
                         (false, 1..) => return Fate::Drop,
                         _ => lies += 1,
                     }
@@ -103,13 +103,13 @@ fn a_liar_that_spoils_every_page_keeps_no_relay_from_an_attachment() {
             }
             Fate::Deliver
         });
-        let blob = world.attach_in_pieces(ann, board, &vec![7; 100 * CHUNK], CHUNK).unwrap();
+        let blob = world.attach_in_pieces(ann, board, &vec![7; 250 * CHUNK], CHUNK).unwrap();
         world.run_for(Duration::from_secs(20));
         let topic = Topic::Blob(board, blob);
         let [whole, spoiled] = [0, 3].map(|seat| {
             world.store(world.federation().owner(relay(seat), topic.shard())).logs(&topic)[0].head
         });
-        assert!(whole.position == 100 && spoiled != whole);
+        assert!(whole.position == 250 && spoiled != whole);
         world.heal();
         healed.set(true);
         assert_all_get(&mut world, topic, &[whole]);
