@@ -12,8 +12,8 @@ The first page began that branch. The second was already held, in the spoiled lo
 - A claim stays if another story has taken the place that was offered for it.
 - A peer whose topic has branches cuts only one run of a page short.
 
-**What went wrong.** Without the last rule both seeds passed, but a page was shared among all the logs, so nearly no run could be checked. Each one that the liar spoiled became another branch, which was pulled in turn. One run of the script reached 157 logs, and another did not end in three minutes. With it they end at 2 to 49 logs.
+**What went wrong.** Without the last rule both seeds passed, but a page was shared among all the logs, so nearly no run could be checked. Each one that the liar spoiled became another branch, which was pulled in turn. One run of an early script reached 157 logs, and another did not end in three minutes. With it they ended at 2 to 49 logs.
 
 **Cost.** Several honest peers may each begin a copy before the first is whole. In the script, relays store up to 208 records for four stories of 148.
 
-The tests are in `long_stories.rs`.
+The tests are in `long_stories.rs`. Its attachment has 250 chunks, because one of 100 also arrived without the second rule.
