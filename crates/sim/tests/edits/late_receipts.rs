@@ -108,6 +108,28 @@ fn a_node_that_is_only_a_gateway_says_when_its_own_trunks_are_full_and_no_longer
     assert_eq!(relay_of(&world, ann), Some(relay(0)));
 }
 
+/// A typist in a small group soon moves to its owner's node, and overtakes what it has sent through the other.
+#[test]
+fn a_copy_from_the_last_session_that_arrives_late_takes_no_receipts_from_the_new_one() {
+    for seed in 0..20 {
+        let mut world = World::with(Setup { owners: [4, 1, 1, 1, 1], ..Setup::new(seed) });
+        let ([ann, _], group) = team(&mut world);
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Up(_)) => Fate::Delay(ms(60)),
+            _ => Fate::Deliver,
+        });
+        let mut edits = Vec::new();
+        for _ in 0..500 {
+            edits.push(world.set(ann, group, "typing", "1"));
+            world.run_for(ms(70));
+            assert!(
+                edits.iter().rev().nth(14).is_none_or(|edit| world.is_saved(*edit)),
+                "a stall in seed {seed}"
+            );
+        }
+    }
+}
+
 fn type_for(world: &mut World, typists: &[Dev], group: GroupId, gap_ms: u64, seconds: u64) -> Vec<EditId> {
     let mut edits = Vec::new();
     for _ in 0..1000 * seconds / gap_ms {

@@ -453,11 +453,15 @@ impl Origin {
             awaits_settling: own.iter().any(|(_, leaf)| leaves[usize::from(*leaf)].is_chunk),
             signers: 0,
         });
-        // A device that resends the very same records makes the same root. The newer batch takes over.
+        // A device that resends the very same records makes the same root. The newer batch takes over, with the
+        // earlier one's authors, since it may be from the session that the device has left.
+        let mut authors: Vec<Author> = by_session.collect();
+        let earlier = self.sent.get_mut(&root).into_iter().flat_map(|earlier| earlier.authors.drain(..));
+        let is_other = |author: &Author| sessions.binary_search_by_key(&author.session, |it| it.0).is_err();
+        authors.extend(earlier.filter(is_other).take(MAX_BATCH_RECORDS));
         self.forget(&root);
         self.sent_bytes += message.len();
         self.sent_order.push_back((now, root));
-        let authors = by_session.collect();
         self.sent.insert(
             root,
             SentBatch {
