@@ -57,3 +57,7 @@ An add is still six steps between regions in a row: witnesses, the upload, the c
 | Keep the last snapshot on the device | One round trip to the relay | It matters only at a far relay. |
 
 **The changes of 20 to 56 s on [separate machines](a-tenth-of-the-peak-on-0.6.md) did not come up,** and are not traced. Those reports also have changes of 36, 55 and 79 s in calm phases, so a failure is not needed for them. A renewal holds an add for about 10 s at most.
+
+A second search, at about 8f113b09, did not find them either. `companies` had shown one change of 42.7 s with no fault at c82da240. One of its two companies alone, with that seed, took 3.6 s at most in one void run on a loaded machine.
+In 645 simulated bursts of 15 changes among 15 writers, with random delays of up to a second, adds took up to 10.3 s and other changes up to 3.5 s.
+[A waiting change that hopped between relays](bugs/waiting-change-hops-relays.md) was fixed in between, but nothing shows that it was the cause.
