@@ -118,6 +118,10 @@ impl Evidence {
         self.found_in.values_mut().flatten().for_each(|log| renaming.apply(log));
     }
 
+    pub fn relocate(&mut self, homes: impl Fn(LogId) -> Vec<LogId>) {
+        self.found_in.values_mut().for_each(|logs| *logs = logs.iter().copied().flat_map(&homes).collect());
+    }
+
     /// Whether two relays held the record before they knew of the epoch `lost_in`, or signed for it.
     /// A fenced head counts once it is confirmed, since a liar may fence a story that it shows to one device.
     pub fn judge(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> Verdict {

@@ -24,7 +24,7 @@ use crate::{BoardState, Store};
 pub(super) struct Fold {
     board: BoardId,
     covers: Heads,
-    cursor: Cursor,
+    pub cursor: Cursor,
     pub replica: Replica,
     updates: Vec<Bytes>,
     /// The authors of the edits that it has met, each with the epochs that it sealed them in.
@@ -69,9 +69,8 @@ impl Fold {
     }
 
     /// Takes a snapshot in place of the records up to `reach`. Call it before reading any.
-    pub fn add_base(&mut self, mut base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
+    pub fn add_base(&mut self, base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
         self.has_copied_base |= notice.inputs.is_none();
-        base.pending.keep_places(|(log, _)| head_of(reach, log).position > 0);
         let headers = base.pending.waiting_records().filter_map(|record| Header::of(record));
         self.authors.extend(headers.map(|header| (header.author, header.epoch)));
         self.inherited.extend(&base.pending.spent);

@@ -7,8 +7,9 @@ use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::retired::is_mark;
 use tessellate_wire::{BoardId, Time};
 
+use super::entrance::reach;
 use super::fold::Fold;
-use super::offers::{Offers, reach};
+use super::offers::Offers;
 use super::snapshot::{Fetched, Purpose, Snapshot};
 use super::timers::{FOLD_STALLS_AFTER, SOON, WITNESSED_WITHIN};
 use crate::Store;
@@ -145,8 +146,7 @@ impl Folding {
                 }
                 Fetched::Unusable => return Progress::Failed,
             };
-            let (reach, renaming) = reach(&base.covers, &offers.trimmed, feed);
-            base.pending.rename(&renaming);
+            let reach = base.enter(&offers.trimmed, feed, &reading.fold.cursor);
             reading.fold.add_base(*base, &reach, notice);
             reading.bases.pop();
             self.stalls_at = core.context.now() + FOLD_STALLS_AFTER;
@@ -196,7 +196,7 @@ impl Folding {
             (None, _) => bases.iter().map(SnapshotNotice::round).max().unwrap_or_default(),
         };
         let mut start = Cursor::default();
-        bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed).0));
+        bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed)));
         if self.notice.is_none() {
             // To cover a graft is to vouch for its start.
             covers.retain(|(log, _)| {

@@ -4,6 +4,7 @@ mod content;
 mod coverage;
 mod dispute;
 mod echoes;
+mod entrance;
 mod evidence;
 mod fold;
 mod folding;
@@ -394,6 +395,7 @@ impl<D: Document> Board<D> {
             self.full.as_mut().is_some_and(|full| full.snapshotting.handle_page(core, &self.feed, runs))
                 || !arrivals.is_empty()
                 || self.feed.has_retreated
+                || self.feed.is_page_stray
                 || !(self.feed.is_behind() || is_for_fold);
         // A log that has been trimmed whole leaves no run that could fail to fit.
         let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped);

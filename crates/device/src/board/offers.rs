@@ -9,13 +9,13 @@ use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
 
 use super::content::Content;
+use super::entrance::{reach, story_ending_at};
 use super::replica::{StreamKey, first_edits};
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
 use crate::context::Core;
 use crate::membership::{Authority, Role};
-use crate::reading::cursor::{Cursor, Place};
+use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
-use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
 use crate::sealing::parse_authored;
 use crate::{Document, Event, Store};
@@ -170,7 +170,7 @@ impl Offers {
             covers.extend(self.trimmed.iter().filter(|(log, _)| head_of(&notice.covers, *log).position == 0));
         }
         let skips =
-            |covers: &Heads| [reach(covers, &self.trimmed, feed).0, self.rootless_under(covers)].concat();
+            |covers: &Heads| [reach(covers, &self.trimmed, feed), self.rootless_under(covers)].concat();
         let saves = feed.cursor.distance_to(&skips(&covers));
         let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
         // The records under it may hold content that has been deleted since, or stand for oversized edits.
@@ -178,12 +178,17 @@ impl Offers {
         // Relays will name the mark in place of logs.
         let has_new_mark =
             mark_in(&notice.covers).is_some_and(|(log, head)| !feed.cursor.has_read((log, head.position)));
+        // Only its list of retired logs shows whether a graft begins at one of its heads.
+        let may_root = mark_in(&notice.covers).is_some()
+            && feed.cursor.rootless().iter().any(|(log, base)| feed.cursor.position(*log) == *base)
+            && !self.tried.is_empty();
         // Of rivals, it may have kept other content than the records under it do.
         let is_later_start = !content.loaded.contains(&notice.blob)
             && content.dispute.as_ref().is_some_and(|dispute| dispute.began_before(skips(&notice.covers)));
         if (is_only_start && saves > 0)
             || is_later_start
             || has_new_mark
+            || may_root
             || (content.replica.lacks_blob && !content.loaded.contains(&notice.blob))
         {
             Worth::Needed
@@ -197,7 +202,7 @@ impl Offers {
     /// The grafts that begin at no head of any snapshot on offer, if this one covers as much of another story.
     fn rootless_under(&self, covers: &Heads) -> Heads {
         let is_rooted = |log: LogId, base: Head| {
-            self.unchecked_notices().any(|notice| ends_at(&notice.covers, log, base))
+            self.unchecked_notices().any(|notice| story_ending_at(&notice.covers, log, base).is_some())
         };
         let grafts = self.trimmed.iter().copied().filter(|(log, _)| log.is_graft());
         grafts.filter(|&(log, base)| covers_base(covers, log, base) && !is_rooted(log, base)).collect()
@@ -284,13 +289,10 @@ impl Snapshot {
         notice: &SnapshotNotice,
         offers: &Offers,
     ) {
-        let ((covered, renaming), cursor) = (reach(&self.covers, &offers.trimmed, feed), &mut feed.cursor);
+        let (covered, cursor) = (self.enter(&offers.trimmed, feed, &feed.cursor), &mut feed.cursor);
         let rootless = offers.rootless_under(&self.covers);
         let reach: Heads = [&covered[..], &rootless].concat();
         let is_base = content.skipped.distance_to(&cursor.heads()) == 0;
-        self.pending.rename(&renaming);
-        // A log that is not followed holds other records here, which other fences cover.
-        self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
         // Nothing links what was read of a skipped log to the snapshot's head, so it may have been another story.
         let is_skipped = |log: LogId| cursor.position(log) < head_of(&reach, log).position;
         content.replica.pending.keep_places(|(log, _)| !is_skipped(log));
@@ -324,28 +326,4 @@ impl Snapshot {
 pub(super) fn snapshot_merged(board: BoardId, streams: Vec<(StreamKey, u64)>) -> Event {
     let streams = streams.into_iter().map(|(stream, count)| first_edits(stream, count));
     Event::SnapshotMerged { board, streams: streams.collect() }
-}
-
-/// How far a snapshot takes a reader: to what it covers, and into the stories that begin at those heads.
-/// Where the relay has told another story, only to where that relay's log begins.
-/// The logs go by the relay's names, to which the renaming leads from the author's.
-pub(super) fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
-    let mut cursor = Cursor::at(covers.clone(), false);
-    let mut renaming =
-        feed.target().map(|heads| Renaming::towards(heads, trimmed, &cursor)).unwrap_or_default();
-    renaming.follow_starts(covers, trimmed);
-    cursor.rename(&renaming);
-    let covers = &cursor.heads();
-    let is_followed =
-        |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
-    // Stories that part after the snapshot all begin at its head.
-    let onward = trimmed.iter().filter(|(log, base)| {
-        (log.is_graft() || head_of(covers, *log).position == 0) && ends_at(covers, *log, *base)
-    });
-    (covers.iter().filter(is_followed).chain(onward).copied().collect(), renaming)
-}
-
-/// Whether a snapshot covers some story of the log up to exactly this head.
-fn ends_at(covers: &Heads, log: LogId, head: Head) -> bool {
-    covers.iter().any(|(story, end)| *end == head && story.is_family_of(log))
 }

@@ -299,11 +299,15 @@ impl Cursor {
         *self.log_mut(id) = Log::at(id, head);
     }
 
-    /// Jumps in each log in which `heads` is ahead.
+    /// Jumps in each log in which `heads` is ahead. They also account for the start of a graft that passes one of them.
     pub fn skip_to(&mut self, heads: &Heads) {
         for &(log, head) in heads {
-            if self.relation(log, head) == Relation::Ahead {
-                self.jump(log, head);
+            match self.relation(log, head) {
+                Relation::Ahead => self.jump(log, head),
+                Relation::Read if self.log(log).is_some_and(|it| it.unproven > 0) => {
+                    self.log_mut(log).unproven = 0
+                }
+                _ => {}
             }
         }
     }

@@ -37,6 +37,11 @@ pub(crate) struct Feed {
     fetch: Exchange,
     /// The page on its way was asked for before the heads were known, so the relay is not to blame if it is of no use.
     is_page_a_guess: bool,
+    /// What that page was asked to follow.
+    asked_after: Heads,
+    /// The page in hand answers an earlier fetch, such as one that was repeated. To ask again on that would keep two
+    /// fetches under way for good.
+    pub is_page_stray: bool,
     /// A subscription of this session has asked for a page. Another would get the same one again.
     has_opened: bool,
     page_size: PageSize,
@@ -64,6 +69,8 @@ impl Feed {
             paged_to: Heads::new(),
             fetch: Exchange::for_page(),
             is_page_a_guess: false,
+            asked_after: Heads::new(),
+            is_page_stray: false,
             has_opened: false,
             page_size: PageSize::default(),
         }
@@ -95,7 +102,7 @@ impl Feed {
             self.fetch.await_answer(context, self.topic);
             self.page_size = PageSize::default();
             self.page_size.ask(self.topic, context.config.page_bytes, context.now());
-            self.is_page_a_guess = true;
+            (self.is_page_a_guess, self.asked_after) = (true, Heads::new());
         }
     }
 
@@ -163,13 +170,18 @@ impl Feed {
         }
     }
 
-    /// Unreads each rootless graft of whose start the own relay has more, so that the device gets that too.
+    /// The rootless grafts of whose starts the own relay has more.
+    pub fn rooted_by(&self, own: &Holds) -> Vec<Place> {
+        let has_more =
+            |&(log, base): &Place| head_of(&own.heads, log).position > 0 && own.lost_of(log) < base;
+        self.cursor.rootless().into_iter().filter(has_more).collect()
+    }
+
+    /// Unreads those, so that the device gets that too.
     pub fn reread_rooted(&mut self, own: &Holds) {
-        for (log, base) in self.cursor.rootless() {
-            if head_of(&own.heads, log).position > 0 && own.lost_of(log) < base {
-                self.cursor.jump(log, Head::START);
-                (self.has_retreated, self.has_conflicted) = (true, true);
-            }
+        for (log, _) in self.rooted_by(own) {
+            self.cursor.jump(log, Head::START);
+            (self.has_retreated, self.has_conflicted) = (true, true);
         }
     }
 
@@ -207,6 +219,8 @@ impl Feed {
 
     /// Also returns whether every run fitted. If not, the relay has trimmed what the cursor needs.
     pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
+        let is_early = |run: &Run| run.after.position < head_of(&self.asked_after, run.log).position;
+        self.is_page_stray = self.fetch.is_asked() && runs.iter().any(is_early);
         self.page_size.note_records(runs);
         let mut arrivals = Vec::new();
         let has_two_stories = |run: &Run| {
@@ -240,6 +254,9 @@ impl Feed {
         has_helped: bool,
         refusal: Option<&Refusal>,
     ) {
+        if std::mem::take(&mut self.is_page_stray) && refusal.is_none() {
+            return;
+        }
         if std::mem::take(&mut self.is_page_a_guess) && refusal.is_none() || has_helped {
             self.fetch.succeed();
             self.page_size.handle_page(context.now());
@@ -254,7 +271,9 @@ impl Feed {
 
     /// The page was of no use, through no fault of the relay.
     pub fn postpone_fetch<S: Store>(&mut self, context: &mut Context<S>) {
-        self.fetch.postpone(context);
+        if !std::mem::take(&mut self.is_page_stray) {
+            self.fetch.postpone(context);
+        }
     }
 
     pub fn limit_pages(&mut self, wanted_bytes: Option<u32>) {
@@ -270,6 +289,7 @@ impl Feed {
             let cursor =
                 other.unwrap_or(&self.cursor).heads_for(self.target.as_ref().unwrap_or(&Heads::new()));
             let max_bytes = self.page_size.ask(self.topic, context.config.page_bytes, context.now());
+            self.asked_after.clone_from(&cursor);
             context.send(Request::Fetch { topic: self.topic, cursor, max_bytes });
         }
     }

@@ -65,7 +65,7 @@ impl Renaming {
         *log = self.of(*log);
     }
 
-    fn of(&self, log: LogId) -> LogId {
+    pub fn of(&self, log: LogId) -> LogId {
         self.0.iter().fold(log, |log, &(one, other)| match log {
             _ if log == one => other,
             _ if log == other => one,

@@ -393,6 +393,8 @@ impl Witnesses {
         let own =
             context.holdings.newest(feed.topic, round.question).find(|it| Some(it.relay) == context.relay());
         own.iter().for_each(|own| feed.reread_retired(&own.holds.heads));
+        // The relay that the device came from may have less of a graft, and would give it that base again.
+        let gains_a_start = own.is_some_and(|own| !feed.rooted_by(&own.holds).is_empty());
         // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
         if let Some(own) = own.filter(|_| is_quorum_unproven && round.confirmed.is_empty()) {
             feed.reread_unproven(
@@ -407,6 +409,7 @@ impl Witnesses {
         }
         let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
         context.report(match round.asked.len() {
+            _ if gains_a_start && self.failures == 0 => Trouble::Slow,
             _ if tally.unread().len() > 1 || self.failures > borne => Trouble::Stuck,
             RELAYS => Trouble::Late,
             _ => Trouble::Slow,

@@ -13,7 +13,9 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::full_disks::set_full;
-use crate::liars::{show, swallow_last_edit, tell, tell_signing_all_but};
+use crate::liars::{logs_at, show, swallow_last_edit, tell, tell_signing_all_but};
+use crate::stories::tell_stories;
+use crate::synced::has_when_synced;
 use crate::{await_key, count_events, message_to, meter, move_to, pin, snapshots, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
@@ -439,4 +441,29 @@ fn a_pending_edit_stays_out_when_its_author_is_added_and_removed_again() {
         world.run_for(Duration::from_secs(30));
     }
     assert!(world.board(ann, group).is_empty(), "the edit has appeared");
+}
+
+/// Two stories part after a snapshot that carries the edit unmerged. The second fence names only one of them.
+#[test]
+fn an_edit_that_a_snapshot_carries_lies_under_the_fences_of_every_story_that_goes_on_from_it() {
+    let mut world = snapshots::world(11, 5_000);
+    let ([ann, eve], group) = team(&mut world);
+    let unsent = remove_with_an_edit_at_one_relay(&mut world, ann, eve, group);
+    let epoch = world.device(ann).membership().group(group).unwrap().epoch;
+    snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    snapshots::await_trim(&mut world, group);
+    let readers = [0, 2].map(|seat| crate::add_member(&mut world, ann, group, seat, Role::Viewer));
+    world.kill(ann);
+
+    tell_stories(&mut world, group, &[(0, 1, "a"), (1, 1, "a"), (2, 1, "b"), (3, 1, "b")]);
+    world.run_for(Duration::from_secs(30));
+    let mut heads = logs_at(&mut world, relay(2), group);
+    heads.retain(|(log, _)| *log == LogId { relay: relay(4), run: 1 });
+    let fence = world.signer(relay(4)).sign(Fence { board: group.first_board(), epoch, heads });
+    tell_all(&mut world, group, &Run { records: Records::one(&encode(&Record::Fence(fence))), ..unsent });
+    for reader in readers {
+        world.open(reader, group);
+        assert!(has_when_synced(&mut world, reader, group, 10).is_some());
+        assert!(world.board(reader, group).contains_key("late"), "{reader:?} is synced without the edit");
+    }
 }

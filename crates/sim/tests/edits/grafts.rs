@@ -16,7 +16,7 @@ use crate::liars::{logs_at, swallow_last_edit, tell};
 use crate::lone_copies::{with_a_saved_edit_in_a_shorter_story, with_a_saved_edit_under_a_trim};
 use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::synced::has_when_synced;
-use crate::{add_member, await_key, meter, move_to, team};
+use crate::{add_member, await_key, meter, move_to, relay_of, team};
 
 fn liars_log_at(world: &mut World, seat: usize, group: GroupId) -> (LogId, Head) {
     logs_at(world, relay(seat), group).into_iter().find(|(log, _)| log.relay == relay(4)).unwrap()
@@ -205,4 +205,23 @@ fn an_edit_under_a_made_up_graft_arrives_while_relays_still_keep_what_they_have_
     crate::pin(&mut world, bob, relay(1));
     world.heal();
     await_key(&mut world, bob, group, "saved");
+}
+
+#[test]
+fn a_reader_stays_at_the_first_relay_that_has_more_of_a_rootless_graft() {
+    let (mut world, [.., eve], group, _) = with_a_trimmed_log();
+    let (log, _) =
+        logs_at(&mut world, relay(1), group).into_iter().find(|(log, _)| log.relay == relay(0)).unwrap();
+    let after = Head { position: 1, hash: Hash([1; 32]) };
+    let graft = log.graft(&after.hash);
+    world.kill(eve);
+    plant(&mut world, group, Run { log: graft, after, records: Records::one(b"x") });
+    let end = logs_at(&mut world, relay(1), group).into_iter().find(|(log, _)| *log == graft).unwrap();
+    name_to_devices(&mut world, end);
+    world.start(eve);
+    world.run_for(Duration::from_secs(1));
+    move_to(&mut world, eve, relay(1));
+    let has_left = |world: &mut World| relay_of(world, eve) != Some(relay(1));
+    assert!(!world.run_within(Duration::from_secs(6), has_left), "she blames it");
+    assert!(world.device(eve).board_status(group.first_board()).is_synced);
 }

@@ -14,6 +14,7 @@ mod diagnosis;
 mod dialling;
 mod discarding;
 mod dormant;
+mod entrances;
 mod evidence;
 mod failing_over;
 mod fleets;

@@ -1,11 +1,13 @@
 //! Getting exactly the saved edits, whichever relays they come from.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_device::{EditId, Error, Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
@@ -248,4 +250,32 @@ fn a_reader_is_not_synced_while_it_fetches_the_epoch_of_a_saved_edit() {
     world.stop_tampering();
     world.run_until("it is synced", is_synced);
     assert!(world.board(ann, group).contains_key("key"));
+}
+
+/// As when a fetch was repeated, and both were answered.
+#[test]
+fn a_page_that_comes_twice_does_not_make_later_ones_come_twice() {
+    let mut world = World::new(1);
+    world.device_config.page_bytes = 4_000;
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    crate::snapshots::write(&mut world, ann, group, 800);
+    world.narrow(bob, 64, 64);
+    let cursors = Rc::new(RefCell::new(Vec::new()));
+    let (asked, first) = (cursors.clone(), Rc::new(RefCell::new(None)));
+    let copy = first.clone();
+    world.tamper(move |packet| {
+        if let Some(Request::Fetch { topic: Topic::Board(_), cursor, .. }) = crate::request_from(packet, bob)
+        {
+            asked.borrow_mut().push(cursor.clone());
+            copy.borrow_mut().get_or_insert_with(|| packet.clone());
+        }
+        Fate::Deliver
+    });
+    world.open(bob, group);
+    world.run_until("he fetches", |_| first.borrow().is_some());
+    world.inject(first.take().unwrap());
+    world.run_until("he is synced", |world| world.device(bob).board_status(group.first_board()).is_synced);
+    let repeats = cursors.borrow().windows(2).filter(|pair| pair[0] == pair[1]).count();
+    assert!(cursors.borrow().len() > 4 && repeats <= 1, "he has asked for {repeats} pages twice");
 }

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::WITH_ONE_SIGNER;
+use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Authored, Record};
 use tessellate_wire::{BlobId, BoardId, Hash, RelaySet, Topic};
 
@@ -27,6 +28,18 @@ impl Pending {
         let places = self.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
         places.for_each(|(log, _)| renaming.apply(log));
         self.evidence.rename(renaming);
+    }
+
+    /// For a snapshot's. `homes` gives the logs in which each of its stories goes on, and `None` for a mark.
+    /// A story that is not followed has none: other records lie under its name, which other fences cover.
+    pub fn relocate(&mut self, homes: impl Fn(LogId) -> Option<Vec<LogId>>) {
+        let moved =
+            |&(story, position): &Place| homes(story).into_iter().flatten().map(move |log| (log, position));
+        self.waiting.retain(|_, waiting| {
+            waiting.places = waiting.places.iter().flat_map(moved).collect();
+            !waiting.places.is_empty()
+        });
+        self.evidence.relocate(|story| homes(story).unwrap_or(vec![story]));
     }
 
     /// Leaves no trace of the order in which records were read.
@@ -318,7 +331,6 @@ pub(super) fn end_of(stream: StreamKey) -> WaitingKey {
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
-    use tessellate_wire::log::LogId;
     use tessellate_wire::record::{Header, Kind};
     use tessellate_wire::{DeviceId, RelayId, Rng, SecretKey, StreamId};
 

@@ -10,16 +10,17 @@ use super::stories::Stories;
 use crate::owner::shared::Shared;
 
 impl<S: Store> Shared<S> {
-    /// Moves each graft's start on to where a snapshot leads into it, unless one does so under the graft's own name.
-    pub(super) fn root_grafts(&mut self, joined: u64, board: BoardId, starts: &mut Heads) {
-        if !starts.iter().any(|(log, _)| log.is_graft()) {
+    /// Moves each story's start on to where a snapshot leads into it, unless one does so under the story's name here.
+    /// A reader cannot tell which other stories pass through a snapshot's head.
+    pub(super) fn root_stories(&mut self, joined: u64, board: BoardId, starts: &mut Heads) {
+        let topic = Topic::Board(board);
+        if starts.is_empty() || !self.topic(&topic).has_branches() {
             return;
         }
-        let topic = Topic::Board(board);
         let (logs, snapshots) = (self.topic(&topic).logs.clone(), self.snapshots_of(board));
         let offered = self.on_offer_since(joined, board, &snapshots);
         let stories = Stories { store: &self.store, topic, logs: &logs };
-        for (log, start) in starts.iter_mut().filter(|(log, _)| log.is_graft()) {
+        for (log, start) in starts.iter_mut().filter(|(log, _)| stories.is_forked(*log)) {
             let Some(span) = logs.iter().find(|span| span.log == *log) else { continue };
             let mut named = offered.iter().map(|one| one.head_of(*log));
             if !named.any(|end| end.position >= start.position && stories.passes(span, end)) {

@@ -108,7 +108,7 @@ impl<S: Store> Shared<S> {
         let Topic::Board(board) = topic else { return self.topic(&topic).trimmed() };
         let joined = self.history(board).joined(device);
         let mut starts = self.trimmed_since(joined, board);
-        self.root_grafts(joined, board, &mut starts);
+        self.root_stories(joined, board, &mut starts);
         starts
     }
 
