@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Fields;
-use crate::crypto::side_by_side::hash_pairs;
 use crate::{Hash, RelayId, Rng, codec};
 
 /// A relay starts a new `run` whenever it might have lost something, so it never reuses a position.
@@ -78,39 +77,13 @@ impl Head {
     #[inline]
     #[must_use]
     pub fn next(self, digest: &Hash) -> Head {
-        self.advanced_to(Hash::of_parts(&[&[Head::CHAIN_TAG], &self.hash.0, &digest.0]))
+        let hash = Hash::of_parts(&[&[Head::CHAIN_TAG], &self.hash.0, &digest.0]);
+        Head { position: self.position.saturating_add(1), hash }
     }
 
     #[must_use]
     pub fn followed_by(self, digests: &[Hash]) -> Head {
         digests.iter().fold(self, |head, digest| head.next(digest))
-    }
-
-    /// [`Head::followed_by`] for each, with the chains hashed side by side.
-    pub fn ends_of<'a>(chains: impl Iterator<Item = (Head, &'a [Hash])>) -> Vec<Head> {
-        const FEW_CHAINS: usize = 8;
-        let (mut heads, rests): (Vec<Head>, Vec<&[Hash]>) = chains.unzip();
-        let mut rests: Vec<(usize, &[Hash])> = rests.into_iter().enumerate().collect();
-        let mut hashes = Vec::with_capacity(rests.len());
-        loop {
-            rests.retain(|(_, rest)| !rest.is_empty());
-            if rests.len() < FEW_CHAINS {
-                rests.into_iter().for_each(|(index, rest)| heads[index] = heads[index].followed_by(rest));
-                return heads;
-            }
-            hash_pairs(
-                Head::CHAIN_TAG,
-                rests.iter().map(|(index, rest)| [&heads[*index].hash, &rest[0]]),
-                &mut hashes,
-            );
-            for ((index, rest), hash) in rests.iter_mut().zip(hashes.drain(..)) {
-                (heads[*index], *rest) = (heads[*index].advanced_to(hash), &rest[1..]);
-            }
-        }
-    }
-
-    fn advanced_to(self, hash: Hash) -> Head {
-        Head { position: self.position.saturating_add(1), hash }
     }
 }
 
@@ -206,13 +179,6 @@ mod tests {
             let (records, decoded) = (Records(bytes.clone().into()), || codec::messages::<&[u8]>(&bytes));
             prop_assert!(records.iter().eq(decoded().map_while(Result::ok)));
             prop_assert_eq!(records.is_well_formed(), decoded().all(|record| record.is_ok()));
-        }
-
-        #[test]
-        fn chains_side_by_side_end_where_each_would(chains in vec(vec(any::<[u8; 32]>().prop_map(Hash), 0..6), 0..40)) {
-            let started = || (0..).zip(&chains).map(|(position, digests)| (Head { position, ..Head::START }, &digests[..]));
-            let expected: Vec<_> = started().map(|(head, digests)| head.followed_by(digests)).collect();
-            prop_assert_eq!(Head::ends_of(started()), expected);
         }
     }
 }

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::crypto::side_by_side::hash_pairs;
 
 const JOIN_TAG: u8 = b'n';
 
@@ -26,9 +25,8 @@ impl Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, single) = level.as_chunks::<2>();
-            let mut above = Vec::with_capacity(pairs.len() + single.len());
-            hash_pairs(JOIN_TAG, pairs.iter().map(<[Hash; 2]>::each_ref), &mut above);
-            above.extend(single);
+            let above =
+                pairs.iter().map(|[left, right]| join(left, right)).chain(single.iter().copied()).collect();
             levels.push(above);
         }
         Tree { levels }

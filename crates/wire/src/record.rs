@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
 use crate::codec::Fields;
-use crate::crypto::side_by_side::Hashes;
 use crate::log::Heads;
 pub use crate::notice::{Inputs, SnapshotNotice};
 use crate::receipt::{Pledge, SavedProof};
@@ -161,11 +160,8 @@ impl<'a> Record<'a> {
         Hash::of_parts(&[DIGEST_PREFIX, &topic.key(), bytes])
     }
 
-    /// The digest of each, hashed side by side.
     pub fn digests<'r>(records: impl Iterator<Item = (&'r Topic, &'r [u8])>) -> Vec<Hash> {
-        let mut hashes = Hashes::with_capacity(records.size_hint().0);
-        records.for_each(|(topic, bytes)| hashes.push(&[DIGEST_PREFIX, &topic.key(), bytes]));
-        hashes.finish()
+        records.map(|(topic, bytes)| Record::digest(topic, bytes)).collect()
     }
 }
 

@@ -25,22 +25,12 @@ impl<S: Store> Owner<S> {
     /// Appends at most a batch of records to this relay's log of the topic.
     pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
         let digests = Record::digests(records.iter().map(|record| (&topic, record)));
-        self.take_hashed(topic, records, &digests, session);
-    }
-
-    pub(super) fn take_hashed(
-        &mut self,
-        topic: Topic,
-        records: Records,
-        digests: &[Hash],
-        session: Option<u64>,
-    ) {
         self.settle_fences(&topic);
         let log = self.origin.log_to_continue(&mut self.shared);
         let run = Run { log, after: self.shared.topic(&topic).head(log), records };
-        let head = self.origin.add(&mut self.shared, &mut self.pledges, topic, &run, digests, session);
+        let head = self.origin.add(&mut self.shared, &mut self.pledges, topic, &run, &digests, session);
         self.shared.cx.counters.records_taken += head.position - run.after.position;
-        self.append(&topic, &run, digests, head, session);
+        self.append(&topic, &run, &digests, head, session);
     }
 
     /// Has the peers sign once more for a run that is stored here, in any relay's log.

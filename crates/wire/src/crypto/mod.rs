@@ -4,7 +4,6 @@ pub mod batch;
 pub mod earlier_rule;
 mod ed25519;
 mod rule;
-pub(crate) mod side_by_side;
 #[cfg(feature = "signature-memo")]
 pub mod signature_memo;
 mod together;

@@ -296,9 +296,12 @@ impl Copy {
             true => Haste::Hurried,
             false => Haste::Unhurried,
         };
-        let chains = batch.entries.iter().zip(&leaves);
-        let ends = Head::ends_of(chains.map(|(entry, leaves)| (entry.run.after, those(&digests, leaves))));
-        let places = leaves.into_iter().zip(ends).map(|(leaves, end)| Place { leaves, end, is_held: false });
+        let places = batch.entries.iter().zip(leaves).map(|(entry, leaves)| Place {
+            end: entry.run.after.followed_by(those(&digests, &leaves)),
+            leaves,
+            is_held: false,
+        });
+        let places = places.collect();
         let copy = Copy {
             is_outline: batch.is_outline,
             from,
@@ -309,7 +312,7 @@ impl Copy {
             is_improved: true,
             haste,
         };
-        Some((copy, places.collect()))
+        Some((copy, places))
     }
 
     pub fn id(&self) -> BatchId {

@@ -8,7 +8,7 @@ use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::retired::is_mark;
-use tessellate_wire::{BoardId, GroupId, Hash, Refusal, Topic};
+use tessellate_wire::{BoardId, GroupId, Refusal, Topic};
 
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
@@ -20,8 +20,9 @@ use crate::timers::RATE_BURST;
 
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
 const MAX_BLOCKED_TOPICS: usize = 100_000;
-/// Few enough that they are still in the processor's cache when they have been hashed.
+/// Few enough that they are still in the processor's cache after the look ahead.
 const UPS_AT_ONCE: usize = 128;
+/// A submission of up to this many is appended as one run.
 const SHORT_RECORDS: usize = 32;
 
 impl<S: Store> Owner<S> {
@@ -29,30 +30,21 @@ impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: &mut Vec<Up>) {
         let mut messages = messages.drain(..);
         while !messages.as_slice().is_empty() {
-            let next = || messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submission);
-            let lookahead = self.shared.look_ahead(next().map(|(topic, _)| topic));
-            let mut short = Vec::with_capacity(messages.len().min(2 * UPS_AT_ONCE));
-            for (topic, records) in next() {
-                short.extend(records.iter().take(hashed_ahead(records)).map(|record| (topic, record)));
-            }
-            let digests = Record::digests(short.into_iter());
-            let (mut submissions, mut digests) = (0, &digests[..]);
+            let topics = messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submitted_to);
+            let (lookahead, mut submissions) = (self.shared.look_ahead(topics), 0);
             for message in messages.by_ref().take(UPS_AT_ONCE) {
-                let mut own: &[Hash] = &[];
-                if let Some((_, records)) = submission(&message) {
+                if submitted_to(&message).is_some() {
                     self.shared.step_to(&lookahead, submissions);
                     self.shared.prefetch_access(&lookahead, submissions);
                     submissions += 1;
-                    (own, digests) = digests.split_at(hashed_ahead(records));
                 }
-                self.handle_up(link, message, own);
+                self.handle_up(link, message);
                 self.shared.note_last_sent();
             }
         }
     }
 
-    /// `digests` are those of the message's records, if it has any that were [`hashed_ahead`].
-    fn handle_up(&mut self, link: LinkNumber, message: Up, digests: &[Hash]) {
+    fn handle_up(&mut self, link: LinkNumber, message: Up) {
         match message {
             Up::Closed { session } => {
                 self.shared.audiences.forget(link.session(session));
@@ -71,7 +63,7 @@ impl<S: Store> Owner<S> {
             Up::Request { session, device, user, request } => {
                 let caller = Caller { session: link.session(session), device, user };
                 let (topic, operation) = (request.topic(), request.operation());
-                if let Err(refusal) = self.handle_request(caller, request, digests) {
+                if let Err(refusal) = self.handle_request(caller, request) {
                     if operation == Operation::Submit
                         && self.shared.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
                     {
@@ -105,14 +97,14 @@ impl<S: Store> Owner<S> {
         if self.shared.cx.owns(topic.shard()) { Ok(()) } else { Err(Refusal::Later { retry_ms: 500 }) }
     }
 
-    fn handle_request(&mut self, caller: Caller, request: Request, digests: &[Hash]) -> Result<(), Refusal> {
+    fn handle_request(&mut self, caller: Caller, request: Request) -> Result<(), Refusal> {
         if !matches!(request, Request::AskNews { .. } | Request::Resubscribe { .. }) {
             self.check_owned(request.topic())?;
         }
         match request {
             Request::Submit { topic, records, resend, frees } => {
                 if !self.shared.audiences.stays_blocked(&topic, caller.session, resend) {
-                    self.submit(caller, topic, records, resend, frees, digests)?;
+                    self.submit(caller, topic, records, resend, frees)?;
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
@@ -179,7 +171,6 @@ impl<S: Store> Owner<S> {
         records: Records,
         resend: bool,
         frees: Option<Freeing>,
-        digests: &[Hash],
     ) -> Result<(), Refusal> {
         if !records.is_well_formed() {
             return Err(Refusal::Malformed("a record's length runs past the end".into()));
@@ -191,10 +182,10 @@ impl<S: Store> Owner<S> {
         }
         if resend || self.shared.topic(&topic).recent.may_repeat(caller.session) {
             self.take_again(caller, topic, &records);
-        } else if digests.is_empty() {
-            self.take_all(topic, records, Some(caller.session));
+        } else if (1..=SHORT_RECORDS).contains(&records.iter().take(SHORT_RECORDS + 1).count()) {
+            self.take(topic, records, Some(caller.session));
         } else {
-            self.take_hashed(topic, records, digests, Some(caller.session));
+            self.take_all(topic, records, Some(caller.session));
         }
         Ok(())
     }
@@ -281,7 +272,7 @@ impl<S: Store> Owner<S> {
             if let Some(Opening { cursor, max_bytes, nonce, relays, is_routine, .. }) = opening.map(|it| *it)
             {
                 let fetch = Request::Fetch { topic, cursor, max_bytes };
-                if is_fetching && let Err(refusal) = self.handle_request(caller, fetch, &[]) {
+                if is_fetching && let Err(refusal) = self.handle_request(caller, fetch) {
                     self.shared.refuse(caller.session, topic, Operation::Fetch, refusal);
                 }
                 self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
@@ -468,12 +459,7 @@ fn rated_as(topic: Topic) -> Topic {
     if let Topic::Board(board) = topic { Topic::of_group(board.group) } else { topic }
 }
 
-fn submission(message: &Up) -> Option<(&Topic, &Records)> {
-    let Up::Request { request: Request::Submit { topic, records, .. }, .. } = message else { return None };
-    Some((topic, records))
-}
-
-/// All of a short submission's records, or none of a long one's. Those of many submissions are hashed side by side.
-fn hashed_ahead(records: &Records) -> usize {
-    Some(records.iter().take(SHORT_RECORDS + 1).count()).filter(|count| *count <= SHORT_RECORDS).unwrap_or(0)
+fn submitted_to(message: &Up) -> Option<&Topic> {
+    let Up::Request { request: Request::Submit { topic, .. }, .. } = message else { return None };
+    Some(topic)
 }
