@@ -13,4 +13,4 @@ In each case a relay had lied, and a reader then fetched one useless page for ev
 **Wrong guesses.** The second fix alone moved the stall to the story with the log's own name: the reader gave that name's head to the branch, whose start now matched. So a name is also the last resort.
 Having the relay move every story's start was rejected, since no objector could then read from before the newest snapshot.
 
-Five of the first scripts passed without their fixes. A reader that is stuck goes to another relay, so a script must pin it. The first case's script came from a random search over stories, moves and snapshots, which was then shrunk.
+Five of the first scripts passed without their fixes. A reader that is stuck goes to another relay, so a script must pin it. The last case needs a relay that has lately failed the reader. The first case's script came from a random search over stories, moves and snapshots, which was then shrunk.

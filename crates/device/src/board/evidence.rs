@@ -114,6 +114,14 @@ impl Evidence {
         }
     }
 
+    /// These logs now hold a snapshot's stories, which may be others than were read under their names.
+    pub fn take_found_from(&mut self, snapshot: &Evidence, is_replaced: impl Fn(LogId) -> bool) {
+        for (hash, logs) in &mut self.found_in {
+            logs.retain(|log| !is_replaced(*log));
+            logs.extend(snapshot.found_in.get(hash).into_iter().flatten().filter(|log| is_replaced(**log)));
+        }
+    }
+
     pub fn rename(&mut self, renaming: &Renaming) {
         self.found_in.values_mut().flatten().for_each(|log| renaming.apply(log));
     }

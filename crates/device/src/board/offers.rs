@@ -10,7 +10,7 @@ use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
 
 use super::content::Content;
 use super::entrance::{reach, story_ending_at};
-use super::replica::{StreamKey, first_edits};
+use super::replica::{Replica, StreamKey, first_edits};
 use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
 use crate::context::Core;
 use crate::membership::{Authority, Role};
@@ -289,6 +289,9 @@ impl Snapshot {
         notice: &SnapshotNotice,
         offers: &Offers,
     ) {
+        let named = self.covers.iter().chain(feed.target().into_iter().flatten()).copied();
+        let branches: Vec<LogId> =
+            named.chain(feed.cursor.heads()).map(|(log, _)| log).filter(|log| log.is_branch()).collect();
         let (covered, cursor) = (self.enter(&offers.trimmed, feed, &feed.cursor), &mut feed.cursor);
         let rootless = offers.rootless_under(&self.covers);
         let reach: Heads = [&covered[..], &rootless].concat();
@@ -297,7 +300,13 @@ impl Snapshot {
         let is_skipped = |log: LogId| cursor.position(log) < head_of(&reach, log).position;
         content.replica.pending.keep_places(|(log, _)| !is_skipped(log));
         let is_unproven = |place: Place| is_skipped(place.0) && !cursor.is_confirmed(place);
-        content.replica.pending.evidence.forget_found(is_unproven);
+        // Witnesses may have confirmed both of two stories.
+        let is_forked = |log: LogId| branches.iter().any(|branch| branch.is_family_of(log));
+        let Replica { pending, hearsay, .. } = &mut content.replica;
+        pending.evidence.forget_found(|place| is_unproven(place) && !is_forked(place.0));
+        for evidence in hearsay.iter_mut().map(|it| &mut it.evidence).chain([&mut pending.evidence]) {
+            evidence.take_found_from(&self.pending.evidence, |log| is_skipped(log) && is_forked(log));
+        }
         let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.end_doubts_within(core, &streams, &self.state);

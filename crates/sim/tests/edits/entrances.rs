@@ -126,3 +126,19 @@ fn a_graft_is_rooted_by_a_snapshot_that_has_retired_its_log() {
     assert_syncs_at(&mut world, reader, group, 3);
     assert_eq!(grafts.get(), 2, "it has taken them for rootless, and read them again");
 }
+
+/// Only relay 2 had its story when the second snapshot covered a longer one under the same name.
+#[test]
+#[should_panic(expected = "it never syncs at relay 2")]
+fn a_newcomer_syncs_at_a_relay_whose_own_story_no_snapshot_leads_into() {
+    let mut world = world(1, |limits| limits.keep_trimmed_s = 0);
+    let ([ann], group) = team(&mut world);
+    tell_stories(&mut world, group, &[0, 1, 2, 3, 4].map(|peer| (peer, 1, "a")));
+    snapshot(&mut world, ann, group);
+    keep_records_at(&mut world, &[2]);
+    tell_stories(&mut world, group, &[(2, 1, "x"), (0, 1, "bc"), (1, 1, "bc"), (3, 1, "bc"), (4, 1, "bc")]);
+    snapshot(&mut world, ann, group);
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(60));
+    assert_a_newcomer_syncs_at(&mut world, ann, group, 2);
+}

@@ -467,3 +467,44 @@ fn an_edit_that_a_snapshot_carries_lies_under_the_fences_of_every_story_that_goe
         assert!(world.board(reader, group).contains_key("late"), "{reader:?} is synced without the edit");
     }
 }
+
+/// Three relays have fenced a short story, and only relay 3 the longer one that has Eve's edit.
+#[test]
+fn fences_do_not_pass_to_another_story_that_a_snapshot_puts_under_their_logs_name() {
+    let mut world = snapshots::world(11, 5_000);
+    let ([ann, eve], group) = team(&mut world);
+    let bob = crate::add_member(&mut world, ann, group, 0, Role::Viewer);
+    world.open(bob, group);
+    let edit = swallow_last_edit(&mut world, eve, group, "late");
+    let (log, records) = (LogId { relay: relay(4), run: 1 }, edit.iter().chain([&b"x"[..]]).collect());
+    stop_repair(&mut world);
+    tell_stories(&mut world, group, &[0, 1, 2].map(|peer| (peer, 1, "t")));
+    tell_signing_all_but(&mut world, relay(3), group, Run { log, after: Head::START, records }, vec![0]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(2));
+    assert!(has_when_synced(&mut world, bob, group, 10).is_some());
+    world.close(bob, group);
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(60));
+    snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(30));
+
+    let longer = logs_at(&mut world, relay(3), group).into_iter().find(|it| it.0 == log).unwrap();
+    move_to(&mut world, bob, relay(4));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, trimmed, .. }) =
+            &mut packet.message
+            && packet.from.relay() == Some(relay(4))
+        {
+            for named in [heads, trimmed] {
+                named.retain(|(story, _)| !story.is_family_of(log));
+                named.push(longer);
+            }
+        }
+        Fate::Deliver
+    });
+    world.open(bob, group);
+    world.run_for(Duration::from_secs(60));
+    assert!(count_events(&world, bob, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
+    assert_eq!([ann, bob].map(|device| world.board(device, group).len()), [0, 0]);
+}

@@ -220,6 +220,14 @@ fn a_reader_stays_at_the_first_relay_that_has_more_of_a_rootless_graft() {
     name_to_devices(&mut world, end);
     world.start(eve);
     world.run_for(Duration::from_secs(1));
+    // A relay that has lately failed her gets no second try.
+    world.tamper(move |packet| match crate::message_to(packet, eve) {
+        Some(ToDevice::Witness(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    move_to(&mut world, eve, relay(1));
+    world.run_until("she has left it", |world| relay_of(world, eve).is_some_and(|at| at != relay(1)));
+    world.stop_tampering();
     move_to(&mut world, eve, relay(1));
     let has_left = |world: &mut World| relay_of(world, eve) != Some(relay(1));
     assert!(!world.run_within(Duration::from_secs(6), has_left), "she blames it");

@@ -254,3 +254,18 @@ fn a_reader_goes_to_relays_whose_story_it_cannot_match_elsewhere() {
     assert!(world.run_within(Duration::from_secs(10), is_synced), "it never synced");
     assert_eq!(detours.get(), 0, "it tries the nearest relay, which is of no more use than its own");
 }
+
+#[test]
+#[should_panic(expected = "it has read their beginning twice")]
+fn a_reader_gets_what_two_stories_share_once() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    let [one, other] = ["x", "y"].map(|end| "a".repeat(50) + end);
+    tell_stories(&mut world, group, &[(0, 1, &one), (1, 1, &other)]);
+    world.run_for(Duration::from_secs(30));
+    world.set(ann, group, "last", "1");
+    world.run_for(Duration::from_secs(1));
+    world.open(bob, group);
+    assert!(records_paged(&mut world, bob, group, "last") < 75, "it has read their beginning twice");
+}
