@@ -23,7 +23,7 @@ pub const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
 pub const REQUEST_BURST: Duration = Duration::from_secs(10);
 /// An owner has missed three heartbeats: the other relays' owners are probed, and the first that is ready stands in.
 pub const OWNER_QUIET: Duration = TICK.saturating_mul(3);
-/// An owner has sent nothing: the link to it is opened anew.
+/// An owner has sent nothing: the link to it is opened anew, and then waits for its answer.
 pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
 /// A gateway tells the nodes at which its devices stand by that it is alive, and they look for that.
 pub const PULSE: Duration = Duration::from_millis(33);

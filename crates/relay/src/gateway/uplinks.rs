@@ -289,7 +289,8 @@ impl Uplinks {
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame |= link.activity == Activity::Awake;
             self.has_news |= link.is_quiet(cx);
-            if link.awaited_for(cx) > OWNER_SILENCE {
+            // Only once, or no answer that takes longer would ever count. An owner that missed the start says so.
+            if !link.is_silent && link.awaited_for(cx) > OWNER_SILENCE {
                 self.has_news |= link.fall_silent(cx);
                 self.broken.push(*owner);
             }

@@ -39,6 +39,28 @@ fn a_gateway_stays_with_a_stand_in_while_its_owner_keeps_stalling() {
 }
 
 #[test]
+fn a_gateway_gets_through_to_owners_that_all_answer_late() {
+    let mut world = World::with(Setup { gateways: [1; 5], ..Setup::new(1) });
+    let ([ann, bob], group) = team(&mut world);
+    let owners: Vec<NodeId> = world.nodes().into_iter().filter(|node| node.number == 0).collect();
+    owners.iter().for_each(|owner| world.cut(ann, *owner));
+    world.run_for(Duration::from_secs(60));
+    // As when requests queue at every owner for longer than a gateway waits for a sign of life.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Up(_) | PeerMessage::Down(_)) => Fate::Delay(ms(2000)),
+        _ => Fate::Deliver,
+    });
+    let restarts =
+        meter(&mut world, move |packet| matches!(message_to(packet, ann), Some(ToDevice::Restart(_))).into());
+    let edit = world.set(ann, group, "key", "1");
+    let is_saved = world.run_within(Duration::from_secs(60), |world| world.is_saved(edit));
+    assert!(is_saved, "unsaved after {} restarts", restarts.get());
+    world.stop_tampering();
+    await_key(&mut world, bob, group, "key");
+    world.settle();
+}
+
+#[test]
 fn a_device_leaves_a_relay_that_only_ever_restarts_it() {
     let mut world = World::new(2);
     let ([ann, bob], group) = team(&mut world);
