@@ -9,6 +9,7 @@ Some seeds could not read the last 300 kB of an attachment in a minute at 64 kbi
 | A fetch of the whole went in order, through the chunks that a range had brought. | Seven of those eight, once their range had come | Now only the missing 4 | It seeks the missing ones, as a reader does. |
 
 Our first answer to the third only made the last page smaller. That fails when the range is in the middle of a log.
+The second sought only if more chunks were held than the cursor had read. In 179237551, at 54684a78, the range had been read in order from a second log that repeated the first.
 
 Chunks that have come and wait to be opened must not count as missing. Otherwise the reader would skip every later log, and ask for an empty page.
 

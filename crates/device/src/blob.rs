@@ -319,12 +319,13 @@ impl Download {
         self.held.contains(&index)
     }
 
-    /// The app wants the whole of it. Chunks that reads of ranges have left beyond the cursor are skipped.
+    /// The app wants the whole of it. Chunks that reads of ranges have left are skipped.
     pub fn want_attachment(&mut self) {
-        self.is_attachment = true;
+        let is_resumed = !std::mem::replace(&mut self.is_attachment, true);
+        let has_gaps = self.held.last().is_some_and(|last| *last >= self.held.len() as u64);
         let read =
             self.feed.cursor.heads().iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
-        if self.seeking.is_none() && self.held.len() as u64 > read {
+        if self.seeking.is_none() && (self.held.len() as u64 > read || is_resumed && has_gaps) {
             self.seeking = self.count.map(Seeking::all);
         }
     }

@@ -11,7 +11,6 @@ use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Rng, Topic, UserId};
 use super::boards::Boards;
 use super::{Plan, erasing, pick};
 use crate::checks::PLAINTEXT;
-use crate::world::PATIENCE;
 use crate::{Dev, World, ms};
 
 const LARGEST_ATTACHMENT_BYTES: usize = 900_000;
@@ -207,9 +206,6 @@ impl Work {
         let owner = world.federation().owner(honest.expect("at most one lies"), topic.shard());
         let logs = world.store(owner).logs(&topic).iter().filter(|span| !span.log.is_branch()).count();
         let lost_pages = logs.saturating_sub(1) + usize::from(world.checks.do_lies_last);
-        if lost_pages == 0 {
-            return PATIENCE;
-        }
         let lost = lost_pages * CHUNK_BYTES.max(world.device_config.page_bytes as usize);
         world
             .patience_for_download(self.latecomer, self.attachment.len() - SKIPPED_BYTES.saturating_sub(lost))

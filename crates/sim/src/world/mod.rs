@@ -136,7 +136,7 @@ struct Host {
 }
 
 const START_UNIX_S: u64 = 1_800_000_000;
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(60);
 const MAX_HURRIED_TURNS: u32 = 5_000;
 
 pub fn relay(seat: usize) -> RelayId {

@@ -7,7 +7,8 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event, Salvage, Store, is_chunk_key};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::{BlobId, BoardId, Rng};
+use tessellate_wire::log::{Head, LogId};
+use tessellate_wire::{BlobId, BoardId, Rng, Topic};
 
 use crate::blobs::blob_bytes_to;
 use crate::{meter, move_to, team};
@@ -137,6 +138,32 @@ fn a_range_of_an_upload_that_changed_relay_costs_one_chunk_more() {
     assert_eq!(received.get() / CHUNK, 4);
     assert!(world.read_range(ann, board, blob, 0..u64::MAX).unwrap() == content);
     assert_eq!(received.get() / CHUNK, 60);
+}
+
+#[test]
+fn repeats_in_a_second_log_do_not_make_the_whole_fetch_a_range_again() {
+    let ((mut world, [ann, bob], board), content) = (pair(9), content(40 * CHUNK));
+    let blob = world.attach_in_pieces(bob, board, &content, CHUNK).unwrap();
+    world.run_until("it is saved", |world| is_saved(world, bob, board, blob));
+    world.settle();
+    // The reader's second page is a whole other log, which has the last three chunks.
+    let (topic, log) = (Topic::Blob(board, blob), LogId { relay: relay(4), run: 1 });
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: paged, runs, .. }) = &mut packet.message
+            && let Some(run) = runs.first_mut().filter(|run| *paged == topic && run.after.position == 37)
+        {
+            (run.log, run.after) = (log, Head::START);
+        }
+        Fate::Deliver
+    });
+    world.read_range(ann, board, blob, 37 * CHUNK as u64..u64::MAX).unwrap();
+    world.stop_tampering();
+    let received = meter(&mut world, blob_bytes_to(ann));
+    world.run_until("it is whole", |world| {
+        world.act(ann, |core| core.attachment(board, blob)).unwrap().is_some()
+    });
+    assert_eq!(received.get() / CHUNK, 36);
 }
 
 #[test]

@@ -1,0 +1,19 @@
+# Under a small quota, a paste that does not fit keeps out every edit
+
+This is open, and `so_does_one_under_a_small_quota` shows it.
+
+Full fragments may take a group a sixteenth past its quota, and other edits an eighth. Under a quota of 400 kB a paste takes it 280 kB past, where the eighth is 50 kB. We found three causes, and [a patch](paste-fills-a-small-quota.patch) removes them.
+
+| Cause | Bytes | In the patch |
+|---|---|---|
+| A board's bytes are counted in steps of 256 KiB until the group is full. | 148 kB | The step is at most a 64th of the quota, and at least 16 KiB. |
+| The fragment that crosses the quota is taken whole. | 45 kB | Past the quota, a fragment's own size counts. Other edits have a sixteenth from where the group was found full, if that is within 80 KiB. |
+| A trim writes records off at their average size. So the snapshot's two notices each go on counting as most of a fragment. | 86 kB | If under 16 KiB of records are left, the trim measures them. |
+
+**Why the patch is not in.** With it the script passed under quotas of 100 kB, 400 kB, 1 MiB and 3 MiB. After small changes it failed at 100 kB: one more fragment was stored after the trim.
+Another relay had counted less than the author's, and probably took it. We did not trace why. While an eighth of the quota is about one fragment, any such difference uses up the room, so the patch only makes the fault rarer.
+
+A cure probably needs a relay to refuse a paste by its whole size at the first fragment, as it does a snapshot. Fragments do not tell relays that size.
+That would also cover a paste of under 768 KiB, whose fragments are smaller and count as ordinary edits.
+
+Finer steps for blobs too broke two scripts, which put attachments past the quota while the count lags.
