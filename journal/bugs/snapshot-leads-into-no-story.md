@@ -1,6 +1,6 @@
 # A reader found no way from a snapshot into a log
 
-In each case a relay had lied, and a reader then fetched one useless page for ever, or started a story again and again. The seeds are those of c82da240. The tests are in `tests/edits/entrances.rs`, but for the last.
+In each case a relay had lied, and a reader then fetched one useless page for ever, or started a story again and again. The seeds are those of c82da240. The tests are in `tests/edits/entrances.rs` and `grafts.rs`.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -9,6 +9,7 @@ In each case a relay had lied, and a reader then fetched one useless page for ev
 | 160017275 | A snapshot's heads lacked an honest log that its list of retired logs had. Relays went by the list, and readers by the heads. A writer makes such a snapshot when a lie has sent it back to that log's start. | Readers and folds go by both. |
 | 160080846 | A graft began at the head of a retired log, which no notice names. The reader took it for rootless, heard from its relay that it was not, and started again. | After such a skip it loads the snapshots that have marks. A head that matches roots the graft. |
 | 160034043 | Two relays had different bases for a rootless graft. The round that showed the better one also failed, so the reader left before it could read there, and got the worse base again. | That first failure is not held against the relay. `a_reader_stays_at_the_first_relay_that_has_more_of_a_rootless_graft` |
+| 170022249 at 9929dda2 | The same with a retired log that a liar had made the reader unread. It went back and forth between the liar and honest relays. | The same. `a_reader_stays_at_the_relay_where_it_gets_back_a_retired_log` |
 
 **Wrong guesses.** The second fix alone moved the stall to the story with the log's own name: the reader gave that name's head to the branch, whose start now matched. So a name is also the last resort.
 Having the relay move every story's start was rejected, since no objector could then read from before the newest snapshot.

@@ -186,9 +186,12 @@ impl Feed {
     }
 
     /// A mark is read only if its logs are. If the own relay holds one that the device has stepped back in, and names
-    /// only the mark, then nothing but the snapshot can bring it back.
-    pub fn reread_retired(&mut self, held: &Heads) {
-        let Some(target) = self.target.as_ref().filter(|target| mark_in(target).is_some()) else { return };
+    /// only the mark, then nothing but the snapshot can bring it back. Returns whether that is so.
+    pub fn reread_retired(&mut self, held: &Heads) -> bool {
+        let Some(target) = self.target.as_ref().filter(|target| mark_in(target).is_some()) else {
+            return false;
+        };
+        let mut needs_snapshot = false;
         let unnamed: Heads =
             held.iter().copied().filter(|it| !is_mark(it) && head_of(target, it.0).position == 0).collect();
         for (log, head) in unnamed {
@@ -198,7 +201,9 @@ impl Feed {
                 Relation::Ahead => {}
             }
             self.cursor.forget_marks();
+            needs_snapshot = true;
         }
+        needs_snapshot
     }
 
     pub fn handle_run(&mut self, run: Run) -> Vec<Arrival> {

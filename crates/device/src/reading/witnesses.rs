@@ -392,9 +392,10 @@ impl Witnesses {
             round.asked.len() == RELAYS && tally.answered().len() >= MAJORITY && is_short;
         let own =
             context.holdings.newest(feed.topic, round.question).find(|it| Some(it.relay) == context.relay());
-        own.iter().for_each(|own| feed.reread_retired(&own.holds.heads));
-        // The relay that the device came from may have less of a graft, and would give it that base again.
-        let gains_a_start = own.is_some_and(|own| !feed.rooted_by(&own.holds).is_empty());
+        // The relay that the device came from may have cost it the start of a log, and would do so again.
+        let gains_a_start = own.is_some_and(|own| {
+            feed.reread_retired(&own.holds.heads) || !feed.rooted_by(&own.holds).is_empty()
+        });
         // Reading again forgets what was confirmed, so that must first have been compared with enough answers.
         if let Some(own) = own.filter(|_| is_quorum_unproven && round.confirmed.is_empty()) {
             feed.reread_unproven(

@@ -14,7 +14,7 @@ use crate::snapshots::{ask_for_snapshot, write};
 use crate::stories::tell_stories;
 use crate::synced::has_when_synced;
 use crate::trimmed::{snapshot, world};
-use crate::{add_member, message_to, meter, move_to, pin, team};
+use crate::{add_member, message_to, meter, move_to, pin, relay_of, team};
 
 #[track_caller]
 fn assert_syncs_at(world: &mut World, reader: Dev, group: GroupId, seat: usize) {
@@ -141,4 +141,31 @@ fn a_newcomer_syncs_at_a_relay_whose_own_story_no_snapshot_leads_into() {
     world.stop_tampering();
     world.run_for(Duration::from_secs(60));
     assert_a_newcomer_syncs_at(&mut world, ann, group, 2);
+}
+
+/// Relay 1 names only the mark, so it takes a failed round to show that the snapshot is needed again.
+#[test]
+fn a_reader_stays_at_the_relay_where_it_gets_back_a_retired_log() {
+    let mut world = world(1, |limits| limits.keep_trimmed_s = 0);
+    world.device_config.retire_after_logs = 1;
+    let ([ann], group) = team(&mut world);
+    let reader = add_member(&mut world, ann, group, 4, Role::Viewer);
+    tell_stories(&mut world, group, &[0, 1, 2, 3, 4].map(|peer| (peer, 1, "a")));
+    snapshot(&mut world, ann, group);
+    world.open(reader, group);
+    assert!(has_when_synced(&mut world, reader, group, 10).is_some());
+
+    let (log, end) =
+        logs_at(&mut world, relay(0), group).into_iter().find(|it| it.0.relay == relay(4)).unwrap();
+    let after = Head { hash: Hash([1; 32]), ..end };
+    world.tamper(move |packet| match message_to(packet, reader) {
+        Some(ToDevice::Heads { .. }) if packet.from.relay() == Some(relay(4)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    show(&mut world, reader, group, Run { log, after, records: Records::one(b"x") });
+    world.run_for(ms(200));
+    move_to(&mut world, reader, relay(1));
+    let has_left = |world: &mut World| relay_of(world, reader) != Some(relay(1));
+    assert!(!world.run_within(Duration::from_secs(10), has_left), "it blames the relay");
+    assert!(world.device(reader).board_status(group.first_board()).is_synced);
 }
