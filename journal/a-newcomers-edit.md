@@ -21,3 +21,5 @@ An outsider who is added before that gets the edit made, as a member.
 
 The first version made the edit after the same wait as any other, which ends early at a relay without a majority. Just after a restart that wait ended before the join,
 and the edit was made on an empty board: the test failed 7 times in 18. A postponed edit now waits for a full sync, and the test passed 10 times in 10.
+
+The requests have since [moved into the device's store](what-is-written-twice/README.md#the-command-lines-postponed-edits).

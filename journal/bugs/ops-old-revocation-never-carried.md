@@ -6,7 +6,7 @@
 
 **Cause.** Relays planned to carry a revocation only when its record was added. The migration noted old seats, but looked for no old revocations.
 
-**Fix.** Each store is searched once, 256 topics at a step, and every directory with a standing revocation is planned like a new one (`owner/directories/old_revocations.rs`). The search has its own marker, since stores of 0.4.0 have
+**Fix.** Each store is searched once, 256 topics at a step, and every directory with a standing revocation is planned like a new one (`owner/upgrade.rs`). The search has its own marker, since stores of 0.4.0 have
 already run the migration of seats. It moves only after a step's directories have been read, so a crash skips none. It also finds the [disputed revocations](member-disputed-revocation-keeps-seat.md) that 0.4.0 left.
 
 The same kind had a second case: a round that began before its node had noted all old seats could miss a group. Such a round is now repeated when that migration ends. That list is in memory,
