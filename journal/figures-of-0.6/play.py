@@ -11,12 +11,19 @@ import tempfile
 import time
 from pathlib import Path
 
+FOUR_CORES_A_NODE = [f"--relay-cpus={first}-{first + 3}" for first in range(0, 20, 4)]
 # For each case: the workload, the first phase to leave out, and the lab's options.
 CASES: dict[str, tuple[str, str | None, list[str]]] = {
     "kill": ("peak-slice", None, ["--time-scale=0.4"]),
     "pause": ("peak-slice", None, ["--time-scale=0.4", "--pause-for-kill"]),
     "day": ("workday-faults", "relay_killed", ["--nodes=1"]),
+    "burst": ("burst", "revoke", []),
+    "saturate": ("saturate", None, ["--time-scale=0.35", *FOUR_CORES_A_NODE]),
+    "all-hands": ("all-hands", None, ["--time-scale=0.5"]),
+    "steady": ("steady", None, ["--time-scale=0.4", "--relay-cpus=0-11"]),
 }
+CALM_PHASES = ("peak", "workday", "calm", "all_hands", "lone_changes", "saturate", "steady")
+WINDOWS = ("4s_after_start", "10s_after_start", "10s_after_end")
 
 
 def wait(part: dict, name: str, points: str = "p99") -> str:
@@ -41,7 +48,7 @@ def waits(part: dict) -> str:
 def costs(part: dict) -> str:
     line = "".join(wait(part, name) for name in ("seen_gross_excess", "cursor_age_excess", "generator_lag"))
     line += wait(part, "catch_up", "p50")
-    keys = ("edits_per_s", "relay_cpu_us_per_edit", "relay_rss_mib", "devices_connected", "worker_cores")
+    keys = ("edits_per_s", "relay_cpu_us_per_edit", "relay_cores", "relay_rss_mib", "devices_connected", "worker_cores")
     line += "".join(f" {key} {part[key]}" for key in keys)
     keys = ("bytes_to_devices", "trunk_bytes", "disk_bytes", "socket_writes")
     line += "".join(f" {key} {part['per_edit'][key]:.1f}" for key in keys)
@@ -51,16 +58,30 @@ def costs(part: dict) -> str:
     return line
 
 
+def fault_in_brief(fault: dict) -> str:
+    during = fault["10s_after_start"]
+    wired = during["links"]["wired"]
+    line = f"{fault['do']}{fault['relays']}: seen " + "/".join(f"{fault[w]['seen_excess_ms']['p99']:.0f}" for w in WINDOWS)
+    line += f" stall {during['longest_stall_ms']:.0f} [wired{wait(wired, 'seen_excess')} stall {wired['longest_stall_ms']:.0f}]"
+    return line + f" moves {during['moves']}{wait(during, 'commit', 'max')}"
+
+
 def show(report: dict) -> None:
     phases, faults = report["phases"], report["faults"]
     print("set-up", report["set_up_s"], "violations", report["violation_count"], "void", str(report["void"])[:120])
     for violation in report["violations"][:2]:
         print(" ".join(violation.values())[:190])
-    calm = next(name for name in ("peak", "workday", "calm", "all_hands", "lone_changes") if name in phases)
+    calm = next(name for name in CALM_PHASES if name in phases)
     print(f"{calm}:{waits(phases[calm])}{costs(phases[calm])}")
-    if calm in ("peak", "workday"):
+    if nats := report.get("nats"):
+        figures = "".join(f" {key} {value:.5g}" for key, value in nats.items() if isinstance(value, (int, float)))
+        print(f"nats:{figures}{wait(nats, 'seen_excess')}{wait(nats, 'saved_excess')}{wait(nats, 'generator_lag')}")
+    if calm == "workday" and len(faults) > 1:
         for fault in faults:
-            for window in ("4s_after_start", "10s_after_start", "10s_after_end"):
+            print(fault_in_brief(fault))
+    elif calm in ("peak", "workday"):
+        for fault in faults:
+            for window in WINDOWS:
                 print(f"{window}:{waits(fault[window])}{wait(fault[window], 'generator_lag')}")
     else:
         for name in sorted(phases.keys() - {calm, "warm_up", "leaving", "away", "restart", "storm"}):
