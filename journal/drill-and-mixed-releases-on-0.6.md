@@ -33,3 +33,7 @@ All had release builds and 32 cores. A void run is one in which the lab made its
 | The same, to catch a stall | | 23 to 53 | Void. The other 23 rules held, with 0.8 s. |
 | The same | | 53 to 75 | Failed and void, with the stall of 6.6 s, and others of up to 3 s. The other 21 rules held. |
 | Mixed releases | a7e2623b | 84 to 112 | Failed and void, with stalls of up to 3.4 s. The other 21 rules held. |
+| Mixed releases | 8f113b09 | Nothing else ran. | All 24 rules held. The longest stall took 0.6 s. |
+| Drill | 8f113b09 | Nothing else ran. | Failed on a stall of 1,253 ms, which is not traced. It was valid, with no violation and every attachment. |
+
+None of these runs had the fix for receipts.
