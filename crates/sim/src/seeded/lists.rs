@@ -23,12 +23,17 @@ pub fn step(world: &mut World, rng: &mut Rng, board: BoardId) {
     }
 }
 
-/// At rest, when the reader has read every board.
-pub fn check(world: &mut World, writer: Dev, reader: Dev, edited: BoardId) {
+/// At rest, when the reader has read every board that the app has edited. Adding an attachment is an edit too.
+pub fn check(world: &mut World, writer: Dev, reader: Dev, edited: BoardId, with_attachments: &[BoardId]) {
     let group = edited.group;
     let saved = world.checks.edits.made.iter().filter(|made| made.state == Some(EditState::Saved));
     let boards: BTreeSet<BoardId> =
         saved.map(|made| made.board).filter(|board| board.group == group).chain([edited]).collect();
+    for &board in with_attachments.iter().filter(|board| board.group == group && !boards.contains(board)) {
+        world.open(reader, board);
+        world.run_until("it is read", |world| world.device(reader).board_status(board).is_synced);
+        world.close(reader, board);
+    }
     boards.iter().for_each(|board| world.close(reader, *board));
     world.open(writer, edited);
     let edit = world.set(writer, edited, "unread", PLAINTEXT);

@@ -30,6 +30,7 @@ pub struct Work {
     boards: Boards,
     /// The content of each. A large one is added and read in pieces.
     attachment: Vec<u8>,
+    boards_with_attachments: Vec<BoardId>,
     founders_attachments: Vec<(BoardId, BlobId)>,
     /// The only one that is always small.
     pub buckets_attachment: Option<BlobId>,
@@ -76,6 +77,7 @@ impl Work {
             attachment: PLAINTEXT
                 .repeat(if seed % 8 == 7 { LARGEST_ATTACHMENT_BYTES / PLAINTEXT.len() } else { 1 })
                 .into_bytes(),
+            boards_with_attachments: Vec::new(),
             founders_attachments: Vec::new(),
             buckets_attachment: None,
             links: Vec::new(),
@@ -143,7 +145,13 @@ impl Work {
         erasing::check(world, self.latecomer, waits[0]);
         self.fetch_attachments(world);
         if self.boards.are_several() {
-            super::lists::check(world, self.founder, self.latecomer, crate::nth_board(self.groups[0], 1));
+            super::lists::check(
+                world,
+                self.founder,
+                self.latecomer,
+                crate::nth_board(self.groups[0], 1),
+                &self.boards_with_attachments,
+            );
         }
         self.boards.check_news(world, self.founder, self.groups[0]);
     }
@@ -165,6 +173,7 @@ impl Work {
             true => world.attach_in_pieces(device, board, &self.attachment, 100_000),
             false => world.act(device, |core| core.add_attachment(board, &self.attachment)),
         };
+        self.boards_with_attachments.extend(added.is_ok().then_some(board));
         if device == self.founder {
             self.founders_attachments.extend(added.map(|blob| (board, blob)));
         }
