@@ -47,7 +47,7 @@ pub(crate) struct Entry {
     pub name: Option<(String, UserId)>,
 }
 
-/// When each thing last happened to an attachment. Zero if it has not, or not while the board had versions.
+/// When each thing last happened to an attachment. Zero if it has not, or not since release 0.5.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Ticks {
     /// That of the first version which was made with it.

@@ -21,11 +21,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.make_version_if_due(id);
         let (board, catalogue) = (self.boards.get(&id), self.catalogue(id));
         let undated_tick = board.and_then(|board| board.undated_copy.as_ref()).map(|copy| copy.tick);
-        let may_matter = !catalogue.versions.is_empty()
-            || undated_tick.is_some()
-            || catalogue.has_restored(&blob)
-            || board.is_none_or(|board| !board.is_caught_up());
-        if may_matter && !board.is_some_and(|board| board.has_released(blob)) {
+        if !board.is_some_and(|board| board.has_released(blob)) {
             let now = self.core.context.calendar.best_guess().max(undated_tick.unwrap_or(0));
             self.edit_catalogue(id, catalogue.removing(blob, now));
         }

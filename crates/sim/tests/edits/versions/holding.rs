@@ -115,3 +115,15 @@ fn a_newcomer_gets_none_of_over_a_thousand_attachments_that_a_version_holds() {
     assert_eq!(first, 0);
     assert_eq!(last, 0, "a newcomer gets a removed attachment");
 }
+
+#[test]
+fn a_board_without_versions_keeps_no_note_of_a_removed_attachment() {
+    let (mut world, [ann, _], group) = scene();
+    let blob = add_attachment(&mut world, ann, group, 1_000);
+    remove_attachment(&mut world, ann, group, blob);
+    snapshot(&mut world, ann, group);
+    let guest = add_member(&mut world, ann, group, 2, Role::Editor);
+    sync(&mut world, guest, group);
+    let board = world.device(guest).board_state(group.into()).unwrap().encode();
+    assert!(board.windows(blob.bytes().len()).all(|bytes| bytes != blob.bytes()), "its note stays");
+}
