@@ -15,3 +15,6 @@ the author was offline, its note was refused and only the upload went out later,
 The note precedes its author's edits that name the attachment. If another member names it first, a version that is made before the note arrives does not hold it.
 
 **Tests.** `versions/holding.rs` in the simulator has all four ways.
+
+**What the fix broke.** A board without versions still made no note of a removal, so snapshots kept the first note for good. Every removal now has one.
+And a board with nothing but an attachment now has an edit, so it is listed and unread. The seeds' reader had never opened such boards, and 4 of 12,000 seeds said that it "marks a board that it has read". It now reads them.
