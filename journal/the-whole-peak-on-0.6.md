@@ -68,7 +68,7 @@ So it takes separate gateways, and more than one loop feeds it.
 
 We did not run the peak again, since one machine still collapses. These come from reading the code, and none is tried.
 
-1. A group asks its peers again every 500 ms (`ASK_AGAIN_AFTER`), so that work grows with the number of groups that wait.
+1. A waiting group asks its peers again every 500 ms (`ASK_AGAIN_AFTER`), in four places. Two add the node's own lag and none backs off, so that work grows with the number of groups that wait.
 2. Peers' heartbeats share one socket buffer with the packets of 155 gateways. An owner that is behind could drop the gateways' packets unread, and so keep its majority.
 3. Any prompt pong ends a device's backoff, even one from a relay that has no majority.
 4. A standby at the node of the same range as the device's own would need four pulses in place of 59.
