@@ -201,6 +201,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [What the lab adds to a wait](what-the-lab-adds.md)
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
 - [The last checks of release 0.6.0](checks-of-0.6.md)
+- [Why the drill and the mixed releases failed](drill-and-mixed-releases-on-0.6.md)
 
 ## Trials with their code
 
@@ -212,7 +213,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [Holding the top rate for a whole minute](saturation/README.md)
 - [How a relay lays out its disk](storage-layout/README.md)
 - [Trunks: QUIC datagrams with adaptive parity](trunks/README.md)
-- [What is still written twice, or by hand](what-is-written-twice/README.md)
+- [Deleting what was written twice, or by hand](what-is-written-twice/README.md)
 
 ## Bugs
 
@@ -303,6 +304,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A version disclosed an attachment that it never showed](bugs/version-holds-an-attachment-that-was-absent.md)
 - [An erasure came ahead of the automatic version](bugs/version-missed-while-the-date-is-unknown.md)
 - [A newcomer read deleted content if the only other writer was removed during the add](bugs/a-proposal-outlives-its-confirmer.md)
+- [A discarded edit is published](bugs/discarded-edit-is-published.md)
 
 ### The command line
 
@@ -328,10 +330,11 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [One postponed edit held up later ones while two relays were up](bugs/clients-postponed-edit-blocks-two-relays.md)
 - [With an expired token, commands exited with 1 and took effect later](bugs/operating-refused-token-change-happens.md)
 - [With three full relays, `board set` exited with 3 for an edit that was saved](bugs/fixremoval-set-never-ends-with-three-full.md)
+- [`board versions` called an automatic version "null"](bugs/automatic-version-named-null.md)
 
 ### Boards, snapshots and syncing
 
-- [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md) (open)
+- [A device reports `Synced` before `Online`, and the lab takes it to catch up for ever](bugs/synced-before-online.md)
 - [A wrong snapshot that is confirmed destroys history](bugs/wrong-snapshot-destroys-history.md)
 - [Some updates left items in different orders](bugs/crafted-orders.md)
 - [A large edit's record outran its blob](bugs/large-edit-outruns-its-blob.md)
@@ -400,6 +403,12 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A sync ended after its reader had stepped back](bugs/sync-ends-after-a-step-back.md)
 - [A group that is deleted during its move stays in the bucket](bugs/group-deleted-during-its-move-stays-in-the-bucket.md)
 - [A snapshot that was loaded twice held up a writer's edits](bugs/snapshot-loaded-twice-makes-orphans.md)
+- [A board was called synced without a removed writer's saved edits](bugs/carried-edit-misses-a-storys-fence.md)
+- [One member counted a removed writer's late edit, and boards differed for good](bugs/fences-pass-to-another-story.md)
+- [One liar could keep an attachment from a relay for ever](bugs/long-stories-are-never-copied.md)
+- [A removed writer's edit is published again although a snapshot has it](bugs/snapshot-ends-no-doubt.md)
+- [A reader found no way from a snapshot into a log](bugs/snapshot-leads-into-no-story.md)
+- [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
 
 ### Removal, revocation and consensus
 
@@ -464,6 +473,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [`group add` said that it had added a member whose role it left alone](bugs/add-claims-a-member.md)
 - [A removal kept the link that its user had joined by](bugs/lasting-link-forgets-its-user.md)
 - [A new device saved edits that only it could ever read](bugs/new-device-founds-without-the-recovery-key.md)
+- [Adds of members each waited for a snapshot](bugs/add-of-a-member-awaits-a-snapshot.md)
+- [A device with a wrong clock had no date for 47 s](bugs/date-poll-lost-in-a-move.md)
 
 ### Stalls
 
@@ -497,6 +508,15 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - **Open:** [A worker that is frozen unwarned can hold the store](bugs/frozen-worker-holds-the-store.md)
 - [A liar could keep a sender on the old key by restarting its session](bugs/restarts-put-off-the-second-opinion.md)
 - [A rolling restart stops a node whose bucket's settings are unusable](bugs/restart-with-unusable-bucket-settings.md)
+- [After one repeated fetch, every page came twice](bugs/every-page-came-twice.md)
+- [A node that is only a gateway never says that the network is full](bugs/gateway-silent-on-congestion.md)
+- [A gateway never gets through to owners that answer late](bugs/link-reopened-for-ever.md)
+- [A move for a stuck download delays an edit](bugs/move-drops-an-edit-in-flight.md)
+- [A read of a range fetched chunks that nobody wanted](bugs/range-fetches-whole-pages.md)
+- [An edit's receipts go to the session that its author has left](bugs/receipts-to-a-session-that-was-left.md)
+- [A removed device fetched empty pages without a pause](bugs/removed-device-fetches-without-pause.md)
+- [A repair waited for a removal that waited for the repair](bugs/repair-waits-for-a-proposal.md)
+- [A change that waited on its own device made that hop between relays](bugs/waiting-change-hops-relays.md)
 
 ### Hostile input at relays
 
@@ -542,6 +562,8 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A board was never trimmed again after about 1,500 crashes of nodes](bugs/old-board-never-trimmed.md)
 - [A removed attachment stayed for good on a quiet board](bugs/removed-attachment-stays-on-quiet-board.md)
 - [A snapshot of deleted content filled its group again](bugs/stale-draft-refills-a-group.md)
+- [Under a small quota, a paste that does not fit keeps out every edit](bugs/paste-fills-a-small-quota.md)
+- [Retained trims bring a node to its reserve](bugs/retained-trims-fill-the-disk.md)
 
 ### Operators and disks
 
@@ -587,6 +609,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Commands panicked when their reader had gone](bugs/commands-panic-on-a-closed-pipe.md)
 - [Closing a client could crash Node.js](bugs/crash-after-closing-in-node.md)
 - [A node that gained shards doubted those that never moved](bugs/node-doubts-shards-that-never-moved.md)
+- [A node with an empty blocklist misses a block](bugs/empty-blocklist-never-compared.md)
+- [A new node makes its bucket's folder in the place of a volume that is away](bugs/folder-in-a-volumes-place.md)
+- [An heir pulled the same topics 845 times in 1.2 s](bugs/heir-pulls-what-it-drops.md)
 
 ### The whiteboard app
 
@@ -618,6 +643,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [Undo took back an older step, or nothing](bugs/app-undo-took-the-wrong-step.md)
 - [The app said untrue things about recovery keys, device codes and links](bugs/app-wrong-about-secrets.md)
 - [A line missed a move if someone resized it at the same time](bugs/app-line-missed-a-move.md)
+- [The History panel restores what its user did not choose](bugs/history-panel.md)
 
 ### Tests and their checks
 
@@ -634,3 +660,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The lab reported saved edits as missing at a light guest](bugs/lab-light-guest-skips-its-snapshot.md)
 - [The check of trunk bytes left out forgers' records](bugs/trunk-check-misses-forged-records.md)
 - [The seeds that fail on 0.6](bugs/failing-seeds-of-0.6.md) (open)
+- [The seeds' checks of attachments asked more than a line can carry](bugs/attachment-checks-ignore-the-line.md)
+- [The lab takes a large edit's fragments for edits that were never saved](bugs/fragments-taken-for-unsaved-edits.md)
+- [A test read an old list of key packages after the new one](bugs/late-listing-in-the-upkeep-tests.md)
+- [The simulator took a vote that left late for one by a forgetful node](bugs/late-vote-taken-for-a-forgotten-one.md)
+- [A flood's neighbour moved to another relay, once](bugs/neighbour-of-a-flood-moves.md)
+- [The lab takes a refused edit that counts after all for a stall](bugs/refused-edit-taken-for-a-stall.md)
