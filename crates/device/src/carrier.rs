@@ -32,6 +32,7 @@ pub(crate) struct Carrier {
     /// Until then, answers may be waiting behind a large frame.
     clear_at: Time,
     bulk_at: Time,
+    part_sent_at: Option<Time>,
     /// When a very narrow line would have carried the session's latest frames.
     carried_at: Time,
     /// Something is overdue, unless its answer is queued on the line.
@@ -209,7 +210,13 @@ impl Carrier {
             link.send_message(&ToRelay::Part(part));
             link.expect_answer(now);
             link.note_bulk(now);
+            self.part_sent_at = Some(now);
         }
+    }
+
+    /// Whether a move would now lose part of a large record.
+    pub fn is_uploading(&self, now: Time) -> bool {
+        self.part_sent_at.is_some_and(|at| now - at < NEXT_PART_WITHIN)
     }
 
     fn may_be_full(&self, now: Time) -> bool {

@@ -224,6 +224,10 @@ impl<S: Store> Host for Context<S> {
         self.link.reachable()
     }
 
+    fn is_uploading(&self) -> bool {
+        self.carrier.is_uploading(self.clock.now)
+    }
+
     fn report_stuck(&mut self) {
         self.report(Trouble::Stuck);
     }

@@ -33,6 +33,8 @@ pub trait Host {
     fn reachable(&self) -> RelaySet;
     /// Tries in a row have come to nothing at this relay.
     fn report_stuck(&mut self);
+    /// Whether a large record is on its way up, which a change of relay would set back.
+    fn is_uploading(&self) -> bool;
     /// Whether the device has lately left this relay for not helping.
     fn relay_has_strikes(&self) -> bool;
     /// When an answer is overdue that would be so at `due`, were the link not busy with something large.

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::Host;
 use tessellate_device::membership::{Change, Role, Status};
 use tessellate_group::{Keyring, Mail, Reason};
-use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::log::Records;
@@ -270,6 +270,25 @@ fn flood(world: &mut World, bob: Dev, invitations: usize) {
             device.with_membership(|membership, host| membership.handle_mail(host, inbox, &record));
         }
     });
+}
+
+#[test]
+fn a_false_invitation_moves_no_device_that_is_uploading() {
+    let mut world = World::new(179_000_000);
+    let [bob] = world.add_users();
+    let board = world.group_of(bob, &[]).first_board();
+    world.narrow(bob, 64, 500);
+    let blob = world.attach_in_pieces(bob, board, &[7; 900_000], 100_000).unwrap();
+    let seen = world.events(bob).len();
+    flood(&mut world, bob, 1);
+    let has_moved = |world: &mut World| {
+        world.events(bob)[seen..]
+            .iter()
+            .any(|event| matches!(event, tessellate_device::Event::Connectivity(_)))
+    };
+    assert!(world.run_within(ms(180_000), |world| world.device(bob).saved_share(board, blob) == Some(1.0)));
+    assert!(!has_moved(&mut world), "the upload was set back");
+    world.run_until("it asks another relay after all", has_moved);
 }
 
 #[test]

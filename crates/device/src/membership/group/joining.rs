@@ -91,6 +91,14 @@ impl Seeking {
         self.wants_second_opinion |=
             ATTEMPTS_THAT_MOVE.contains(&attempts) && attempts > self.moved_at_attempt;
         let is_silent = attempts > self.denied_at_attempt.max(self.moved_at_attempt) + UNANSWERED_ATTEMPTS;
+        // Anyone can send an invitation, and must not be able to slow an upload by that.
+        if self.wants_second_opinion
+            && !self.is_urgent
+            && now >= *context.next_move_for_welcome
+            && context.host.is_uploading()
+        {
+            *context.next_move_for_welcome = now + WELCOME_WITHIN;
+        }
         if is_silent || self.wants_second_opinion && now >= *context.next_move_for_welcome {
             (self.wants_second_opinion, self.moved_at_attempt) = (false, attempts);
             *context.next_move_for_welcome = now + MOVE_INTERVAL;
