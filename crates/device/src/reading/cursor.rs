@@ -122,7 +122,8 @@ impl Cursor {
     /// Takes these as read. A log of which more is read, or another story, stays as it is.
     pub fn retire(&mut self, heads: impl IntoIterator<Item = (LogId, Head)>) {
         for (id, confirmed) in heads {
-            if self.log(id).is_none_or(|log| log.head() == confirmed) {
+            // Whatever else has had a mark's name was a relay's lie.
+            if is_mark(&(id, confirmed)) || self.log(id).is_none_or(|log| log.head() == confirmed) {
                 self.logs.retain(|log| log.id != id);
                 self.retired.insert(id, Log::at(id, confirmed));
             }
@@ -381,6 +382,7 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
+    use tessellate_wire::retired::Retired;
     use tessellate_wire::{GroupId, RelayId};
 
     use super::*;
@@ -397,5 +399,18 @@ mod tests {
         cursor.confirm(&[&cursor.heads()[..1].to_vec()], 1);
         assert!(cursor.is_confirmed((long, 3)) && cursor.is_confirmed((inner, 2)));
         assert!(!cursor.is_confirmed((parted, 2)));
+    }
+
+    #[test]
+    fn a_mark_is_taken_although_a_relay_has_given_a_log_its_name() {
+        let mut retired = Retired::default();
+        retired.add(vec![(LogId { relay: RelayId::ALL[1], run: 1 }, Head { position: 9, ..Head::START })]);
+        let mark = retired.mark().unwrap();
+        for position in [0, 3] {
+            let mut cursor = Cursor::default();
+            cursor.jump(mark.0, Head { position, ..Head::START });
+            cursor.retire([mark]);
+            assert_eq!(cursor.relation(mark.0, mark.1), Relation::Read);
+        }
     }
 }
