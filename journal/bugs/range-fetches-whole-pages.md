@@ -14,3 +14,11 @@ The second sought only if more chunks were held than the cursor had read. In 179
 Chunks that have come and wait to be opened must not count as missing. Otherwise the reader would skip every later log, and ask for an empty page.
 
 The scripts are in `streams.rs`. The [check was wrong too](attachment-checks-ignore-the-line.md), but the corrected one caught each of the three.
+
+## Still open
+
+Three seeds miss the range's limit at 64 kbit/s. None stalls. We did not raise the limit again.
+
+- **179643031, at 60a3a26c.** The second log's chunks are not consecutive, so a guess falls past its end. One empty page ends all guessing, and the reader goes through the first log in order. It should first try the rest of the log that it overshot.
+- **179360975, at 647507ee.** About 70 kB of boards and witnesses share the line, which the check does not count as owed.
+- **179486575, at 647507ee.** The attachment has four logs, and a liar withholds two pages.
