@@ -6,6 +6,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, GroupId, Topic};
 
@@ -219,4 +220,35 @@ fn a_newcomer_reads_a_story_that_was_trimmed_before_the_newest_snapshot_took_ano
     world.heal();
     world.run_for(Duration::from_secs(60));
     assert_newcomers_sync_at_each_honest_relay(&mut world, ann, group);
+}
+
+#[test]
+#[should_panic(expected = "it was given deleted text")]
+fn a_sole_writers_renewal_holds_although_a_second_writer_overtakes_it() {
+    let mut world = world(1, |_| {});
+    let ([ann], group) = team(&mut world);
+    let bob = add_member(&mut world, ann, group, 1, Role::Viewer);
+    world.kill(bob);
+    let [guest] = world.add_users();
+    move_to(&mut world, guest, relay(4));
+    for value in ["the erased salary", "for everyone"] {
+        world.set(ann, group, "note", value);
+    }
+    world.run_for(ms(5_000));
+    let notices = meter(&mut world, crate::snapshots::notices_from(ann));
+    crate::snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_until("Ann proposes a snapshot", |_| notices.get() > 0);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_)) => Fate::Delay(ms(2_000)),
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.stop_tampering();
+    world.run_for(ms(2_500));
+    let asked = world.now();
+    world.commit(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    assert!(world.now() - asked < ms(3_000), "the add has given up on a confirmation");
+    world.open(guest, group);
+    await_key(&mut world, guest, group, "note");
+    assert!(!world.has_ever_stored(guest, "the erased salary"), "it was given deleted text");
 }
