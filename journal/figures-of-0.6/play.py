@@ -17,9 +17,7 @@ CASES: dict[str, tuple[str, str | None, list[str]]] = {
     "kill": ("peak-slice", None, ["--time-scale=0.4"]),
     "pause": ("peak-slice", None, ["--time-scale=0.4", "--pause-for-kill"]),
     "day": ("workday-faults", "relay_killed", ["--nodes=1"]),
-    "burst": ("burst", "revoke", []),
     "saturate": ("saturate", None, ["--time-scale=0.35", *FOUR_CORES_A_NODE]),
-    "all-hands": ("all-hands", None, ["--time-scale=0.5"]),
     "steady": ("steady", None, ["--time-scale=0.4", "--relay-cpus=0-11"]),
 }
 CALM_PHASES = ("peak", "workday", "calm", "all_hands", "lone_changes", "saturate", "steady")
