@@ -1,35 +1,68 @@
 # The seeds that fail on 0.6
 
-A model tester played seeds 160,000,000 to 160,099,999 at 27bc11e5, and 56 of the 100,000 failed. `tessellate-lab sim --seeds N --trace` replays one at that commit. A later change to the wire or the cores can make a seed play differently.
+A model tester played fresh seeds on the frozen code, and **3 of 30,850 failed**. Before the last fixes 56 of 100,000 did. The aim of 200,000 without a failure is not met.
+The seeds were 181,000,000 to 181,030,849, at f7d019df. The sweep was cut short to leave the machine to CI.
 
-| What the check says | Count | Seeds |
+`tessellate-lab sim --seeds N --trace` replays a seed at its commit. Almost any later change makes it play differently, so a seed that passes later proves no fix.
+
+## Open on the frozen code
+
+These come from reading traces. None has a script or a known cause.
+
+| Seed | Liar | What the trace shows |
 |---|---|---|
-| A device calls a board synced without a saved edit. | 1 | 160063240 |
-| A relay that may have forgotten its votes signs under its old incarnation. | 2 | 160043581, 160071081 |
-| A device that is no member still thinks that it is one. | 1 | 160089511 |
-| A board does not finish catching up. | 7 | 160007152, 160017275, 160027524, 160030430, 160031968, 160058771, 160063186 |
-| A board catches up, and is not called synced. | 3 | 160006004, 160034043, 160080846 |
-| A saved attachment cannot be fetched. | 10 | 160006279, 160019679, 160030295, 160031839, 160050407, 160067647, 160075911, 160080031, 160090503, 160099351 |
-| A device still has changes waiting. | 6 | 160009412, 160019615, 160036262, 160067671, 160073927, 160085023 |
-| A relay lacks a log of a blob. | 2 | 160013103, 160062111 |
-| An attachment is not saved over a narrow line in 60 s. | 12 | 160011735, 160020399, 160020495, 160031463, 160036335, 160046615, 160056511, 160058759, 160078111, 160078439, 160082079, 160095287 |
-| An upload over a narrow line takes more bytes than its check allows. | 10 | 160002903, 160004287, 160011783, 160055599, 160063183, 160063415, 160068719, 160069647, 160079711, 160091071 |
-| The trunks carry more than their check allows. | 1 | 160017092 |
-| A list of boards is not synced in 60 s. | 1 | 160043653 |
+| 181006393 | No | A device at 64 kbit/s merges a snapshot, and then fetches the same blob every 2.7 s until the run ends 42 s later. It fetches no more of the board, so it lacks a saved edit. Its status still says synced, from before that edit was saved. |
+| 181024018 | Yes | A device catches up and falls behind again in turn, and is not synced after a minute. No line is narrow. |
+| 181029571 | Yes | A device at 64 kbit/s gets one change through in 22 s, sends its intents to the liar again and again, and is an epoch behind at the end. |
 
-These are open, and have no scripts. It is not known for each whether the product or its check is wrong.
+## Open from earlier commits
 
-Of the seeds with waiting changes, in 160019615, 160073927 and 160085023 the device still asks for witnesses of the group's intents about a minute after the last fault, and gets answers. Start with 160019615, which has no liar.
+No fix is known to cover these.
 
-Versions, fragments, streamed attachments and moves of shards landed after sweeps of a few thousand seeds. At one failure in 1,800, such a sweep shows one or two kinds of twelve. A large sweep should run all the time beside such work.
+| Seed | Commit | What is known |
+|---|---|---|
+| 178008506 | 2f94b4f7 | [A newcomer got deleted text](second-writer-overtakes-a-renewal.md), with no liar. |
+| 178003415 | 2f94b4f7 | [A reader never caught up](snapshot-leads-into-no-story.md) beside a liar's stories. |
+| 180003883, 180012572 | 60a3a26c | After a liar's two stories, devices rebuild their boards about once a second. Not traced further. |
+| 180003134 | 60a3a26c | A device at 64 kbit/s needs up to 9 s for each of its changes, and has some left after a minute. |
+| 160006004; 174006202, 174007716 | c82da240; 5f7f34ac | Catching up fills a narrow line for too long. In the first, a liar's stories multiply a paste. |
+| 179360975, 179486575; 179643031 | 647507ee; 60a3a26c | [Ranges of attachments](range-fetches-whole-pages.md#still-open) are slow at 64 kbit/s. |
+| 170015379; 179442071 | 9929dda2; 97cfb006 | Devices do not all sync beside a lasting liar. The cause is not traced. |
+| 191002376 | 7125e0fb | A relay lacks a log of a blob, beside a liar. Not traced. |
+| 160023383 | A build between commits | A device at 64 kbit/s twice leaves an honest relay for the liar, and has changes left. |
 
-## What the traces show
+## The first 56
 
-These come from reading traces. No fix or script has confirmed them.
+Seeds 160,000,000 to 160,099,999 were played at 27bc11e5, and replay at c82da240, whose copy of this file lists them.
 
-- **Narrow uploads (seven traced).** Earlier attachments, mostly on other boards or groups, still share the line when the last upload begins. The check waits only for the first board's, and only as long as one takes, so it counts their time and bytes.
-- **Attachment reads (four traced).** The latecomer gets about 7 kB a second, which fits a line of 64 kbit/s. The check gives it 60 s, and 900 kB need 112 s there. A read of a range also fetches the first 247 kB before it skips, which wastes about 35 s.
-- **160071081, forgotten votes.** A relay's shards move to a new node and back within 264 ms, while the first node is starved. The new node announces incarnation 1 and bequeaths no votes. The first then votes under incarnation 0. Whether that is unsafe is not known.
-- **160063240, wrongly synced.** A newcomer reads from a liar with three stories, moves to an honest relay that names them differently, and steps back in two logs. It reads both again, and still calls the board synced without a saved edit. The cause is not known.
+| What the check said | Count | Cause |
+|---|---|---|
+| Synced without a saved edit | 1 | [A carried edit missed a story's fence.](carried-edit-misses-a-storys-fence.md) |
+| A relay signs under its old incarnation | 2 | [The check was wrong.](late-vote-taken-for-a-forgotten-one.md) |
+| A device thinks that it is still a member | 1 | [Its admin had no date.](date-poll-lost-in-a-move.md) |
+| A board or a list does not sync | 11 | [Nine found no way from a snapshot into a log](snapshot-leads-into-no-story.md), and in one [every page came twice](every-page-came-twice.md). 160006004 is open. |
+| Changes still wait | 6 | [Four waited for an upload](waiting-change-hops-relays.md), [one for snapshots](add-of-a-member-awaits-a-snapshot.md), and one was [a storm of fetches](removed-device-fetches-without-pause.md). |
+| An attachment cannot be fetched | 10 | [Five fetched too much](range-fetches-whole-pages.md), and in five [the check was wrong](attachment-checks-ignore-the-line.md). |
+| A narrow upload takes too long or too many bytes | 22 | [The check was wrong.](attachment-checks-ignore-the-line.md) |
+| A relay lacks a log of a blob | 2 | [Long stories were never copied.](long-stories-are-never-copied.md) |
+| The trunks carry too much | 1 | A new owner went on pulling a shard that had left it. |
 
-[An unfinished patch](narrow-waits.patch) bases the waits on each seed's attachment size. It does not compile, its limits leave out headers and round trips, and it needs a review, since it changes checks.
+## Sweeps beside the fixes
+
+Each build had a new range. Engineers' own sweeps, from 179 and 191 million, are not counted here.
+
+| Commit | First seed, in millions | Played | Failed |
+|---|---|---|---|
+| 9929dda2 | 170 | 23,200 | 8, and one more that hung, whose 50 are not counted |
+| 3e3e241a | 171 | 15,200 | 4 |
+| e75b7139 | 172 | 20,300 | 3 |
+| 45ab0a15 | 173 | 7,500 | 0 |
+| 5f7f34ac | 174 | 20,300 | 3 |
+| b7b1eb91 | 175 | 7,350 | 3 |
+| 74df5da7 | 176 | 15,600 | 4 |
+| 753875b9 | 177 | 12,450 | 5 |
+| 2f94b4f7 | 178 | 13,850 | 2 |
+| 60a3a26c | 180 | 12,750 | 3 |
+
+Ten of those failures came from a check of unread boards that a fix had outdated. Others were kinds that the first 100,000 had not shown, among them [boards that differed for good](fences-pass-to-another-story.md).
+Most kinds were seen once, so more are likely to remain.
