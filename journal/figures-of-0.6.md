@@ -1,6 +1,6 @@
 # The figures of 0.6, beside 0.5
 
-There were two comparisons, and [the later one](#again-at-b4d347d2) is nearer to the release. The first found this:
+There were three comparisons, and [the last](#three-pairs-at-bc05391f) is nearest to the release. The first found this:
 
 **Calm edits and a silent relay's wait take half the time or less. A killed relay gains nothing, the slowest changes are slower, and CPU rose.**
 
@@ -103,6 +103,58 @@ We planned three pairs of each case, and had time for five pairs in all: day, ki
 - The first comparison had the slowest changes in `peak-slice` at twice the old commit's. Here the old commit was the slower. A change counts for the phase in which it began, so those that the fault strikes may decide that figure.
   The change of 10.4 s may likewise have waited out the 10 s of silence, but we did not trace it.
 - No calm phase or storm had a warning of a silent relay.
+
+## Three pairs at bc05391f
+
+**Seen meets its targets after a pause, but single writers stall for up to 4.9 s, which the fewer runs before had not shown.**
+
+The method and *old* are the same. This commit has neither the hand-written tables of keys nor the hand-written SHA-256, and its CPU is within the range of b4d347d2. No run was void or had a violation.
+The host was busy in three runs, as the second row shows.
+
+| `peak-slice` | Kill, old | Kill, new | Pause, old | Pause, new |
+|---|---|---|---|---|
+| Seeds, less 89,000,000 | 974598, 202959, 495518 | 234634, 277599, 120664 | 708547, 862994, 605221 | 441776, 928657, 831884 |
+| Waiting for the host's processors, s | 1, 1, **683** | 1, 1, **723** | 1, 1, **294** | 2, 1, 2 |
+| Calm: seen | 20.1, 19.6, 37.6 | 7.8, 8.5, 13.0 | 20.2, 20.2, 21.1 | 7.9, 7.8, 7.6 |
+| Saved | 33.5, 34.8, 88.6 | 23.7, 26.1, 39.2 | 33.0, 33.3, 38.1 | 23.3, 24.3, 24.1 |
+| `commit_ms`, whole | 1098, 979, 1045 | 1040, 1843, 1999 | 1557, 2228, 983 | 1696, 1966, 1843 |
+| CPU, µs an edit | 292, 293, 357 | 340, 355, 383 | 288, 292, 285 | 340, 339, 339 |
+| Moves | 10, 9, 14 | 55, 26, 28 | 9, 7, 36 | 81, 36, 406 |
+| After the fault: seen in 4 s | 399, 373, 651 | 252, 129, 193 | 1090, 836, 934 | 272, 261, 313 |
+| Seen in 10 s | 179, 159, 573 | 126, 118, 132 | 885, 598, 815 | 132, 163, 232 |
+| The longest stall in 10 s | 945, 960, 1223 | 759, 745, 791 | 3324, 1404, 1821 | **4875**, 1706, 825 |
+| The slowest change in 10 s | 2458, 2458, 2523 | 3310, 5866, 2114 | 3113, 2114, 2458 | 2212, 2572, 6914 |
+| The busiest thread in 4 s, % | 95, 96, 90 | 84, 83, 81 | 89, 89, 88 | 81, 78, 79 |
+| After the return: seen in 10 s | 109, 108, 141 | 206, 208, 137 | 109, 107, 108 | 132, 207, 131 |
+| The storm's slowest board | 2802, 2753, 4260 | 1868, 1696, 4031 | 1516, 1507, 1770 | 1385, 2474, 1679 |
+
+| The working day | Old | New |
+|---|---|---|
+| Seeds, less 89,000,000 | 146314, 822643, 638098 | 808801, 638300, 532263 |
+| Calm: seen | 56.3, 56.3, 55.0 | 45.1, 45.3, 45.1 |
+| `commit_ms`, whole | 1360, 1270, 1196 | 1204, **11928**, 1172 |
+| The slowest change | 1442, **30540, 26739** | 2834, **38273**, 1180 |
+| CPU, µs an edit | 267, 293, 279 | 354, 355, 348 |
+| Memory, MiB | 2490, 2828, 2584 | 2788, 2893, 2975 |
+| Bytes an edit to devices | 4021, 3657, 3581 | 2450, 2538, 2514 |
+| Bytes an edit on trunks | 1731, 1742, 1738 | 1583, 1584, 1600 |
+| After the pause: seen in 10 s | 1786, 1933, 2572 | 268, 164, 196 |
+| The longest stall, wired | 4030, 8079, 9535 | 2211, 785, 796 |
+| The same on all links | 6072, 9863, 10442 | 2358, 2423, 3991 |
+| After the return: seen in 10 s | 146, 137, 145 | 163, 246, 159 |
+
+- Changes of half a minute occur in the old commit too, so they are not new in 0.6. Neither they nor the stalls are traced.
+- No calm phase or storm had a warning of a silent relay.
+
+The whole of `workday-faults`, on four nodes a relay, ran once on the new commit, with seed 89756469. A calm edit took 846 µs, where the old commit [took 696 to 717](figures-of-0.5.md#bytes-for-each-edit) on another day.
+
+| In the fault's 10 s | Silent | Killed | One node paused | Slow disk | Route cut | Unheard | Two silent |
+|---|---|---|---|---|---|---|---|
+| Seen | 172 | 418 | 159 | 114 | 1475 | 365 | 1483 |
+| The longest stall, wired | 717 | 1405 | 467 | 2089 | **7045** | 3509 | 2592 |
+| Sessions begun, against about 1,360 when calm | 6997 | 11185 | 4166 | 1657 | **22900** | 19124 | 15870 |
+
+A route that is cut one way is now the worst fault. It begins three times as many sessions as a silent relay, so devices may be moving back and forth.
 
 ## The other workloads
 
