@@ -1,7 +1,7 @@
 # The seeds that fail on 0.6
 
-A model tester played fresh seeds on the frozen code, and **3 of 30,850 failed**. Before the last fixes 56 of 100,000 did. The aim of 200,000 without a failure is not met.
-The seeds were 181,000,000 to 181,030,849, at f7d019df. The sweep was cut short to leave the machine to CI.
+A model tester played fresh seeds on the frozen code, and **5 of 50,050 failed**. Before the last fixes 56 of 100,000 did. The aim of 200,000 without a failure is not met.
+The seeds were 181,000,000 to 181,030,849 and 182,000,000 to 182,019,199, at f7d019df. The sweep was cut short to leave the machine to CI.
 
 `tessellate-lab sim --seeds N --trace` replays a seed at its commit. Almost any later change makes it play differently, so a seed that passes later proves no fix.
 
@@ -14,6 +14,8 @@ These come from reading traces. None has a script or a known cause.
 | 181006393 | No | A device at 64 kbit/s merges a snapshot, and then fetches the same blob every 2.7 s until the run ends 42 s later. It fetches no more of the board, so it lacks a saved edit. Its status still says synced, from before that edit was saved. |
 | 181024018 | Yes | A device catches up and falls behind again in turn, and is not synced after a minute. No line is narrow. |
 | 181029571 | Yes | A device at 64 kbit/s gets one change through in 22 s, sends its intents to the liar again and again, and is an epoch behind at the end. |
+| 182007889 | No | An edit that is made after the faults is not saved in a minute. Its device, at 64 kbit/s, is still downloading the board's pages and blobs. |
+| 182017832 | Yes | A device goes back and forth between the liar and an honest relay, and is not synced after a minute. No line is narrow. |
 
 ## Open from earlier commits
 
@@ -33,7 +35,7 @@ No fix is known to cover these.
 
 ## The first 56
 
-Seeds 160,000,000 to 160,099,999 were played at 27bc11e5, and replay at c82da240, whose copy of this file lists them.
+Seeds 160,000,000 to 160,099,999 were played at 27bc11e5, and replay at c82da240, whose copy of this file lists them. Only 160006004 still fails on the frozen code.
 
 | What the check said | Count | Cause |
 |---|---|---|
