@@ -202,6 +202,7 @@ The [manual](../README.md#documentation) describes it as it is. [Bugs](#bugs) ha
 - [A check of the promises under load, with folds and retention](load-check-of-folds-and-retention.md)
 - [The last checks of release 0.6.0](checks-of-0.6.md)
 - [Why the drill and the mixed releases failed](drill-and-mixed-releases-on-0.6.md)
+- [The checks after the last fixes of 0.6.0](checks-after-the-last-fixes-of-0.6.md)
 
 ## Trials with their code
 
@@ -409,6 +410,9 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [A removed writer's edit is published again although a snapshot has it](bugs/snapshot-ends-no-doubt.md)
 - [A reader found no way from a snapshot into a log](bugs/snapshot-leads-into-no-story.md)
 - [A version holds an attachment that was added after it](bugs/version-holds-a-later-attachment.md)
+- [A false invitation slowed an upload by a third](bugs/false-invitation-slows-an-upload.md)
+- [A liar that gave a log the name of a mark stalled a newcomer at every relay](bugs/liar-takes-a-marks-name.md)
+- [A second writer overtakes a sole writer's renewal](bugs/second-writer-overtakes-a-renewal.md)
 
 ### Removal, revocation and consensus
 
