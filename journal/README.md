@@ -648,6 +648,7 @@ Those marked as open or partly open are among the [known issues](../docs/known-i
 - [The app said untrue things about recovery keys, device codes and links](bugs/app-wrong-about-secrets.md)
 - [A line missed a move if someone resized it at the same time](bugs/app-line-missed-a-move.md)
 - [The History panel restores what its user did not choose](bugs/history-panel.md)
+- [An Undo could bring back an older edit of version 0.3 over a later one](bugs/copy-ranks-with-a-later-edit.md)
 
 ### Tests and their checks
 

@@ -273,3 +273,24 @@ test('the last edit by version 0.3 counts, whoever has deleted and brought back 
     for (const { store } of members) assert.equal(store.read().get('one')?.link, link, `seed ${seed}`);
   }
 });
+
+test('a copy of an older edit by version 0.3 does not rank with a later one that came deleted', () => {
+  // Copies of one rank share a key, and their random Yjs clients would then decide.
+  for (let round = 0; round < 32; round++) {
+    const members = newBoard();
+    const [old, ann, bob] = members;
+    for (const [deleter, link] of [
+      [ann, 'older'],
+      [bob, 'later'],
+    ] as const) {
+      old.doc.getMap('shapes').set('one', { type: 'text', originalText: '', link });
+      deleter.hear(old);
+      deleter.delete();
+    }
+    ann.hear(bob);
+    ann.undo();
+    bob.undo();
+    meet(members);
+    for (const { store } of members) assert.equal(store.read().get('one')?.link, 'later');
+  }
+});

@@ -11,11 +11,12 @@ export function parseKey(key: string): { id: string; rank: number } {
   return { id, rank: Number(rank) };
 }
 
-/** A copy ranks by the number of writes that its deleter had heard of. A copy of a copy ranks as that did. */
+/** A copy ranks by the number of writes up to its original. A copy of a copy ranks as that did. */
 export function keyForCopy(key: string, entry: Y.Item): string {
   if (COPY.test(key)) return key;
-  let writes = 0;
-  for (let item: Y.Item | null = entry; item; item = item.left) writes += item.length;
+  // Yjs may have merged the entry with later ones that are deleted too.
+  let writes = 1;
+  for (let item = entry.left; item; item = item.left) writes += item.length;
   return `restored/${writes}/${key}`;
 }
 
