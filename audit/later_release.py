@@ -11,7 +11,8 @@ LAST_VARIANT = r"(?=\n    /// Of a later release)"
 FIELD = "\n    #[serde(default)]\n    pub further: u64,"
 SEND_FURTHER = "self.send_message(&ToRelay::Request(Request::Further { topic }));"
 FEATURE = 'Feature { number: 61, name: "further", scope: Scope::Relays },'
-SEAL_FURTHER = "None if !core.context.config.federation.features.is_empty() => Payload::Further(update.clone()),"
+IS_ON = "core.context.config.federation.features.contains(tessellate_wire::Features::one(61))"
+SEAL_FURTHER = f"None if {IS_ON} => Payload::Further(update.clone()),"
 MATCHES_OF_PAYLOADS = [
     ("opening", "fn open_inline", "update"),
     ("opening", "fn peek", "update"),

@@ -57,11 +57,14 @@ class Upgrade(Faults):
             self.recover()
             time.sleep(self.hold)
 
+    def has_features_off(self, node: Node) -> bool:
+        return "still off" in operator(self.later, "status", "--config", node.config)
+
     def turn_on_features(self) -> None:
         """Any that only the later release has. That takes the last relay too, and then none can go back."""
         operators, nodes = self.operators, self.operators.here(list(range(5)))
         proposal, federation = operators.formed / "proposal.toml", ("--federation", operators.federation)
-        if "still off" not in operator(self.later, "status", "--config", nodes[0].config):
+        if not self.has_features_off(nodes[0]):
             return
         proposal.write_text(operator(self.later, "propose-features", *federation))
         operators.program = self.later
@@ -81,7 +84,7 @@ class Upgrade(Faults):
         operator(self.later, "amend", *federation, proposal)
         operators.spread(0)
         deadline = time.time() + 20
-        while off := [node.folder.name for node in nodes if not status(node)["edition"]["features"]]:
+        while off := [node.folder.name for node in nodes if self.has_features_off(node)]:
             if time.time() > deadline:
                 raise SystemExit(f"the features are still off at {off}")
         nodes[0].stop(signal.SIGTERM)

@@ -27,10 +27,14 @@ pub enum Scope {
 }
 
 /// Those of this release. A number is never used again.
-pub const FEATURES: &[Feature] = &[];
+pub const FEATURES: &[Feature] = &[SAFEGUARDS];
+
+const SAFEGUARDS: Feature = Feature { number: 0, name: "safeguards", scope: Scope::Relays };
 
 impl Features {
     pub const NONE: Features = Features(0);
+    /// The fixes of release 0.7 that change what relays store or vote on.
+    pub const SAFEGUARDS: Features = Features::one(SAFEGUARDS.number);
 
     /// A number that no feature can have gives the empty set.
     pub const fn one(number: u8) -> Features {

@@ -2,10 +2,10 @@
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_wire::{GroupId, RelayId, Rng};
+use tessellate_wire::{Features, GroupId, RelayId, Rng};
 
 use super::{pick, some};
-use crate::{Dev, PLAINTEXT, World, ms};
+use crate::{Dev, LATER_FEATURE, PLAINTEXT, World, ms};
 
 pub struct Upgrading(Rng);
 
@@ -26,7 +26,7 @@ impl Upgrading {
         world.install(place, self.0.random());
     }
 
-    /// At rest, some or all operators upgrade and try to turn the further feature on. `writer` is still of whichever
+    /// At rest, some or all operators upgrade and try to turn every feature on. `writer` is still of whichever
     /// release it was, and makes an edit that must be saved once it has upgraded too.
     pub fn end(mut self, world: &mut World, writer: Dev, group: GroupId) {
         let left_behind = pick(&mut self.0, &[None, None, Some(0), Some(3)]).map(|seat| RelayId::ALL[seat]);
@@ -37,7 +37,7 @@ impl Upgrading {
             world.start(node);
             world.run_for(ms(self.0.random_range(0..300)));
         }
-        let is_on = world.turn_on_later_feature().is_ok();
+        let is_on = world.turn_on(Features::of_federation() | LATER_FEATURE).is_ok();
         assert!(is_on || left_behind.is_some(), "all five have endorsed the feature, and it is off");
         let edit = world.set(writer, group, "upgraded", PLAINTEXT);
         world.run_for(ms(1000));

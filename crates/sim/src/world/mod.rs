@@ -32,7 +32,9 @@ use tessellate_wire::admission::{AdmissionToken, Grant};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
-use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
+use tessellate_wire::{
+    Charter, Clock, Features, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time,
+};
 
 pub use self::app::{NamesBoard, nth_board};
 use self::devices::Handset;
@@ -62,7 +64,7 @@ pub struct World {
     /// What nodes start with. Changes apply from a node's next start.
     pub limits: Limits,
     /// Likewise.
-    pub asked_of_devices: tessellate_wire::Features,
+    pub asked_of_devices: Features,
     pub weather: Weather,
     /// The app maker's key, which signs admission tokens.
     pub maker: SecretKey,
@@ -99,6 +101,8 @@ pub struct Setup {
     pub is_tracing: bool,
     /// Whether `group_of` calls `create_group`, and not `create_group_with`. Scripts are run both ways.
     pub founds_alone: bool,
+    /// Those that the federation is formed with. One that release 0.6 formed has none.
+    pub features: Features,
 }
 
 /// Something due at a machine. Those with a `life` are void once that process has ended.
@@ -150,7 +154,8 @@ pub fn ms(milliseconds: u64) -> Duration {
 impl Setup {
     /// For a seeded run, whose seed alone says what happens.
     pub fn seeded(seed: u64) -> Setup {
-        Setup { founds_alone: seed % 4 >= 2, ..Setup::new(seed) }
+        let features = if seed % 3 == 2 { Features::NONE } else { Features::of_federation() };
+        Setup { founds_alone: seed % 4 >= 2, features, ..Setup::new(seed) }
     }
 
     pub fn new(seed: u64) -> Setup {
@@ -164,6 +169,7 @@ impl Setup {
             limits: Limits { keep_trimmed_s: 0, ..Limits::default() },
             is_tracing,
             founds_alone: std::env::var_os("TESSELLATE_SIM_FOUND_ALONE").is_some(),
+            features: Features::of_federation(),
         }
     }
 }
@@ -193,7 +199,7 @@ impl World {
             RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
         let federation = Federation {
             generation: 0,
-            features: Default::default(),
+            features: setup.features,
             admission_key: maker.public(),
             token_keys: None,
             relays,

@@ -37,12 +37,12 @@ impl World {
         self.restart(place);
     }
 
-    /// Each operator endorses [`LATER_FEATURE`] if all its nodes run with it, and every node is told the result.
-    pub fn turn_on_later_feature(&mut self) -> Result<(), CharterError> {
-        let activation = Activation { follows: self.federation().keys_hash(), features: LATER_FEATURE };
+    /// Each operator endorses the features if all its nodes run with them, and every node is told the result.
+    pub fn turn_on(&mut self, features: Features) -> Result<(), CharterError> {
+        let activation = Activation { follows: self.federation().keys_hash(), features };
         let has_it = |relay: &RelayId| {
             let mut machines = self.machines.iter().filter(|(node, _)| node.relay == *relay);
-            machines.all(|(_, machine)| machine.host.release.features.contains(LATER_FEATURE))
+            machines.all(|(_, machine)| machine.host.release.features.contains(features))
         };
         let endorse = |relay: RelayId| (relay, self.signer(relay).secret.sign(&activation));
         let endorsements = RelayId::ALL.into_iter().filter(has_it).map(endorse).collect();

@@ -4,7 +4,7 @@ use tessellate_device::Event;
 use tessellate_sim::{Dev, Fate, LATER_FEATURE, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::charter::CharterError;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::{Refusal, RelayId};
+use tessellate_wire::{Features, Refusal, RelayId, Release};
 
 fn refusals(world: &World, device: Dev) -> Vec<Refusal> {
     let refusal = |event: &Event| match event {
@@ -35,7 +35,10 @@ fn earlier_and_later_releases_share_a_board_and_nobody_is_turned_away() {
     world.settle();
     assert_eq!(world.board(old, group).len(), 10);
     assert_eq!([refusals(&world, old), refusals(&world, new)], [[], []]);
-    assert_eq!(world.device(old).relay_release().map(|release| release.features), Some(LATER_FEATURE));
+    assert_eq!(
+        world.device(old).relay_release().map(|release| release.features),
+        Some(Release::own().features | LATER_FEATURE)
+    );
     assert!(world.nodes().iter().any(|node| world.status(*node).unwrap().unknown_messages > 0));
 }
 
@@ -68,17 +71,17 @@ fn a_feature_needs_all_five_and_a_device_without_it_keeps_its_work_until_it_is_u
     world.upgrade(bob);
     (0..4).for_each(|seat| world.upgrade(relay(seat)));
     world.settle();
-    assert_eq!(world.turn_on_later_feature(), Err(CharterError::NotUnanimous(4)));
+    assert_eq!(world.turn_on(LATER_FEATURE), Err(CharterError::NotUnanimous(4)));
     world.upgrade(RelayId::ALL[4]);
     world.settle();
     assert_eq!(refusals(&world, ann), []);
 
-    world.turn_on_later_feature().unwrap();
+    world.turn_on(LATER_FEATURE).unwrap();
     let edit = world.set(ann, group, "kept", "1");
     world.run_for(ms(20_000));
     assert!(!world.is_saved(edit));
     assert_eq!(refusals(&world, ann).last(), Some(&Refusal::Outdated { lacking: LATER_FEATURE }));
-    assert_eq!(world.device(bob).federation().features, LATER_FEATURE);
+    assert_eq!(world.device(bob).federation().features, Features::of_federation() | LATER_FEATURE);
     world.upgrade(ann);
     world.settle();
     assert_eq!(world.board(bob, group)["kept"], "1");

@@ -122,7 +122,7 @@ fn a_device_that_lacks_a_feature_waits_for_any_later_record_until_it_is_upgraded
     let (mut world, [ann, bob, cy], group) = team(86_000_013);
     world.asked_of_devices = Features::NONE;
     RelayId::ALL.into_iter().for_each(|relay| world.upgrade(relay));
-    world.turn_on_later_feature().unwrap();
+    world.turn_on(tessellate_sim::LATER_FEATURE).unwrap();
     world.settle();
     world.kill(cy);
     put_in_log(&mut world, group, Records::one(&[LATER, 1]));
