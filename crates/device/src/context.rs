@@ -87,6 +87,8 @@ pub(crate) enum Errand {
     Download(Topic),
     /// Drops a blob that is no longer wanted, however much of it has come.
     Discard(Topic),
+    /// An edit says that its board no longer uses the blob.
+    Spent(BoardId, BlobId),
     /// The board's document holds edits that were refused.
     Taint(BoardId),
     /// Relays have lost records of the board, and so perhaps attachments too.

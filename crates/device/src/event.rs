@@ -231,6 +231,8 @@ pub struct BoardStatus {
     pub unsettled: usize,
     /// Own attachments with a chunk that is not saved yet.
     pub unsaved_attachments: usize,
+    /// Own versions that are still being uploaded. An automatic one may be the only copy of what an edit has erased.
+    pub unsaved_versions: usize,
     /// Own edits that were refused, until the board has them after all or they are discarded.
     pub refused: usize,
     /// Those of the refused edits that [may be saved](crate::Device::may_be_saved) all the same.
@@ -240,9 +242,9 @@ pub struct BoardStatus {
 }
 
 impl BoardStatus {
-    /// Own edits and attachments that are on their way to being saved.
+    /// Own edits, attachments and versions that are on their way to being saved.
     pub fn unsaved_work(&self) -> usize {
-        self.unsaved + self.unsaved_attachments
+        self.unsaved + self.unsaved_attachments + self.unsaved_versions
     }
 
     /// Whether an own edit or attachment is kept as refused.

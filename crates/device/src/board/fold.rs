@@ -32,6 +32,8 @@ pub(super) struct Fold {
     /// The blobs that the bases list as redundant, in their order, and those of them that their notices release.
     inherited: Vec<BlobId>,
     released: Set<BlobId>,
+    /// Those that the bases keep for no version.
+    pub freed: Set<BlobId>,
     /// The longest list of its bases.
     retired: Retired,
     /// Whether it may come to more than a base: it has read more than notices, or that has left something open.
@@ -59,6 +61,7 @@ impl Fold {
             authors: Set::default(),
             inherited: Vec::new(),
             released: Set::default(),
+            freed: Set::default(),
             retired: Retired::default(),
             has_news: false,
             largest_proposed: 0,
@@ -70,6 +73,7 @@ impl Fold {
 
     /// Takes a snapshot in place of the records up to `reach`. Call it before reading any.
     pub fn add_base(&mut self, base: Snapshot, reach: &Heads, notice: &SnapshotNotice) {
+        self.freed.extend(base.freed());
         self.has_copied_base |= notice.inputs.is_none();
         let headers = base.pending.waiting_records().filter_map(|record| Header::of(record));
         self.authors.extend(headers.map(|header| (header.author, header.epoch)));

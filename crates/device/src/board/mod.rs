@@ -90,6 +90,8 @@ pub(crate) struct Board<D> {
     is_sync_new: bool,
     /// The device's epoch then.
     sync_began_in: Option<u64>,
+    /// The epoch of its last sync, if the device has had a connection ever since.
+    followed_since: Option<u64>,
     /// The date before which no automatic version is due.
     pub version_due_s: u64,
     /// It was edited while it was not synced, and so could get none.
@@ -160,7 +162,7 @@ impl<D: Document> Board<D> {
     pub fn has_released(&self, blob: BlobId) -> bool {
         self.full.as_ref().is_some_and(|full| {
             full.content.replica.pending.has_spent(blob)
-                && !full.content.state.catalogue().has_restored(&blob)
+                && !full.content.shown().catalogue().has_restored(&blob)
         })
     }
 
@@ -220,8 +222,9 @@ impl<D: Document> Board<D> {
     /// In place of [`Board::resync`], for a device that has had a connection all along. A board that was synced stays so.
     pub fn resume(&mut self) {
         let stays_synced = (self.is_synced || self.is_resumed) && !self.witnesses.has_doubts();
+        let followed_since = self.last_synced_in().filter(|_| stays_synced);
         self.resync();
-        self.is_resumed = stays_synced;
+        (self.is_resumed, self.followed_since) = (stays_synced, followed_since);
         if stays_synced {
             self.witnesses.take_time();
         }
@@ -248,10 +251,12 @@ impl<D: Document> Board<D> {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.sync_again();
+        self.followed_since = None;
     }
 
     /// The same, while the last subscription and its requests stand.
     pub fn sync_again(&mut self) {
+        self.followed_since = self.last_synced_in();
         self.is_resumed = false;
         self.feed.forget_heads();
         self.witnesses.resync();
@@ -563,6 +568,7 @@ impl<D: Document> Board<D> {
             has_all_sent_by: RelaySet::default(),
             is_sync_new: true,
             sync_began_in: None,
+            followed_since: None,
             version_due_s: 0,
             owes_version: false,
             undated_copy: None,

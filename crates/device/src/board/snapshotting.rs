@@ -9,7 +9,7 @@ use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::record::{Inputs, SnapshotNotice};
 use tessellate_wire::retired::mark_in;
 use tessellate_wire::tally::Tally;
-use tessellate_wire::{BlobId, BoardId, Hash, Set, Time, Topic};
+use tessellate_wire::{BlobId, BoardId, Hash, Time, Topic};
 
 use super::content::Content;
 use super::fold::Fold;
@@ -22,7 +22,6 @@ use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
 use crate::compression::compress;
 use crate::context::Core;
-use crate::document::Catalogue;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
@@ -431,9 +430,8 @@ fn would_expose<D>(content: &Content<D>, feed: &Feed, folding: &Folding) -> bool
 }
 
 fn is_described_by(snapshot: &Snapshot, notice: &SnapshotNotice) -> bool {
-    let catalogue = Catalogue::in_update(&snapshot.state).unwrap_or_default();
-    let spent: Set<&BlobId> = snapshot.pending.spent.iter().filter(|blob| !catalogue.keeps(blob)).collect();
-    notice.releases.iter().all(|blob| spent.contains(blob)) && notice.holds == snapshot.releases_and_holds().1
+    let freed = snapshot.freed();
+    notice.releases.iter().all(|blob| freed.contains(blob)) && notice.holds == snapshot.releases_and_holds().1
 }
 
 /// Publishes what newcomers would need and no record holds any more. Returns whether the snapshot must wait for that.
@@ -452,13 +450,16 @@ fn supply_what_is_lacking<S: Store, D: Document>(
     }
     // These rest on a fence that nobody who starts from a snapshot can check.
     let unchecked = fold.replica.unchecked.iter().map(|unchecked| unchecked.update.clone());
-    let lacking: Vec<Bytes> =
-        unchecked.chain(content.state.history_beyond(&snapshot.state).map(Bytes::from)).collect();
+    let history = content.state.history_beyond(&snapshot.state).map(Bytes::from);
+    let mut lacking = Vec::from_iter(unchecked.chain(history).map(|update| (update, None)));
+    lacking.extend(content.holds_lacked_by(snapshot, &fold.freed).map(|(update, blob)| (update, Some(blob))));
     // Whatever an earlier fold has published may still be there.
     if !content.is_tainted && !content.kept.has_doubts() {
-        for update in &lacking {
+        for (update, removed) in &lacking {
             if outbox.own_edits(content.board).all(|(_, own, _)| own != update) {
                 content.publish(core, outbox, update.clone());
+                // A full group takes edits only together with a removal, and waits for this snapshot.
+                removed.iter().for_each(|blob| content.release(core, outbox, *blob));
             }
         }
     }

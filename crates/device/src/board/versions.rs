@@ -6,6 +6,7 @@ use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::{BlobId, Set};
 
 use super::Board;
+use super::content::Content;
 use super::snapshot::Snapshot;
 use crate::Document;
 use crate::document::{Catalogue, with_catalogue};
@@ -16,23 +17,61 @@ pub(crate) struct BoardCopy {
     /// The last whose newcomers may see it.
     pub epoch: u64,
     pub tick: u64,
-    /// The attachments that it is the first to hold.
-    pub first_held: Catalogue,
+    /// What it says of the attachments that it holds.
+    pub holding: Catalogue,
 }
 
 impl<D: Document> Board<D> {
-    /// Without the versions that have ended.
     pub fn catalogue(&self) -> Catalogue {
-        let Some(content) = self.full.as_ref().map(|full| &full.content) else { return Catalogue::default() };
-        let mut catalogue = content.state.catalogue().clone();
-        content.interim.iter().for_each(|interim| catalogue.merge(interim.catalogue().clone()));
-        if catalogue.is_empty() { catalogue } else { catalogue.without(&content.replica.pending.all_spent()) }
+        self.full.as_ref().map(|full| full.content.catalogue()).unwrap_or_default()
+    }
+
+    /// For a version that users who have joined by `epoch` may see.
+    pub fn copy(&self, epoch: u64, unix_s: u64) -> Option<BoardCopy> {
+        let content = &self.full.as_ref()?.content;
+        let catalogue = content.catalogue();
+        let tick = catalogue.next_tick(unix_s);
+        let holding = catalogue.holding_from(tick, &content.replica.pending.all_spent());
+        Some(BoardCopy { content: content.shown().encode_version(), epoch, tick, holding })
+    }
+
+    /// Syncs afresh for the device's own sake. To the app a board that was synced stays so.
+    pub fn sync_quietly(&mut self) {
+        let stays_synced = self.is_synced || self.is_resumed;
+        self.sync_again();
+        self.is_resumed = stays_synced;
+    }
+
+    /// Like [`Board::synced_in`], but also while a board that has been followed ever since is asked about afresh.
+    pub fn last_synced_in(&self) -> Option<u64> {
+        self.synced_in().or(self.followed_since)
     }
 
     /// The board has every edit that was saved before this epoch. So it shows nothing that was deleted before a user
     /// who had joined by then did so. `None` unless it is synced.
     pub fn synced_in(&self) -> Option<u64> {
         self.is_synced.then(|| self.sync_began_in.max(self.witnesses.witnessed_epoch()).unwrap_or(0))
+    }
+}
+
+impl<D> Content<D> {
+    /// Without the versions that have ended, and [mended](Catalogue::mended).
+    fn catalogue(&self) -> Catalogue {
+        let mut catalogue = self.state.catalogue().clone();
+        self.interim.iter().for_each(|interim| catalogue.merge(interim.catalogue().clone()));
+        match catalogue.is_empty() {
+            true => catalogue,
+            false => catalogue.without(&self.replica.pending.all_spent()).mended(),
+        }
+    }
+
+    /// The edit without which a snapshot would take attachments from a version, and one of those. Its bases have
+    /// `freed` some for good.
+    pub fn holds_lacked_by(&self, snapshot: &Snapshot, freed: &Set<BlobId>) -> Option<(Bytes, BlobId)> {
+        let spent = snapshot.pending.spent.iter().filter(|blob| !freed.contains(blob));
+        spent.clone().next()?;
+        let needed = self.catalogue().needed_by(&snapshot.catalogue(), spent.copied());
+        needed.first_attachment().map(|blob| (needed.into_update().into(), blob))
     }
 }
 
@@ -49,8 +88,24 @@ pub(super) fn prune_catalogue(state: &mut Bytes, spent: &[BlobId]) -> Catalogue 
 impl Snapshot {
     /// The blobs that its notice releases, and the attachments that versions hold.
     pub fn releases_and_holds(&self) -> (Vec<BlobId>, Vec<Hold>) {
-        let catalogue = Catalogue::in_update(&self.state).unwrap_or_default();
-        let freed = self.pending.spent.iter().rev().filter(|blob| !catalogue.keeps(blob));
-        (freed.take(MAX_RELEASES).copied().collect(), catalogue.holds().take(MAX_HOLDS).collect())
+        let catalogue = self.catalogue();
+        (self.freed_by(&catalogue).take(MAX_RELEASES).collect(), catalogue.holds().take(MAX_HOLDS).collect())
+    }
+
+    /// All the blobs that its notice may release.
+    pub fn freed(&self) -> Set<BlobId> {
+        if self.pending.spent.is_empty() {
+            Set::default()
+        } else {
+            self.freed_by(&self.catalogue()).collect()
+        }
+    }
+
+    fn freed_by(&self, catalogue: &Catalogue) -> impl Iterator<Item = BlobId> {
+        self.pending.spent.iter().rev().filter(|blob| !catalogue.keeps(blob)).copied()
+    }
+
+    fn catalogue(&self) -> Catalogue {
+        Catalogue::in_update(&self.state).unwrap_or_default()
     }
 }

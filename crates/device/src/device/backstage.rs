@@ -62,7 +62,10 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.core.context.is_backstage(id) {
             return self.load_backstage(id);
         }
-        if self.outbox.held_back(id).is_some() || self.outbox.awaits_review(id) {
+        if self.outbox.held_back(id).is_some()
+            || self.outbox.awaits_review(id)
+            || self.doubtful_uploads.contains_key(&id)
+        {
             self.open_backstage_or_retry(id);
         }
         let is_needed =
@@ -170,6 +173,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_needed = is_busy
             || self.outbox.held_back(id).is_some()
             || self.outbox.has_edits_behind_quota(id)
+            || self.doubtful_uploads.contains_key(&id)
             || self.needs_reading(id);
         let linger = if self.awaiting_backstage.is_empty() { LINGER } else { Duration::ZERO };
         let until = if is_needed { until } else { busy_at + linger };

@@ -121,6 +121,7 @@ impl<S: Store, D: Document> Device<S, D> {
             is_synced: stays_synced || board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
                 + self.checks.count_doubted(id),
+            unsaved_versions: self.count_unlisted_versions(id),
             refused: self.outbox.refused_edits(id),
             may_be_saved: self.outbox.edits_that_may_be_saved(id),
             refused_attachments: self.outbox.refused_attachments(id).count(),
@@ -294,10 +295,8 @@ impl<S: Store, D: Document> Device<S, D> {
     /// after the snapshot that this leads to.
     pub fn remove_attachment(&mut self, id: BoardId, blob: BlobId) -> Result<EditId, Error> {
         self.check_writable(id)?;
-        // A version needs all of it at the relays.
-        if !(self.note_attachment_removed(id, blob) && self.outbox.is_uploading(id, blob)) {
-            blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
-        }
+        self.note_attachment_removed(id, blob);
+        self.drop_spent(id, blob);
         Ok(self.release_blob(id, blob))
     }
 

@@ -76,6 +76,8 @@ pub struct Device<S, D> {
     renewal_retries: Map<BoardId, Time>,
     /// Own versions whose uploads relays have refused.
     refused_versions: BTreeSet<crate::VersionId>,
+    /// The own uploads that may have to be given up, once their board's running sync has ended.
+    doubtful_uploads: Map<BoardId, BTreeSet<tessellate_wire::BlobId>>,
     /// Those that keep a copy for an automatic version until the date is known.
     undated_boards: Vec<BoardId>,
     reported: Connectivity,
@@ -228,8 +230,8 @@ impl<S: Store, D: Document> Device<S, D> {
             context.follow_charter(&learned);
         }
         context.wake_for_renewals();
-        context.wake_for_versions();
         let outbox = Outbox::load(&mut context);
+        context.wake_for_versions(&outbox);
         let drafts = Drafts::load(&mut context.rows);
         context.rows.check()?;
         Ok(Device {
@@ -254,6 +256,7 @@ impl<S: Store, D: Document> Device<S, D> {
             renewal: Default::default(),
             renewal_retries: Map::default(),
             refused_versions: BTreeSet::new(),
+            doubtful_uploads: Map::default(),
             undated_boards: Vec::new(),
             reported: Connectivity::Offline,
             in_touch_at: None,

@@ -107,18 +107,19 @@ impl<S: Store, D: Document> Device<S, D> {
         if is_read {
             self.outbox.rule_out_unmerged(&mut self.core.context.rows, id, &board.merged_edits());
         }
-        let rows = &mut self.core.context.rows;
         if self.outbox.refused_edits(id) > 0 {
-            let refused = RefusedEdit::all(rows, id);
+            let refused = RefusedEdit::all(&self.core.context.rows, id);
             let updates: Vec<Bytes> = refused.iter().map(|refused| refused.update.clone()).collect();
             // Together, so that a value which is past a limit is left out if it has been deleted.
             if state.has_all_but_deleted_content(&slices(&updates))
                 && refused.iter().filter_map(|refused| refused.release).all(|blob| board.has_released(blob))
+                && self.redo_restores(id, &updates)
             {
-                self.outbox.drop_refused_edits(rows, id);
+                self.outbox.drop_refused_edits(&mut self.core.context.rows, id);
             }
         }
-        if let Some(former) = former.filter(|_| is_read) {
+        let (rows, state) = (&mut self.core.context.rows, self.boards.get(&id).and_then(|it| it.state()));
+        if let Some((former, state)) = former.zip(state).filter(|_| is_read) {
             match (self.outbox.refused_edits(id) > 0).then(|| state.news_in(&former)) {
                 Some(Ok(Some(base))) => rows.put_bytes(Table::Former.of_board(id), base),
                 Some(Err(_)) => {}

@@ -237,6 +237,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
+            Errand::Spent(id, blob) => self.drop_spent(id, blob),
             Errand::Doubt(id) => self.doubt_attachments(id),
             Errand::Reattach(id, blob) => self.note_attachment_added(id, blob),
             Errand::Relist(id) => self.relist(id),

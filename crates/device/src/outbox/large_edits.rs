@@ -85,8 +85,7 @@ impl Outbox {
         };
         let is_unsaved = |blob| self.uploads.get(&Topic::Blob(board, blob)) == Some(&false);
         let mut entries = queue.entries.iter();
-        let found =
-            entries.find(|it| matches!(it.cargo, Cargo::Edits { blob: Some(blob), .. } if is_unsaved(blob)));
+        let found = entries.find(|it| super::quota::carrier_of(&it.cargo).is_some_and(is_unsaved));
         found.map_or(u64::MAX, |entry| entry.rows.start)
     }
 

@@ -563,6 +563,7 @@ impl Outbox {
         if let Some(board) = topic.board().filter(|board| core.context.sending.contains_key(&board.group))
             && self.own_edits(board).all(|(.., is_saved)| is_saved)
             && self.unsaved_attachments(&core.context, board) == 0
+            && self.unsaved_versions(board) == 0
             && core
                 .context
                 .sending

@@ -35,6 +35,11 @@ impl Outbox {
         blob
     }
 
+    pub fn unsaved_versions(&self, board: BoardId) -> usize {
+        let unsaved = self.uploads.iter().filter(|(topic, is_saved)| topic.is_version() && !**is_saved);
+        unsaved.filter(|(topic, _)| topic.board() == Some(board)).count()
+    }
+
     pub fn upload(&self, topic: Topic) -> Upload {
         match self.queues.get(&topic).filter(|queue| queue.first_unsaved().is_some()) {
             Some(queue) if queue.refused_at.len() >= WITH_ONE_HONEST => Upload::Refused,

@@ -18,12 +18,12 @@ fn tell_all(world: &mut World) {
     world.nodes().into_iter().for_each(|node| world.tell_map(node));
 }
 
-fn move_everywhere(world: &mut World) {
+pub fn move_everywhere(world: &mut World) {
     RelayId::ALL.into_iter().for_each(|relay| world.move_shards(relay, &[1]));
     tell_all(world);
 }
 
-fn await_handovers(world: &mut World) {
+pub fn await_handovers(world: &mut World) {
     world.run_until("the moves end", |world| RelayId::ALL.iter().all(|relay| world.has_handed_over(*relay)));
 }
 

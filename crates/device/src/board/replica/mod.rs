@@ -26,11 +26,11 @@ use self::opening::{Effect, Opened};
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
 use super::snapshot::{Stance, parse_notice};
-use crate::context::Core;
+use crate::context::{Core, Errand};
 use crate::membership::Authority;
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::sealing::{edits_of, parse_authored};
-use crate::{EditId, Edits, Store, blob};
+use crate::{EditId, Edits, Store};
 
 pub(super) type StreamKey = (DeviceId, StreamId);
 type WaitingKey = (StreamKey, u64, Hash);
@@ -334,7 +334,7 @@ impl Replica {
         match effect {
             Effect::Nothing => {}
             Effect::Spends(blob) => {
-                blob::delete(&mut core.context.rows, Topic::Blob(self.board, blob));
+                core.context.errands.push_back(Errand::Spent(self.board, blob));
                 self.spend(blob);
             }
             Effect::Adds(part) => self.add_part(core, part, arrival.place),

@@ -8,14 +8,14 @@ use tessellate_wire::{BlobId, BoardId, BoardKey, Hash, Set};
 use super::Device;
 use crate::context::Standing;
 use crate::document::{Catalogue, Entry};
+use crate::membership::Role;
 use crate::{Document, Store};
 
 const HOUR_S: u64 = 3600;
 const DAY_S: u64 = 24 * HOUR_S;
 /// Up to each age, the first version of each such period stays.
-const KEPT: [(u64, u64); 3] = [(DAY_S, 1), (30 * DAY_S, DAY_S), (90 * DAY_S, 7 * DAY_S)];
-/// A version whose maker has not finished its upload by then is given up.
-const UPLOADED_WITHIN_S: u64 = 7 * DAY_S;
+const KEPT: [(u64, u64); 3] = [(DAY_S, 1), (30 * DAY_S, DAY_S), (OLDEST_S, 7 * DAY_S)];
+const OLDEST_S: u64 = 90 * DAY_S;
 /// A board that compresses to over 0.9 MB waits longer than an hour, up to a day.
 const BYTES_PER_S: u64 = 256;
 /// Writers that are at work when the hour ends take turns within this, so that the first is heard by the others.
@@ -29,7 +29,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(board) = self.boards.get_mut(&id).filter(|_| is_wanted) else { return };
         let Some(date) = context.calendar.date() else { return self.keep_undated_copy(id) };
         let copy = board.undated_copy.take();
-        board.owes_version = copy.is_none() && !board.is_synced();
+        board.owes_version = copy.is_none() && board.last_synced_in().is_none();
         if board.owes_version || date < board.version_due_s {
             return;
         }
@@ -84,11 +84,32 @@ impl<S: Store, D: Document> Device<S, D> {
             self.make_version_if_due(id);
         }
         self.thin_versions(id);
+        self.end_orphaned_drafts(id);
+        self.review_uploads(id);
+    }
+
+    /// An unfinished named version waits for as long as its maker could finish it.
+    fn end_orphaned_drafts(&mut self, id: BoardId) {
+        let Some(date) = self.date_for_thinning(id) else { return };
+        let all = self.catalogue(id).versions;
+        let is_unlisted =
+            |entry: &&Entry| !all.values().any(|other| other.id == entry.id && other.is_uploaded);
+        // The roster may have yet to show the maker of a new one.
+        let old = all.values().filter(|it| !it.is_uploaded && date.abs_diff(it.unix_s) > DAY_S);
+        for (version, maker) in old.filter(is_unlisted).filter_map(|it| Some((it.id, it.name.as_ref()?.1))) {
+            let members = self.core.membership.members(&mut self.core.context, id.group);
+            if !members.is_empty() && members.iter().all(|it| it.user != maker || it.role == Role::Viewer) {
+                self.end_versions(id, |_, entry| entry.id == version);
+            }
+        }
+    }
+
+    fn date_for_thinning(&self, id: BoardId) -> Option<u64> {
+        self.core.context.calendar.date().filter(|_| self.core.standing(id.group) == Standing::Writer)
     }
 
     fn thin_versions(&mut self, id: BoardId) {
-        let date =
-            self.core.context.calendar.date().filter(|_| self.core.standing(id.group) == Standing::Writer);
+        let date = self.date_for_thinning(id);
         let surplus = date.map(|date| surplus(&self.catalogue(id), date)).unwrap_or_default();
         if !surplus.is_empty() {
             self.end_versions(id, |blob, _| surplus.contains(&blob));
@@ -105,9 +126,8 @@ pub(super) fn surplus(catalogue: &Catalogue, date: u64) -> Set<BlobId> {
     all.retain(|(_, Entry { is_uploaded, id, unix_s, name, .. })| {
         let age = date.abs_diff(*unix_s);
         if !is_uploaded {
-            // One that is being opened to newcomers has the date of its first blob.
-            let is_opening = catalogue.versions.values().any(|other| other.id == *id && other.is_uploaded);
-            return age > UPLOADED_WITHIN_S && !is_opening;
+            // Its listing may be on its way, so it goes no sooner than it would with that.
+            return name.is_none() && age > OLDEST_S;
         } else if !seen.insert(*id) {
             return true;
         } else if name.is_some() {

@@ -6,17 +6,16 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rand::RngExt;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
 use super::{Device, VersionError};
 use crate::blob::{self, MAX_BLOB_BYTES};
 use crate::board::{Board, BoardCopy};
 use crate::compression::compress;
-use crate::context::{Context, Standing};
+use crate::context::{Context, Errand, Standing};
 use crate::device::boards::check_size;
 use crate::document::{Catalogue, Entry};
-use crate::outbox::Upload;
+use crate::outbox::{Outbox, Upload};
 use crate::rows::Table;
 use crate::{Document, EditId, Error, Store, VersionId};
 
@@ -25,7 +24,11 @@ const MAX_NAME_BYTES: usize = 256;
 const MAX_NAMED: usize = 1000;
 
 impl<S: Store> Context<S> {
-    pub(in crate::device) fn wake_for_versions(&mut self) {
+    pub(in crate::device) fn wake_for_versions(&mut self, outbox: &Outbox) {
+        for id in BTreeSet::from_iter(outbox.boards()) {
+            let removed = outbox.spending_edits(id).filter(|(_, blob)| outbox.is_uploading(id, *blob));
+            self.errands.extend(removed.map(|(_, blob)| Errand::Spent(id, blob)));
+        }
         self.version_drafts().into_iter().for_each(|topic| self.agenda.touch(topic));
     }
 
@@ -43,7 +46,8 @@ impl<S: Store, D: Document> Device<S, D> {
     /// show newcomers what was deleted before they joined.
     pub fn save_version(&mut self, id: BoardId, name: &str) -> Result<Option<VersionId>, Error> {
         self.check_version(id, name)?;
-        self.copy_board(id).map(|copy| self.make_version(id, copy, Some(name))).transpose()
+        let copy = self.boards.get(&id).and_then(Board::synced_in).and_then(|_| self.copy_board(id));
+        copy.map(|copy| self.make_version(id, copy, Some(name))).transpose()
     }
 
     /// Whether [`Device::save_version`] would refuse, so that its caller need not sync first.
@@ -67,7 +71,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let last_joined = self.core.membership.last_joined(&mut self.core.context, id.group);
         let Some(epoch) = last_joined.filter(|_| blob.version_epoch() < last_joined) else { return Ok(true) };
         let Some(content) = self.compressed_version(id, blob)? else { return Ok(false) };
-        self.disclose_attachments(id, &entry, epoch);
+        self.disclose_attachments(id, &self.catalogue(id).held_by(&entry), epoch);
         self.begin_upload(id, epoch, content, entry, Catalogue::default());
         Ok(true)
     }
@@ -99,6 +103,15 @@ impl<S: Store, D: Document> Device<S, D> {
             .collect()
     }
 
+    /// Those of the board that have yet to get the edit which lists them.
+    pub(in crate::device) fn count_unlisted_versions(&self, id: BoardId) -> usize {
+        self.outbox.unsaved_versions(id) + usize::from(self.has_undated_copy(id))
+    }
+
+    pub(super) fn has_undated_copy(&self, id: BoardId) -> bool {
+        self.boards.get(&id).is_some_and(|board| board.undated_copy.is_some())
+    }
+
     /// Call it whenever a version's topic has been attended to.
     pub(in crate::device) fn advance_version(&mut self, id: BoardId, blob: BlobId) {
         let topic = Topic::Blob(id, blob);
@@ -110,46 +123,41 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             return;
         };
-        let is_leaving = self.core.membership.group(id.group).is_some_and(|info| info.is_leaving);
         match (self.core.standing(id.group), self.outbox.upload(topic)) {
             (Standing::Reader | Standing::Out, _) => {}
             (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
-            // An edit now would be refused, and reported as lost work.
-            _ if is_leaving => return,
-            (Standing::Writer, Upload::Refused) => {
-                self.refused_versions.insert(entry.id);
-                self.end_version(id, blob);
-            }
+            (Standing::Writer, Upload::Refused) => return self.doubt_upload(id, blob),
             (Standing::Writer, Upload::Ended) => {
                 self.edit_catalogue(
                     id,
                     Catalogue::of_version(blob, Entry { is_uploaded: true, ..entry.clone() }),
                 );
-                self.end_versions(id, |earlier, other| other.id == entry.id && earlier < blob);
+                // Thinning ends the first blob of an opened version, unless a copy of the device has given this up.
+                if self.catalogue(id).versions.iter().any(|(other, it)| it.id == entry.id && *other != blob) {
+                    self.doubt_upload(id, blob);
+                }
             }
         }
         self.core.context.rows.delete(key);
     }
 
-    /// `None` unless the board is synced.
+    /// `None` unless the board has been synced, and followed since.
     pub(super) fn copy_board(&mut self, id: BoardId) -> Option<BoardCopy> {
-        let synced_in = self.boards.get(&id).and_then(Board::synced_in).min(self.core.epoch(id.group))?;
-        let content = self.board_state(id)?.encode_version();
+        let synced_in =
+            self.shown_board(id).and_then(Board::last_synced_in).min(self.core.epoch(id.group))?;
         let epoch = synced_in.max(self.own_joining(id));
-        let catalogue = self.catalogue(id);
-        let tick = catalogue.next_tick(self.core.context.calendar.best_guess());
-        Some(BoardCopy { content, epoch, tick, first_held: catalogue.holding_from(tick) })
+        self.shown_board(id)?.copy(epoch, self.core.context.calendar.best_guess())
     }
 
     pub(super) fn make_version(
         &mut self,
         id: BoardId,
-        BoardCopy { content, epoch, tick, first_held }: BoardCopy,
+        BoardCopy { content, epoch, tick, holding }: BoardCopy,
         name: Option<&str>,
     ) -> Result<VersionId, Error> {
         check_size("a version", &content, MAX_BLOB_BYTES)?;
         let content = compress(&content, self.core.context.config.compression_level);
-        let version = VersionId(self.core.context.rng.random());
+        let version = VersionId::generate(&mut self.core.context.rng);
         let entry = Entry {
             is_uploaded: false,
             id: version,
@@ -158,7 +166,7 @@ impl<S: Store, D: Document> Device<S, D> {
             bytes: content.len() as u64,
             name: name.map(|name| (name.into(), self.user())),
         };
-        self.begin_upload(id, epoch, content, entry, first_held);
+        self.begin_upload(id, epoch, content, entry, holding);
         Ok(version)
     }
 
@@ -189,9 +197,13 @@ impl<S: Store, D: Document> Device<S, D> {
         ended.fold(None, |_, (blob, _)| Some(self.end_version(id, blob)))
     }
 
-    fn end_version(&mut self, id: BoardId, blob: BlobId) -> EditId {
+    pub(super) fn drop_draft(&mut self, id: BoardId, blob: BlobId) {
         self.core.context.rows.delete(Table::VersionDraft.of_topic(Topic::Blob(id, blob)));
         self.outbox.abandon_upload(&mut self.core.context, id, blob);
+    }
+
+    pub(super) fn end_version(&mut self, id: BoardId, blob: BlobId) -> EditId {
+        self.drop_draft(id, blob);
         blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
         self.release_blob(id, blob)
     }

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod automatic;
+mod giving_up;
 mod making;
 
 use std::collections::BTreeMap;
@@ -79,7 +80,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
         let client = self.core.context.rng.random();
         let update = self.board_state(id).ok_or(Error::NotMember)?.restoring_update(&content, client)?;
-        self.restore_attachments(id, &entry);
+        self.restore_attachments(id, &self.catalogue(id).held_by(&entry));
         Ok(Some(update))
     }
 
@@ -107,7 +108,8 @@ impl<S: Store, D: Document> Device<S, D> {
     fn listed_versions(&mut self, id: BoardId) -> Result<Vec<(BlobId, Entry)>, Error> {
         self.check_writable(id)?;
         let (joined, catalogue) = (self.own_joining(id), self.catalogue(id));
-        let surplus = automatic::surplus(&catalogue, self.core.context.calendar.best_guess());
+        let date = self.core.context.calendar.date();
+        let surplus = date.map(|date| automatic::surplus(&catalogue, date)).unwrap_or_default();
         let all = catalogue.versions.into_iter().filter(|(blob, _)| !surplus.contains(blob));
         // Blobs sort by their epochs, so each version is left with the one that the most members may read.
         let open = all.filter(|(blob, entry)| entry.is_uploaded && blob.version_epoch() >= Some(joined));

@@ -1,9 +1,12 @@
 //! Who may read a board's versions and the removed attachments that they hold, and how much room those take.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use tessellate_group::WriteRight;
 use tessellate_storage::Store;
 use tessellate_wire::hold::{Hold, MAX_HOLDS};
-use tessellate_wire::record::Record;
+use tessellate_wire::record::{Header, Record};
 use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 
 use super::snapshot_list::Snapshots;
@@ -46,16 +49,27 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn note_disclosure(&mut self, board: BoardId, record: &[u8]) {
         if let Ok(Record::Authored(record)) = Record::parse(record)
-            && self.access(board.group, record.header.author) == Access::Write
+            && self.could_write(board.group, &record.header)
             && let Ok(disclosed) = decode::<Vec<Hold>>(record.body)
             && record.is_signed_for(&Topic::Board(board))
         {
             self.change_holds(board, |row| {
-                row.disclosed.extend(disclosed);
+                // A record may be in several logs.
+                let repeated = BTreeSet::from_iter(&disclosed);
+                row.disclosed.retain(|hold| !repeated.contains(hold));
+                row.disclosed.extend(&disclosed);
                 row.disclosed.drain(..row.disclosed.len().saturating_sub(2 * MAX_HOLDS));
             });
             self.topic(&Topic::Board(board)).history = None;
         }
+    }
+
+    /// An heir or a refilled node reads a record after its author may have gone, or before it has the record's epoch.
+    /// It then goes by the word of the relay that took the record, which could hand out the attachments itself.
+    fn could_write(&mut self, group: GroupId, header: &Header) -> bool {
+        let roster = self.with_epochs(|epochs, host| epochs.roster(host, group));
+        let roster = roster.filter(|roster| roster.epoch() >= header.epoch);
+        roster.is_none_or(|roster| roster.write_right(header.author, header.epoch) != WriteRight::Never)
     }
 
     /// The part of the group's usage that only its versions need. It never counts against edits.

@@ -10,7 +10,7 @@ use crate::trimmed::newcomers::pry;
 use crate::trimmed::{add_attachment, pass_hours, remove_attachment, snapshot};
 use crate::{add_member, relay_of, team};
 
-fn scene() -> (World, [Dev; 2], GroupId) {
+pub fn scene() -> (World, [Dev; 2], GroupId) {
     let mut world = crate::trimmed::world(9, |_| {});
     world.device_config.makes_versions = false;
     let (writers, group) = team(&mut world);
@@ -23,7 +23,7 @@ fn add_offline(world: &mut World, writer: Dev, group: GroupId) -> BlobId {
 }
 
 /// Removes the attachment. Returns whether a newcomer can read it as each version in turn is opened.
-fn disclosures<const N: usize>(
+pub fn disclosures<const N: usize>(
     world: &mut World,
     admin: Dev,
     group: GroupId,

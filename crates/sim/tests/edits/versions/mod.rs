@@ -2,14 +2,18 @@
 
 mod automatic;
 mod buckets;
+mod drafts;
 mod holding;
+mod late_removals;
 mod named;
+mod restoring;
 mod seeded;
 
 use std::collections::BTreeMap;
 
 use tessellate_device::{Document, Error, Version, VersionId, YrsDocument};
-use tessellate_sim::{Dev, SimDevice, World, ms, read_map, relay};
+use tessellate_sim::{Dev, Fate, SimDevice, World, ms, read_map, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::{BlobId, GroupId, Topic};
 
 /// Repeats a call until it answers or fails.
@@ -86,4 +90,12 @@ fn stored(world: &mut World, group: GroupId) -> Vec<Topic> {
     let mut topics = world.store(owner).topics(&Topic::of_group(group).key(), 10_000);
     topics.retain(Topic::is_version);
     topics
+}
+
+/// Until the world stops tampering, the device's edits reach relays and its chunks do not.
+fn stall_uploads(world: &mut World, device: Dev) {
+    world.tamper(move |packet| match crate::request_from(packet, device) {
+        Some(Request::Submit { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
 }

@@ -10,13 +10,13 @@ use crate::trimmed::newcomers::pry;
 use crate::trimmed::{add_attachment, pass_hours, relays_with, remove_attachment, snapshot};
 use crate::{add_member, team};
 
-fn world(seed: u64, quota: u64) -> World {
+pub fn world(seed: u64, quota: u64) -> World {
     let mut world = crate::trimmed::world(seed, |limits| limits.group_stored_bytes = quota);
     world.device_config.makes_versions = false;
     world
 }
 
-fn erase_what_is_released(world: &mut World, writer: Dev, group: GroupId) {
+pub fn erase_what_is_released(world: &mut World, writer: Dev, group: GroupId) {
     snapshot(world, writer, group);
     pass_hours(world, 25);
 }

@@ -12,9 +12,9 @@ use tessellate_device::membership::Role;
 use tessellate_sim::{Dev, World, ms, relay};
 use tessellate_wire::{BlobId, GroupId, Rng, Topic};
 
-use super::{list, read_attachment, restore, save, stored, sync, view};
+use super::{answer, list, read_attachment, restore, save, stall_uploads, stored, sync, view};
 use crate::trimmed::newcomers::pry;
-use crate::trimmed::{add_attachment, pass_hours, remove_attachment, world};
+use crate::trimmed::{add_attachment, pass_hours, remove_attachment, snapshot, world};
 use crate::{add_member, team};
 
 const STEPS: usize = 50;
@@ -64,6 +64,10 @@ impl Run {
 
     fn name_version(&mut self, writer: Dev) -> Named {
         self.world.settle();
+        self.name_version_now(writer)
+    }
+
+    fn name_version_now(&mut self, writer: Dev) -> Named {
         let (board, id) =
             (self.world.board(writer, self.group), save(&mut self.world, writer, self.group).unwrap());
         self.named.push(Named {
@@ -126,6 +130,68 @@ impl Run {
         }
     }
 
+    /// The remover has missed a version that the maker saves meanwhile.
+    fn remove_unawares(&mut self, remover: Dev, maker: Dev, blob: BlobId) {
+        let (world, group) = (&mut self.world, self.group);
+        let error_s = *[0, -300, -40_000_000, 40_000_000].choose(&mut self.rng).unwrap();
+        world.isolate(remover);
+        if self.rng.random() {
+            world.close(remover, group);
+        }
+        world.jump_clock(remover, error_s, ms(0));
+        remove_attachment(world, remover, group, blob);
+        world.jump_clock(remover, -error_s, ms(0));
+        pass_hours(world, self.rng.random_range(0..3));
+        self.name_version_now(maker);
+        self.attachments.retain(|other| *other != blob);
+        self.world.stop_tampering();
+        self.world.heal();
+        sync(&mut self.world, remover, group);
+    }
+
+    fn mishap(&mut self) {
+        self.world.settle();
+        let [writer, other] = self.writers.sample_array(&mut self.rng).unwrap();
+        let (world, group) = (&mut self.world, self.group);
+        match (self.rng.random_range(0..8), self.attachments.choose(&mut self.rng).copied()) {
+            (0..=2, Some(blob)) => self.remove_unawares(writer, other, blob),
+            (3, _) => {
+                let removed = self.named.iter().flat_map(|named| &named.attachments);
+                world.close(writer, group);
+                for blob in removed.filter(|blob| !self.attachments.contains(blob)) {
+                    remove_attachment(world, writer, group, *blob);
+                }
+                world.open(writer, group);
+            }
+            (4, _) => {
+                sync(world, writer, group);
+                stall_uploads(world, writer);
+                let id = answer(world, writer, |core| core.save_version(group.into(), "draft")).unwrap();
+                let (attachments, writers) = (self.attachments.clone(), self.writers.clone());
+                self.named.push(Named { id, board: world.board(writer, group), attachments, writers });
+                world.run_for(ms(1_000));
+                world.copy_device(writer);
+                world.stop_tampering();
+            }
+            (5, _) => {
+                let seat = relay(self.rng.random_range(0..5));
+                world.move_shards(seat, &[world.federation().owner(seat, group.shard()).number + 1]);
+                world.end_faults();
+                world.run_until("the move ends", |world| world.has_handed_over(seat));
+            }
+            _ => {
+                stall_uploads(world, writer);
+                let blob = world.act(writer, |core| core.add_attachment(group.into(), &[7; 1_000])).unwrap();
+                let edit = world.set(writer, group, "file", &blob.to_string());
+                world.run_until("it is named", |world| world.is_saved(edit));
+                self.attachments.push(blob);
+                self.remove_unawares(writer, other, blob);
+            }
+        }
+        self.world.run_until("all is saved", |world| !world.device(writer).has_unsaved_work());
+        self.world.settle();
+    }
+
     fn check(&mut self) {
         let (world, group) = (&mut self.world, self.group);
         world.settle();
@@ -162,11 +228,30 @@ impl Run {
 
 #[test]
 fn each_writer_can_have_back_the_versions_since_it_joined_and_no_others() {
+    play_seeds(|run| (0..STEPS).for_each(|_| run.step()));
+}
+
+#[test]
+fn so_it_can_after_late_removals_unfinished_uploads_wrong_clocks_backups_and_moves() {
+    play_seeds(|run| {
+        (0..STEPS).for_each(|step| if step % 4 == 3 { run.mishap() } else { run.step() });
+        run.world.settle();
+        snapshot(&mut run.world, run.writers[0], run.group);
+        pass_hours(&mut run.world, 25);
+        // Its store has none of the files.
+        let (old, new) = (run.writers[1], run.world.link_device(run.writers[1]));
+        run.world.run_until("it has joined", |world| world.is_member(new, run.group));
+        let lists = run.named.iter_mut().map(|named| &mut named.writers).chain([&mut run.writers]);
+        lists.flatten().filter(|writer| **writer == old).for_each(|writer| *writer = new);
+    });
+}
+
+fn play_seeds(steps: fn(&mut Run)) {
     let range = std::env::var("VERSION_SEEDS").unwrap_or("0..12".into());
     let (first, end) = range.split_once("..").unwrap();
     let play = |seed| {
         let mut run = Run::begin(seed);
-        (0..STEPS).for_each(|_| run.step());
+        steps(&mut run);
         run.check();
     };
     let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();

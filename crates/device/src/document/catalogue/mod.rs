@@ -4,7 +4,10 @@
 //! and carried in snapshots like any edit. A version ends when its blob is released.
 //!
 //! Only apps know where a document names its attachments. So a version holds those that were on the board when it was
-//! made, by *ticks*: a logical clock that is never behind the date in seconds.
+//! made, by *ticks*, which are a logical clock. Writers of all releases must fold a catalogue to the same bytes, so this
+//! file's rules are fixed. What devices write in it is in [`notes`].
+
+mod notes;
 
 use std::collections::BTreeMap;
 
@@ -16,11 +19,6 @@ use tessellate_wire::{BlobId, Set, UserId, byte_string};
 use super::BadUpdate;
 use super::reader::{CATALOGUE_MARK, Piece, Reader};
 use super::union::Union;
-
-/// A version that is made this soon after a removal, and without knowledge of it, still holds the attachment.
-const REMOVAL_SPREADS_S: u64 = 60;
-/// In place of an attachment's first tick, until a version is made with it. Its author may not know the last version.
-const IN_NO_VERSION: u64 = u64::MAX;
 
 byte_string!(
     /// Names a version within its board.
@@ -55,7 +53,7 @@ struct Ticks {
     removed: u64,
     /// That of the last removal which a restore has undone.
     restored: u64,
-    /// For each removal that was undone, the tick of the last version that was made without the attachment.
+    /// For each removal, the tick of the last version that is without the attachment.
     absences: BTreeMap<u64, u64>,
 }
 
@@ -167,69 +165,5 @@ impl Catalogue {
 
     pub fn holds(&self) -> impl Iterator<Item = Hold> {
         self.attachments.keys().filter_map(|blob| self.hold_on(*blob))
-    }
-
-    pub fn holds_of(&self, version: &Entry) -> impl Iterator<Item = Hold> {
-        self.held_by(version).filter_map(|(blob, _)| self.hold_on(blob))
-    }
-
-    fn held_by(&self, version: &Entry) -> impl Iterator<Item = (BlobId, Ticks)> {
-        let all = self.attachments.iter().map(|(blob, ticks)| (*blob, ticks.clone()));
-        all.filter(|(_, ticks)| ticks.is_removed() && ticks.span(version))
-    }
-
-    fn last_version_tick(&self) -> u64 {
-        self.versions.values().map(|version| version.tick).max().unwrap_or(0)
-    }
-
-    /// The tick for a new version.
-    pub fn next_tick(&self, unix_s: u64) -> u64 {
-        let all =
-            self.attachments.values().flat_map(|it| it.absences.values().chain([&it.added, &it.removed]));
-        let ticks = all.copied().filter(|tick| *tick != IN_NO_VERSION);
-        ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(unix_s)
-    }
-
-    /// Says that no version so far holds a new attachment.
-    pub fn adding(blob: BlobId) -> Catalogue {
-        Catalogue::of_attachments([(blob, Ticks { added: IN_NO_VERSION, ..Ticks::default() })])
-    }
-
-    /// Whether an update says nothing else.
-    pub fn is_only_adding(update: &[u8]) -> bool {
-        // Most have blocks, and need not be read.
-        if update.first() != Some(&0) {
-            return false;
-        }
-        let mut notes = Catalogue::default();
-        for blob in Catalogue::in_update(update).unwrap_or_default().attachments.into_keys() {
-            notes.merge(Catalogue::adding(blob));
-        }
-        !notes.is_empty() && notes.into_update() == update
-    }
-
-    /// Says that the version with this tick is the first to hold the attachments that none holds so far.
-    pub fn holding_from(&self, tick: u64) -> Catalogue {
-        let new = self.attachments.iter().filter(|(_, it)| it.added == IN_NO_VERSION && !it.is_removed());
-        Catalogue::of_attachments(new.map(|(blob, _)| (*blob, Ticks { added: tick, ..Ticks::default() })))
-    }
-
-    /// Says that no later version holds it.
-    pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
-        let ticks = self.attachments.get(&blob).cloned().unwrap_or_default();
-        let removed = self
-            .last_version_tick()
-            .max(ticks.restored.saturating_add(1))
-            .max(unix_s.saturating_add(REMOVAL_SPREADS_S));
-        Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
-    }
-
-    /// Undoes the removal of those that this version holds.
-    pub fn restoring(&self, version: &Entry) -> Catalogue {
-        let last = self.last_version_tick();
-        Catalogue::of_attachments(self.held_by(version).map(|(blob, mut ticks)| {
-            ticks.absences.extend((last > ticks.removed).then_some((ticks.removed, last)));
-            (blob, Ticks { restored: ticks.removed, ..ticks })
-        }))
     }
 }

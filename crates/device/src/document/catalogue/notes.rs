@@ -1,0 +1,175 @@
+//! What devices write in a catalogue about attachments.
+//!
+//! A version's maker says what it holds, by naming the attachments that have come and gone since the last version.
+//! A removal's own tick cannot, since the remover may not know of every version.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+use tessellate_wire::hold::Hold;
+use tessellate_wire::{BlobId, Rng, Set};
+
+use super::{Catalogue, Entry, Ticks, VersionId};
+
+/// A version of release 0.6 that is made this soon after a removal, and without knowledge of it, holds the attachment.
+const REMOVAL_SPREADS_S: u64 = 60;
+/// In place of an attachment's first tick, until a version is made with it. Its author may not know the last version.
+const IN_NO_VERSION: u64 = u64::MAX;
+/// The end of an absence that no restore has ended.
+const LASTING: u64 = u64::MAX;
+/// Ends the id of a version whose maker has named the removals that it knew of. Release 0.6 did not.
+const NAMES_REMOVALS: [u8; 4] = [0x5e, 0xe7, 0xa1, 0x07];
+
+impl VersionId {
+    pub(crate) fn generate(rng: &mut Rng) -> VersionId {
+        let mut id: [u8; 16] = rng.random();
+        *id.last_chunk_mut().expect("ids are longer") = NAMES_REMOVALS;
+        VersionId(id)
+    }
+}
+
+impl Ticks {
+    /// No version after this tick holds the attachment.
+    fn absent_after(&self) -> Option<u64> {
+        self.absences.iter().find(|(_, last)| **last == LASTING).map(|(removal, _)| *removal)
+    }
+
+    fn with_absence_ending(mut self, last: u64) -> Ticks {
+        self.absences.values_mut().filter(|end| **end == LASTING).for_each(|end| *end = last);
+        self
+    }
+}
+
+impl Catalogue {
+    /// Says that no version so far holds a new attachment.
+    pub fn adding(blob: BlobId) -> Catalogue {
+        Catalogue::of_attachments([(blob, Ticks { added: IN_NO_VERSION, ..Ticks::default() })])
+    }
+
+    /// Whether an update says nothing else.
+    pub fn is_only_adding(update: &[u8]) -> bool {
+        // Most have blocks, and need not be read.
+        if update.first() != Some(&0) {
+            return false;
+        }
+        let mut notes = Catalogue::default();
+        for blob in Catalogue::in_update(update).unwrap_or_default().attachments.into_keys() {
+            notes.merge(Catalogue::adding(blob));
+        }
+        !notes.is_empty() && notes.into_update() == update
+    }
+
+    /// The tick for a new version. It follows only what its maker knows, so that it precedes the removals that that
+    /// has missed. A catalogue without versions has forgotten its ticks, and starts again from the date.
+    pub fn next_tick(&self, unix_s: u64) -> u64 {
+        let all =
+            self.attachments.values().flat_map(|it| it.absences.values().chain([&it.added, &it.removed]));
+        let ticks = all.copied().filter(|tick| ![IN_NO_VERSION, LASTING].contains(tick));
+        let least = if self.versions.is_empty() { unix_s } else { 0 };
+        ticks.fold(self.last_version_tick(), u64::max).saturating_add(1).max(least)
+    }
+
+    /// Says that the version with this tick holds the attachments that are on the board now, and no others.
+    pub fn holding_from(&self, tick: u64, spent: &Set<BlobId>) -> Catalogue {
+        let last_explicit = self.explicit_ticks().last().copied().unwrap_or(0);
+        let noted = self.attachments.iter().map(|(blob, known)| {
+            let mut ticks = known.clone();
+            if !ticks.is_removed() {
+                // A restore leaves open an absence that it has not heard of.
+                ticks = Ticks { added: ticks.added.min(tick), ..ticks }.with_absence_ending(last_explicit);
+            } else if ticks.absent_after().is_none() {
+                ticks.absences.insert(ticks.removed, LASTING);
+            }
+            (*blob, ticks)
+        });
+        // A snapshot has forgotten the notes of these, and members who were there before it have not.
+        let forgotten = spent
+            .iter()
+            .filter(|blob| blob.version_epoch().is_none() && !self.attachments.contains_key(blob));
+        let gone = Ticks { removed: 1, absences: [(tick - 1, LASTING)].into(), ..Ticks::default() };
+        Catalogue::of_attachments(noted.chain(forgotten.map(|blob| (*blob, gone.clone())))).beyond(self)
+    }
+
+    /// Says that the attachment has left the board.
+    pub fn removing(&self, blob: BlobId, unix_s: u64) -> Catalogue {
+        let ticks = self.attachments.get(&blob).cloned().unwrap_or_default();
+        let removed = self
+            .last_version_tick()
+            .max(ticks.restored.saturating_add(1))
+            .max(unix_s.saturating_add(REMOVAL_SPREADS_S));
+        Catalogue::of_attachments((!ticks.is_removed()).then_some((blob, Ticks { removed, ..ticks })))
+    }
+
+    /// Moves each removal behind the versions whose makers did not know of it.
+    pub fn mended(mut self) -> Catalogue {
+        let explicit = self.explicit_ticks();
+        for ticks in self.attachments.values_mut().filter(|ticks| ticks.is_removed()) {
+            let last = explicit.range(..=ticks.absent_after().unwrap_or(u64::MAX)).next_back();
+            if let Some(last) = last.filter(|last| **last >= ticks.added) {
+                ticks.removed = ticks.removed.max(*last);
+            }
+        }
+        self
+    }
+
+    /// What a fold's catalogue must be told so that it keeps these spent blobs for the same versions as this one.
+    pub fn needed_by(&self, folded: &Catalogue, spent: impl Iterator<Item = BlobId>) -> Catalogue {
+        let mut needed = Catalogue::default();
+        for (blob, ticks) in spent.filter_map(|blob| Some((blob, self.attachments.get(&blob)?))) {
+            let Some(theirs) = folded.attachments.get(&blob).filter(|_| folded.keeps(&blob)) else {
+                if self.keeps(&blob) {
+                    needed.attachments.insert(blob, ticks.clone());
+                    needed.versions.extend(self.holders(ticks).map(|(blob, it)| (*blob, it.clone())));
+                }
+                continue;
+            };
+            if theirs.is_removed() && folded.holders(ticks).any(|(_, version)| !theirs.span(version)) {
+                needed.attachments.insert(blob, ticks.clone());
+            }
+        }
+        needed.beyond(folded)
+    }
+
+    pub fn first_attachment(&self) -> Option<BlobId> {
+        self.attachments.keys().next().copied()
+    }
+
+    /// The removed attachments that a version holds.
+    pub fn held_by(&self, version: &Entry) -> Vec<BlobId> {
+        let held = self.attachments.iter().filter(|(_, ticks)| ticks.is_removed() && ticks.span(version));
+        held.map(|(blob, _)| *blob).collect()
+    }
+
+    /// The removed attachments that `change` would have brought back, as far as versions still hold them.
+    pub fn restorable_by(&self, change: &Catalogue) -> Vec<BlobId> {
+        let restored = change.attachments.keys().filter(|blob| change.has_restored(blob));
+        self.holds_on(&Vec::from_iter(restored.copied())).into_keys().collect()
+    }
+
+    pub fn holds_on(&self, blobs: &[BlobId]) -> BTreeMap<BlobId, Hold> {
+        blobs.iter().filter_map(|blob| Some((*blob, self.hold_on(*blob)?))).collect()
+    }
+
+    /// Undoes their removal.
+    pub fn restoring(&self, blobs: &[BlobId]) -> Catalogue {
+        let last = self.last_version_tick();
+        Catalogue::of_attachments(blobs.iter().filter_map(|blob| {
+            let mut ticks = self.attachments.get(blob)?.clone().with_absence_ending(last);
+            ticks.absences.extend((last > ticks.removed).then_some((ticks.removed, last)));
+            Some((*blob, Ticks { restored: ticks.removed, ..ticks }))
+        }))
+    }
+
+    fn holders(&self, ticks: &Ticks) -> impl Iterator<Item = (&BlobId, &Entry)> {
+        self.versions.iter().filter(|(_, version)| ticks.span(version))
+    }
+
+    fn last_version_tick(&self) -> u64 {
+        self.versions.values().map(|version| version.tick).max().unwrap_or(0)
+    }
+
+    /// Those of the versions whose makers have named the removals that they knew of.
+    fn explicit_ticks(&self) -> BTreeSet<u64> {
+        self.versions.values().filter(|it| it.id.0.ends_with(&NAMES_REMOVALS)).map(|it| it.tick).collect()
+    }
+}

@@ -1,0 +1,129 @@
+//! What a version holds is settled when it is made, whatever a remover knew and whatever its clock said.
+
+use tessellate_device::Error;
+use tessellate_sim::ms;
+
+use super::holding::{disclosures, scene};
+use super::named::erase_what_is_released;
+use super::{read_attachment, restore, save, stall_uploads, sync};
+use crate::trimmed::{add_attachment, pass_hours, relays_with, remove_attachment, snapshot};
+
+#[test]
+fn a_removal_that_was_made_offline_leaves_the_attachment_in_the_versions_saved_meanwhile() {
+    let (mut world, [ann, bob], group) = scene();
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    world.settle();
+    world.isolate(bob);
+    remove_attachment(&mut world, bob, group, photo);
+    pass_hours(&mut world, 1);
+    let meanwhile = save(&mut world, ann, group).unwrap();
+    world.settle();
+    let later = save(&mut world, ann, group).unwrap();
+    (0..2).for_each(|_| erase_what_is_released(&mut world, ann, group));
+    assert_eq!(relays_with(&mut world, group, photo), 5, "the photo is erased");
+    assert_eq!(disclosures(&mut world, ann, group, photo, [later, meanwhile]), [false, true]);
+}
+
+#[test]
+fn so_does_one_from_a_closed_board_with_any_clock() {
+    for error_s in [0, -300, -400_000_000, 400_000_000] {
+        let (mut world, [ann, bob], group) = scene();
+        let [draft, photo] = [(); 2].map(|()| add_attachment(&mut world, ann, group, 1_000));
+        world.close(bob, group);
+        world.isolate(bob);
+        world.jump_clock(bob, error_s, ms(0));
+        remove_attachment(&mut world, bob, group, photo);
+        remove_attachment(&mut world, ann, group, draft);
+        let version = save(&mut world, ann, group).unwrap();
+        world.settle();
+        restore(&mut world, ann, group, version);
+        let read = [draft, photo].map(|blob| read_attachment(&mut world, ann, group, blob));
+        assert_eq!(read, [Err(Error::NoSuchAttachment), Ok(1_000)], "with an error of {error_s} s");
+    }
+}
+
+#[test]
+fn a_second_removal_puts_an_attachment_in_no_further_version() {
+    let (mut world, [ann, bob], group) = scene();
+    let blob = add_attachment(&mut world, ann, group, 1_000);
+    let with = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, blob);
+    let without = save(&mut world, ann, group).unwrap();
+    pass_hours(&mut world, 1);
+    world.close(bob, group);
+    remove_attachment(&mut world, bob, group, blob);
+    world.settle();
+    assert_eq!(disclosures(&mut world, ann, group, blob, [without, with]), [false, true]);
+}
+
+#[test]
+fn a_version_lacks_what_was_removed_before_the_snapshot_that_its_maker_started_from() {
+    let (mut world, [ann, _], group) = scene();
+    let blob = add_attachment(&mut world, ann, group, 1_000);
+    let first = save(&mut world, ann, group).unwrap();
+    remove_attachment(&mut world, ann, group, blob);
+    world.act(ann, |core| core.delete_version(group.into(), first)).unwrap();
+    snapshot(&mut world, ann, group);
+    let guest = crate::add_member(&mut world, ann, group, 2, tessellate_device::membership::Role::Editor);
+    save(&mut world, guest, group).unwrap();
+    assert_eq!(read_attachment(&mut world, ann, group, blob), Err(Error::NoSuchAttachment));
+}
+
+#[test]
+fn an_unfinished_upload_that_a_version_holds_outlasts_anyones_removal() {
+    for is_own_removal in [true, false] {
+        let (mut world, [ann, bob], group) = scene();
+        stall_uploads(&mut world, bob);
+        let video = world.act(bob, |core| core.add_attachment(group.into(), &[7; 2_000])).unwrap();
+        world.run_for(ms(2_000));
+        world.close(bob, group);
+        let version = save(&mut world, ann, group).unwrap();
+        remove_attachment(&mut world, if is_own_removal { bob } else { ann }, group, video);
+        world.run_for(ms(2_000));
+        sync(&mut world, bob, group);
+        let edit = world.set(bob, group, "note", "1");
+        world.run_until("an edit overtakes the upload", |world| world.is_saved(edit));
+        world.stop_tampering();
+        world.run_until("all is saved", |world| !world.device(bob).has_unsaved_work());
+        world.settle();
+        assert_eq!(relays_with(&mut world, group, video), 5, "the only copy is erased");
+        restore(&mut world, ann, group, version);
+        assert_eq!(read_attachment(&mut world, ann, group, video), Ok(2_000));
+    }
+}
+
+#[test]
+fn one_that_none_holds_is_dropped() {
+    let (mut world, [ann, bob], group) = scene();
+    stall_uploads(&mut world, bob);
+    for remover in [ann, bob] {
+        let video = world.act(bob, |core| core.add_attachment(group.into(), &[7; 2_000])).unwrap();
+        world.run_for(ms(2_000));
+        if remover == bob {
+            world.close(bob, group);
+        }
+        remove_attachment(&mut world, remover, group, video);
+        world.run_until("it is dropped", |world| !world.device(bob).has_unsaved_work());
+    }
+}
+
+#[test]
+fn a_full_group_makes_room_after_such_a_removal() {
+    const QUOTA: usize = 1 << 20;
+    let mut world = super::named::world(2, QUOTA as u64);
+    let ([ann, bob], group) = crate::team(&mut world);
+    let photo = add_attachment(&mut world, ann, group, 1_000);
+    world.settle();
+    world.isolate(bob);
+    remove_attachment(&mut world, bob, group, photo);
+    pass_hours(&mut world, 1);
+    save(&mut world, ann, group).unwrap();
+    world.settle();
+    let video = world.act(ann, |core| core.add_attachment(group.into(), &vec![7; 2 * QUOTA])).unwrap();
+    world.run_for(ms(20_000));
+    remove_attachment(&mut world, ann, group, video);
+    let edit = world.set(bob, group, "note", "1");
+    assert!(world.run_within(ms(180_000), |world| world.is_saved(edit)), "the group stays full");
+    add_attachment(&mut world, bob, group, 2_000);
+    assert_eq!(read_attachment(&mut world, bob, group, photo), Ok(1_000));
+}
