@@ -11,7 +11,7 @@ use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::release::Scope;
-use tessellate_wire::{Charter, Clock, Features, NodeId, Release, Shards, Time};
+use tessellate_wire::{Charter, Clock, Features, NodeId, RelaySet, Release, Shards, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
@@ -21,7 +21,7 @@ use crate::mailbox::{DiskSpace, Input};
 use crate::orders::Orders;
 use crate::report::Effort;
 use crate::share::ShareGauge;
-use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
+use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, PROBE_DISK_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files};
@@ -67,6 +67,7 @@ pub struct Driver {
     syncs: u64,
     busy: Duration,
     charter_checked_at: Instant,
+    disk_probed_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +123,7 @@ impl Driver {
             syncs: 0,
             busy: Duration::ZERO,
             charter_checked_at: started,
+            disk_probed_at: started,
         }
     }
 
@@ -210,6 +212,10 @@ impl Driver {
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
         if let Some(step) = self.core.poll_charter() {
             self.learn(now, &step);
+        }
+        if now >= self.disk_probed_at + PROBE_DISK_EVERY {
+            self.disk_probed_at = now;
+            self.core.probe_disk();
         }
         self.core.end_turn();
         self.carry_out(now);
@@ -403,8 +409,11 @@ fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
         .federation
         .nodes()
         .filter(move |(id, node)| id.relay != home.id.relay && own.overlaps(&node.shards));
-    co_owners.map(|(id, _)| id).filter(|id| {
-        !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_level)
+    // One relay's failed bucket leaves three that serve every blob, and holds up nobody.
+    let lacking: RelaySet = status.peers.iter().filter(|it| it.lacks_blobs).map(|it| it.node.relay).collect();
+    co_owners.map(|(id, _)| id).filter(move |id| {
+        let mut serving = status.peers.iter().filter(|peer| !peer.lacks_blobs || lacking.len() == 1);
+        !serving.any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_level)
     })
 }
 

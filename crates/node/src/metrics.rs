@@ -108,7 +108,8 @@ fn describe_node(page: &mut Page, report: &Report) {
 
 fn describe_bucket(page: &mut Page, bucket: &BucketStatus) {
     let counts = [
-        ("bucket_failing", "The last call to the bucket has failed.", bucket.is_failing.into()),
+        ("bucket_failing", "The last call of some kind has failed.", bucket.is_failing.into()),
+        ("bucket_missing_objects", "Objects that it lacks or cannot read.", bucket.missing_objects as u64),
         ("bucket_failures_total", "Calls that have failed.", bucket.failures),
         ("bucket_waiting_blobs", "Blobs to be uploaded, repaired or deleted.", bucket.waiting_blobs as u64),
         (
@@ -146,7 +147,7 @@ fn describe_peers(page: &mut Page, report: &Report) {
     let peers: Vec<_> = report.peer_names.iter().zip(&report.core.peers).collect();
     page.by_peer("peer_up", "The peer's heartbeats arrive.", &peers, |peer| Some(peer.is_up.into()));
     page.by_peer("peer_lag_seconds", "Time since this node had all that the peer held.", &peers, |peer| {
-        peer.lag.map(|lag| lag.as_secs_f64())
+        peer.lag.or(peer.is_up.then_some(report.uptime)).map(|lag| lag.as_secs_f64())
     });
     let trunks: Vec<_> = report.trunks.iter().map(|trunk| (&trunk.name, trunk)).collect();
     page.by_peer("trunk_round_trip_seconds", "Smoothed round trip.", &trunks, |trunk| {

@@ -33,6 +33,11 @@ pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
 pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
 /// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
-/// A request to the bucket fails, if it has no connection by then, or has not ended.
+/// An idle node writes to its disk, to see that it still syncs.
+pub const PROBE_DISK_EVERY: Duration = Duration::from_secs(2);
+/// A request to the bucket fails, if it has no connection by then, gets nothing back for so long, or has not ended.
 pub const BUCKET_CONNECTS: Duration = Duration::from_secs(5);
 pub const BUCKET_CALL: Duration = Duration::from_secs(30);
+pub const LONGEST_BUCKET_CALL: Duration = Duration::from_secs(300);
+/// `node --check` gives up on the bucket.
+pub const BUCKET_TRIAL: Duration = Duration::from_secs(15);

@@ -250,6 +250,12 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_nearly_full(is_nearly_full);
     }
 
+    /// Makes a write that changes nothing, so that even an idle node notices a disk that has stopped syncing.
+    pub fn probe_disk(&mut self) {
+        // The row is there only while the node is stopped.
+        crate::rows::Table::Log.delete(&mut self.owner.shared.store, &[]);
+    }
+
     /// While set, the budget for what trims have dropped counts as spent.
     pub fn set_disk_short(&mut self, is_short: bool) {
         self.owner.shared.set_disk_short(is_short);

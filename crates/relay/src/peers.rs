@@ -6,7 +6,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong};
+use tessellate_wire::peer::{BatchNews, Bequest, Health, Pong, Troubles};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Release, Shards, Time};
 
 use crate::timers::{
@@ -40,6 +40,7 @@ pub struct Peer {
     pub is_expected: bool,
     pub is_repaired: bool,
     pub is_level: bool,
+    pub troubles: Troubles,
     /// When it last ended a silence by answering.
     pub up_since: Time,
     /// It has been busy ever since it came back.
@@ -70,6 +71,11 @@ pub struct Peer {
 impl Peer {
     pub fn round_trip(&self) -> Option<Duration> {
         self.is_up.then_some(self.round_trip)
+    }
+
+    /// For all its shards.
+    pub fn votes_now(&self) -> bool {
+        self.can_vote && !self.troubles.lacks_votes
     }
 
     pub fn unheard_for(&self, now: Time) -> Duration {
@@ -148,7 +154,7 @@ impl Peers {
     pub fn could_recover(&self, shards: &Shards) -> bool {
         let voting = RelayId::ALL.map(|relay| {
             let voters =
-                self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up && peer.can_vote);
+                self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up && peer.votes_now());
             Shards::from_iter(voters.map(|(_, peer)| &peer.shards))
         });
         shards.iter().all(|shard| voting.iter().filter(|theirs| theirs.contains(&shard)).count() >= MAJORITY)
@@ -332,6 +338,7 @@ impl Peers {
         let is_queued = peer.is_up && took > QUEUED_ROUND_TRIP && has_time(own) && has_time(health);
         peer.queued_since = is_queued.then(|| peer.queued_since.unwrap_or(now));
         (peer.health, peer.is_behind, peer.release) = (health, !takes_batches, Some(pong.release));
+        peer.troubles = pong.troubles;
         peer.is_catching_up = !health.is_ready() && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));

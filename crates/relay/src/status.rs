@@ -12,12 +12,15 @@ use crate::{Flows, Histogram};
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
 pub struct Status {
+    /// For all its shards, and on a disk that finishes its syncs.
     pub can_vote: bool,
     /// Has made up for whatever its own disk lost or turned away, as far as three other relays can.
     pub is_repaired: bool,
-    /// Is repaired, and has all that each of its peers held when the two last came into touch.
+    /// Is repaired, and can serve all that each of its peers held when the two last came into touch.
     #[serde(default)]
     pub is_level: bool,
+    /// The same, but for its bucket and for peers that are down. Release 0.6 does not say.
+    pub has_records_in_reach: Option<bool>,
     /// Given up, and kept until their new owners have them.
     #[serde(default)]
     #[serde(with = "tessellate_wire::shards::as_ranges")]
@@ -63,6 +66,8 @@ pub struct Status {
     pub time_to_sync: Histogram,
     /// How long that write has been waiting, which shows a disk that never answers.
     pub sync_wait: Duration,
+    /// That is too long for the node to count as a voter.
+    pub is_disk_stuck: bool,
     /// Boards whose writers have been asked for a snapshot more than once.
     #[serde(default)]
     pub snapshots_overdue: usize,
@@ -86,8 +91,14 @@ impl Status {
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
 pub struct BucketStatus {
-    /// The last call has failed.
+    /// The last call of some kind has failed.
     pub is_failing: bool,
+    /// It has yet to be compared with the disk since the node's last start, repair or gain.
+    pub is_unchecked: bool,
+    /// Absent, damaged or unreadable, and not yet written again.
+    pub missing_objects: usize,
+    /// Of those, the ones that could not be had at the last attempt.
+    pub unobtainable_objects: usize,
     pub failures: u64,
     /// The node would not start without the bucket.
     pub has_objects: bool,
@@ -111,6 +122,9 @@ pub struct PeerStatus {
     pub is_repaired: bool,
     #[serde(default)]
     pub is_level: bool,
+    /// It cannot serve some blobs, and will not until a bucket is mended.
+    #[serde(default)]
+    pub lacks_blobs: bool,
     pub release: Option<Release>,
     pub round_trip: Option<Duration>,
     /// How long ago this node last had everything that the peer held.

@@ -175,6 +175,17 @@ pub struct Pong {
     /// To another relay, the date by its own clock. To a gateway of its own, the agreed date if it knows that.
     pub unix_s: Option<u64>,
     pub release: Release,
+    #[serde(default)]
+    pub troubles: Troubles,
+}
+
+/// What a node cannot do although it answers. Operators go by it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Troubles {
+    /// Its disk finishes no sync, or too few relays can give it back the votes of some shard.
+    pub lacks_votes: bool,
+    /// It cannot serve some blobs, and will not until a bucket is mended.
+    pub lacks_blobs: bool,
 }
 
 /// How a node is coping. It may lie, so its word is only a reason to avoid it.

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use configparser::ini::Ini;
 use object_store::aws::AwsCredential;
 use object_store::{CredentialProvider, Error};
 
@@ -35,15 +36,19 @@ impl CredentialProvider for CredentialsFile {
 
 /// Takes `name = value` lines before any section or in `[default]`. That covers AWS's files, TOML and env files.
 fn parse(text: &str) -> Option<AwsCredential> {
+    let mut file = Ini::new();
+    // A secret may have `#` or `;` in it, but no space. So a value ends at the first, and any comment goes with that.
+    file.set_inline_comment_symbols(Some(&[]));
+    let sections = file.read(text.trim_start_matches('\u{feff}').into()).ok()?;
     let value_of = |wanted: &str| {
-        let mut is_default = true;
-        text.lines().map(str::trim).find_map(|line| {
-            is_default = if line.starts_with('[') { line == "[default]" } else { is_default };
-            let (name, value) = line.split_once('=')?;
-            let (name, value) = (name.trim().to_lowercase(), value.trim().trim_matches(['"', '\'']));
+        let mut entries =
+            ["default", "profile default"].iter().filter_map(|name| sections.get(*name)).flatten();
+        entries.find_map(|(name, value)| {
+            let name = name.split_whitespace().last()?.trim_start_matches("aws_");
+            let value = value.as_deref()?.split_whitespace().next()?.trim_matches(['"', '\'']);
             // The library panics on a value that no header can hold.
             let is_usable = !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_graphic());
-            (is_default && is_usable && name.trim_start_matches("aws_") == wanted).then(|| value.to_owned())
+            (is_usable && name == wanted).then(|| value.to_owned())
         })
     };
     let (key_id, secret_key) = (value_of("access_key_id")?, value_of("secret_access_key")?);
@@ -53,6 +58,22 @@ fn parse(text: &str) -> Option<AwsCredential> {
 #[cfg(test)]
 mod tests {
     use super::parse;
+
+    #[test]
+    fn files_are_read_as_people_save_and_annotate_them() {
+        for text in [
+            "\u{feff}[default]\r\naws_access_key_id = a\r\naws_secret_access_key = b#;\r\n",
+            "\u{feff}[other]\naccess_key_id = x\n[Default] # ours\naccess_key_id = a ; new\nsecret_access_key = b#;",
+            "export AWS_ACCESS_KEY_ID=a # since May\nexport AWS_SECRET_ACCESS_KEY='b#;' # too",
+            "[profile default]\n  aws_access_key_id: a\n  aws_secret_access_key: b#;",
+        ] {
+            assert_eq!(
+                parse(text).map(|found| found.key_id + &found.secret_key).as_deref(),
+                Some("ab#;"),
+                "{text}"
+            );
+        }
+    }
 
     #[test]
     fn both_keys_come_from_the_default_profile() {

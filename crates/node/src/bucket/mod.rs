@@ -1,14 +1,14 @@
 //! The operator's object storage, and the threads that run the core's jobs on it.
 
 mod credentials;
+mod folder;
 pub mod settings;
 
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
@@ -21,17 +21,18 @@ use tessellate_wire::Hash;
 use tokio::runtime::{Builder, Runtime};
 
 use self::credentials::CredentialsFile;
+use self::folder::Folder;
 use self::settings::{Blobs, Location};
 use crate::mailbox::{Input, Mailbox};
 use crate::services::yield_to_live_work;
-use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS};
+use crate::timers::{BUCKET_CALL, BUCKET_CONNECTS, BUCKET_TRIAL, LONGEST_BUCKET_CALL};
 use crate::{Home, Report, files};
 
 /// The core tries again by itself. These only spare it a passing fault, such as a connection that had been closed.
 const RETRIES: usize = 2;
 const NEEDS_BUCKET: &str = "this node has attachments in a bucket, so node.toml needs its `[blobs]`";
-const MOUNT_POINT: &str =
-    "this is a mount point, which stays when its volume is away; name a folder within it";
+const KEEPS_VERSIONS: &str =
+    "the bucket keeps versions, so erased attachments would stay in it; turn that off";
 
 pub struct BucketJobs {
     pub settings: BucketSettings,
@@ -43,8 +44,7 @@ pub struct BucketJobs {
 
 struct ObjectStorage {
     store: Box<dyn ObjectStore>,
-    /// This relay's, within that of a `file://` URL.
-    folder: Option<PathBuf>,
+    folder: Option<Folder>,
 }
 
 /// Goes to the endpoint and nowhere else. The library's own client follows redirects and the environment's proxies.
@@ -66,7 +66,13 @@ impl BucketJobs {
             .enable_all()
             .build()?;
         let settings = BucketSettings {
-            id: Hash::of("tessellate bucket", &blobs.url.trim_end_matches('/')),
+            // Two providers can each have a bucket of one name.
+            id: Hash::of(
+                "tessellate bucket",
+                &String::from_iter(
+                    blobs.endpoint.iter().chain([&blobs.url]).map(|part| part.trim_end_matches('/')),
+                ),
+            ),
             cache_bytes: blobs.cache_mib.saturating_mul(1 << 20),
         };
         Ok(Some(BucketJobs {
@@ -80,16 +86,14 @@ impl BucketJobs {
     /// Fails where `start` would, or every call. A running node has locked its store, so it is asked whether it has objects.
     pub fn check(home: &Home) -> anyhow::Result<()> {
         if let Some(blobs) = &home.config.blobs {
-            if let Some(folder) = ObjectStorage::open(blobs, home)?.folder {
-                let named = files::folder_of(&folder);
-                // A volume that is away keeps no node from starting.
-                anyhow::ensure!(
-                    !is_mount_point(named).unwrap_or(false),
-                    "{}: {MOUNT_POINT}",
-                    named.display()
-                );
-            }
-            return Ok(());
+            let (bucket, runtime) = (ObjectStorage::open(blobs, home)?, Runtime::new()?);
+            let tried =
+                runtime.block_on(async { tokio::time::timeout(BUCKET_TRIAL, bucket.try_out()).await });
+            runtime.shutdown_background();
+            return tried
+                .context("it does not answer")
+                .flatten()
+                .with_context(|| format!("cannot use {}", blobs.url));
         }
         let running = Report::fetch(home.config.listen.admin).ok().filter(|report| report.id == home.id);
         let bucket = running.and_then(|report| report.core.bucket);
@@ -125,7 +129,7 @@ impl ObjectStorage {
                 let files = LocalFileSystem::new().with_fsync(true);
                 ObjectStorage {
                     store: Box::new(PrefixStore::new(files, prefix)),
-                    folder: Some(folder.join(seat)),
+                    folder: Some(Folder(folder.join(seat))),
                 }
             }
             Location::S3 { bucket, prefix, credentials_file } => {
@@ -140,7 +144,8 @@ impl ObjectStorage {
                     .redirect(reqwest::redirect::Policy::none())
                     .http1_only()
                     .connect_timeout(BUCKET_CONNECTS)
-                    .timeout(BUCKET_CALL)
+                    .read_timeout(BUCKET_CALL)
+                    .timeout(LONGEST_BUCKET_CALL)
                     .build()?;
                 // Only `from_env` reads the environment. With a provider given, the builder makes none of its own,
                 // the last of which would ask the machine's metadata service.
@@ -152,6 +157,8 @@ impl ObjectStorage {
                         retry_timeout: BUCKET_CALL,
                         ..Default::default()
                     })
+                    // Not every service has the call for many objects.
+                    .with_disable_bulk_delete(true)
                     .with_bucket_name(bucket);
                 s3 = blobs.endpoint.iter().fold(s3, AmazonS3Builder::with_endpoint);
                 s3 = blobs.region.iter().fold(s3, AmazonS3Builder::with_region);
@@ -161,52 +168,67 @@ impl ObjectStorage {
         })
     }
 
-    /// The folder that the URL names shows that its volume is there, so the library must never get to make it.
-    async fn reach(&self) -> Result<&dyn ObjectStore, BucketError> {
-        if let Some(named) = self.folder.as_deref().map(files::folder_of) {
-            let (path, fail) =
-                (named.to_owned(), |why: String| BucketError(format!("{}: {why}", named.display())));
-            let looked = tokio::task::spawn_blocking(move || is_mount_point(&path)).await;
-            if looked.unwrap_or_else(|error| Err(error.into())).map_err(|error| fail(error.to_string()))? {
-                return Err(fail(MOUNT_POINT.into()));
-            }
+    /// Writes, lists, reads and erases an object that is in no shard's folder.
+    async fn try_out(&self) -> anyhow::Result<()> {
+        let folder = format!("check-{}", u64::from_le_bytes(files::random()));
+        let (name, content) = (format!("{folder}/object"), Bytes::from_static(b"node --check"));
+        let version = self.put_version(&name, content.clone()).await.context("writing fails")?;
+        let (listed, read) = futures_util::future::join(self.list(&folder), self.get(&name)).await;
+        self.delete(vec![name.clone()]).await.context("deleting fails")?;
+        ensure!(listed.context("listing fails")?.iter().any(|it| it.name == name), "it lists no new object");
+        ensure!(read.context("reading fails")? == Some(content), "it does not return what was written");
+        ensure!(version.is_none_or(|version| version == "null"), KEEPS_VERSIONS);
+        Ok(())
+    }
+
+    async fn put_version(&self, name: &str, content: Bytes) -> Result<Option<String>, BucketError> {
+        self.call(async { Ok(self.store.put(&name.into(), content.into()).await.map_err(failure)?.version) })
+            .await
+    }
+
+    async fn call<T>(&self, call: impl Future<Output = Result<T, BucketError>>) -> Result<T, BucketError> {
+        match &self.folder {
+            Some(folder) => folder.in_time(folder.reach().and_then(|()| call)).await,
+            None => call.await,
         }
-        Ok(&*self.store)
     }
 }
 
 impl Bucket for ObjectStorage {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), BucketError> {
-        self.reach().await?.put(&name.into(), content.into()).await.map(drop).map_err(failure)
+        self.put_version(name, content).await.map(drop)
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, BucketError> {
-        match self.reach().await?.get(&name.into()).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => found.map_err(failure)?.bytes().await.map(Some).map_err(failure),
-        }
+        self.call(async {
+            match self.store.get(&name.into()).await {
+                Err(Error::NotFound { .. }) => Ok(None),
+                found => found.map_err(failure)?.bytes().await.map(Some).map_err(failure),
+            }
+        })
+        .await
     }
 
     async fn delete(&self, names: Vec<String>) -> Result<(), BucketError> {
+        if let Some(folder) = &self.folder {
+            return self.call(folder.delete(names)).await;
+        }
         let paths: Vec<_> = names.iter().map(|name| Ok(Path::from(name.as_str()))).collect();
-        let mut deleted = self.reach().await?.delete_stream(stream::iter(paths).boxed());
+        let mut deleted = self.store.delete_stream(stream::iter(paths).boxed());
         while let Some(outcome) = deleted.next().await {
             match outcome {
                 Ok(_) | Err(Error::NotFound { .. }) => {}
                 Err(error) => return Err(failure(error)),
             }
         }
-        if let Some(folder) = &self.folder {
-            for name in &names {
-                // This fails unless the blob's folder is now empty.
-                _ = tokio::fs::remove_dir(files::folder_of(&folder.join(name))).await;
-            }
-        }
         Ok(())
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
-        let listed = self.reach().await?.list(Some(&folder.into())).map_ok(|object| Listed {
+        if let Some(own) = &self.folder {
+            return self.call(own.list(folder.into())).await;
+        }
+        let listed = self.store.list(Some(&folder.into())).map_ok(|object| Listed {
             name: object.location.into(),
             bytes: object.size,
             written_unix_s: object.last_modified.timestamp().max(0) as u64,
@@ -215,7 +237,7 @@ impl Bucket for ObjectStorage {
     }
 
     async fn folders(&self) -> Result<Vec<String>, BucketError> {
-        let listed = self.reach().await?.list_with_delimiter(None).await.map_err(failure)?;
+        let listed = self.call(self.store.list_with_delimiter(None).map_err(failure)).await?;
         Ok(listed.common_prefixes.into_iter().map(String::from).collect())
     }
 }
@@ -224,10 +246,6 @@ impl HttpConnector for DirectConnector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.0.clone()))
     }
-}
-
-fn is_mount_point(folder: &std::path::Path) -> std::io::Result<bool> {
-    Ok(folder.metadata()?.dev() != folder.join("..").metadata()?.dev())
 }
 
 fn failure(error: Error) -> BucketError {

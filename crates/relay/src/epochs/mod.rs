@@ -428,6 +428,11 @@ impl Epochs {
         self.memory.is_whole() || self.sweep.has_quorum()
     }
 
+    /// Whether too few relays answer for some of the groups that are left to recover.
+    pub fn is_recovery_stalled(&self, now: Time) -> bool {
+        self.sweep.is_stalled(now)
+    }
+
     /// Whether every group has been recovered, used or not.
     pub fn is_recovered(&self) -> bool {
         self.memory.is_whole()

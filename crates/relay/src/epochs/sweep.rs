@@ -14,7 +14,7 @@ use tessellate_wire::{GroupId, NodeId, RelayId, Time};
 use super::Host;
 use super::acceptor_row::AcceptorRow;
 use super::memory::Memory;
-use super::timers::{ASK_AGAIN_AFTER, LINGER};
+use super::timers::{ASK_AGAIN_AFTER, LINGER, RECOVERY_STALLS};
 
 /// Groups that are being merged at once, and how many of them start in one turn of the node.
 const WINDOW_GROUPS: usize = 1024;
@@ -27,6 +27,8 @@ pub struct Sweep {
     has_quorum: bool,
     pages: BTreeMap<RelayId, (GroupId, Vec<(GroupId, u128)>)>,
     asked_at: Option<Time>,
+    /// Since when it has lacked three pages.
+    short_since: Option<Time>,
     /// The end of the stretch being merged, once three pages cover it.
     through: Option<GroupId>,
     differing: BTreeSet<GroupId>,
@@ -37,7 +39,13 @@ pub struct Sweep {
 impl Sweep {
     pub fn new(host: &impl Host, memory: &Memory) -> Sweep {
         let wake_at = memory.unswept().map(|_| host.clock().now);
-        Sweep { attempt: memory.attempt(), from: memory.unswept(), wake_at, ..Sweep::default() }
+        Sweep {
+            attempt: memory.attempt(),
+            from: memory.unswept(),
+            wake_at,
+            short_since: wake_at,
+            ..Sweep::default()
+        }
     }
 
     /// Starts afresh after a new incarnation, a new shard map or a finished stretch.
@@ -50,6 +58,10 @@ impl Sweep {
 
     pub fn has_quorum(&self) -> bool {
         self.has_quorum
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.short_since.is_some_and(|since| now - since >= RECOVERY_STALLS)
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -114,6 +126,7 @@ impl Sweep {
         let unheard: Vec<NodeId> =
             unheard.map(|relay| host.federation().owner(relay, from.shard())).collect();
         self.has_quorum |= self.pages.len() >= MAJORITY;
+        self.short_since.take_if(|_| self.pages.len() >= MAJORITY);
         // With a fourth page, one relay cannot slow the sweep by sending short ones.
         let is_all =
             self.pages.len() == RELAYS - 1 || unheard.iter().all(|peer| host.round_trip(*peer).is_none());

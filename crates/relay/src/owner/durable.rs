@@ -7,6 +7,7 @@ use tessellate_storage::Ticket;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Time};
 
+use super::timers::STUCK_SYNC;
 use crate::Histogram;
 use crate::beats::Haste;
 use crate::timers::SLOW_SYNC;
@@ -63,6 +64,10 @@ impl WhenSynced {
 
     pub fn is_slow(&self, now: Time) -> bool {
         self.wait(now) >= SLOW_SYNC
+    }
+
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.wait(now) >= STUCK_SYNC
     }
 
     pub fn poll(&mut self) -> Option<Held> {

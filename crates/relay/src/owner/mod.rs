@@ -7,6 +7,7 @@ pub mod bucket;
 mod directories;
 mod durable;
 mod fences;
+mod fitness;
 mod groups;
 mod handover;
 mod heavy_reads;
@@ -171,11 +172,6 @@ impl<S: Store> Owner<S> {
         !self.follower.is_repairing() && !self.reserve.has_left_gaps() && self.shared.epochs.is_recovered()
     }
 
-    fn is_level(&self) -> bool {
-        let cx = &self.shared.cx;
-        self.is_repaired() && self.follower.is_level(&cx.peers, self.vitals.owes_until(cx.now()))
-    }
-
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
@@ -193,7 +189,7 @@ impl<S: Store> Owner<S> {
                     sent_us,
                     can_vote: self.shared.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
-                    is_level: self.is_level(),
+                    is_level: self.is_level_for_peers(),
                     health: self.shared.cx.health,
                     takes_batches: self.vitals.takes_batches(),
                     unix_s: match from.relay == self.shared.cx.id.relay {
@@ -201,6 +197,7 @@ impl<S: Store> Owner<S> {
                         false => Some(self.shared.cx.calendar.own_unix_s()),
                     },
                     release: self.shared.cx.release,
+                    troubles: self.troubles(),
                 };
                 self.shared.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
             }
@@ -476,7 +473,8 @@ impl<S: Store> Owner<S> {
         let peers = self.shared.cx.peers.iter().map(|(node, peer)| PeerStatus {
             node,
             is_up: peer.is_up,
-            can_vote: peer.can_vote,
+            can_vote: peer.votes_now(),
+            lacks_blobs: peer.troubles.lacks_blobs,
             is_repaired: peer.is_repaired,
             is_level: peer.is_level,
             release: peer.release,
@@ -484,7 +482,9 @@ impl<S: Store> Owner<S> {
             lag: self.follower.caught_up_at(node).map(|at| self.shared.cx.now() - at),
         });
         Status {
-            can_vote: self.shared.epochs.can_vote(),
+            can_vote: self.shared.epochs.can_vote() && !self.troubles().lacks_votes,
+            is_disk_stuck: self.shared.when_synced.is_stuck(self.shared.cx.now()),
+            has_records_in_reach: Some(self.has_records_in_reach()),
             is_repaired: self.is_repaired(),
             is_level: self.is_level(),
             kept_shards: self.kept_shards(),
@@ -496,7 +496,7 @@ impl<S: Store> Owner<S> {
             sync_wait: self.shared.when_synced.wait(self.shared.cx.now()),
             epochs_dropped: self.shared.epochs.epochs_dropped(),
             retained_bytes: self.shared.erasures.bytes,
-            topics_to_repair: self.pulls.total_backlog(),
+            topics_to_repair: self.pulls.total_backlog(&self.shared.cx.peers),
             bucket: self.shared.bucket.status(&self.shared.store),
             peers: peers.collect(),
             ..self.shared.cx.counters.clone()

@@ -50,6 +50,12 @@ pub const OFFERS_WITHIN: Duration = Duration::from_millis(500);
 pub const ONE_PEER_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// A pull is given up, whatever else the peer has answered.
 pub const LONGEST_PULL: Duration = Duration::from_secs(20);
+/// The only relay that lists a blob has not supplied it: this node can be level without it, and goes on asking.
+pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
+/// It has not been asked for that blob since: its failure is forgotten.
+pub const WITHHOLDING_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// A sync has not ended: the node says that it cannot vote.
+pub const STUCK_SYNC: Duration = Duration::from_secs(5);
 /// A page of the feed is sent as it is, since the peer would give up on a busy node.
 pub const PAGE_TIME: Duration = Duration::from_millis(500);
 /// On top of the round trip: a pull has waited in a queue, and the peer's window shrinks.

@@ -278,6 +278,7 @@ impl Arena {
     fn answer_as_liar(&mut self, from: NodeId, message: PeerMessage) {
         let answer = match message {
             PeerMessage::Ping { sent_us, .. } => PeerMessage::Pong(Pong {
+                troubles: Default::default(),
                 release: tessellate_wire::Release::own(),
                 sent_us,
                 can_vote: false,

@@ -21,9 +21,15 @@ pub struct SimBucket {
     /// Each with the date when it was written.
     pub objects: BTreeMap<String, (Bytes, u64)>,
     pub delay: Duration,
+    /// These nodes have a `url` of their own, at which nothing answers.
+    pub stranded: BTreeSet<u16>,
     pub failing_share: f64,
     /// Calls that fail have had their effect.
     pub loses_answers: bool,
+    /// As when it is over its quota.
+    pub refuses_puts: bool,
+    /// It has checksums of its own, and answers for a damaged object with an error.
+    pub notices_damage: bool,
     pub puts: usize,
     pub gets: usize,
     /// Those that a fault has taken or damaged, and nobody has written since.
@@ -63,7 +69,7 @@ impl SimBucket {
     }
 
     pub fn mend(&mut self) {
-        (self.delay, self.failing_share) = Default::default();
+        (self.delay, self.failing_share, self.refuses_puts) = Default::default();
     }
 }
 
@@ -73,8 +79,9 @@ impl World {
         self.buckets.entry(relay).or_default()
     }
 
-    pub(super) fn bucket_settings(&self, relay: RelayId) -> Option<BucketSettings> {
-        self.buckets.get(&relay).map(|_| BucketSettings { id: Hash::ZERO, cache_bytes: 16 << 20 })
+    pub(super) fn bucket_settings(&self, node: NodeId) -> Option<BucketSettings> {
+        let id = Hash::of("bucket", &self.buckets.get(&node.relay)?.stranded.contains(&node.number));
+        Some(BucketSettings { id, cache_bytes: 16 << 20 })
     }
 
     pub(super) fn call_bucket(&mut self, node: NodeId, life: u64, job: BucketJob) {
@@ -87,6 +94,7 @@ impl World {
         let bucket = self.buckets.get_mut(&node.relay).expect("the relay has a bucket");
         let (does_fail, unix_s) =
             (self.rng.random_bool(bucket.failing_share), START_UNIX_S + self.now.0 / 1_000_000);
+        let does_fail = does_fail || bucket.stranded.contains(&node.number);
         let call = Call { bucket: RefCell::new(bucket), does_fail, unix_s, deleted: RefCell::default() };
         let Poll::Ready(done) = std::pin::pin!(job.run(&call)).poll(&mut Context::from_waker(Waker::noop()))
         else {
@@ -144,6 +152,9 @@ impl Call<'_> {
 
 impl Bucket for Call<'_> {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), BucketError> {
+        if self.bucket.borrow().refuses_puts {
+            return Err(BucketError("no room".into()));
+        }
         self.make(|bucket| {
             bucket.puts += 1;
             let earlier = bucket.objects.insert(name.into(), (content.clone(), self.unix_s));
@@ -153,6 +164,9 @@ impl Bucket for Call<'_> {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, BucketError> {
+        if self.bucket.borrow().notices_damage && self.bucket.borrow().spoiled.contains(name) {
+            return Err(BucketError("a wrong checksum".into()));
+        }
         self.make(|bucket| {
             bucket.gets += 1;
             bucket.objects.get(name).map(|(content, _)| content.clone())

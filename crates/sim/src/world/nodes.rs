@@ -116,7 +116,7 @@ impl World {
         };
         let clock = self.clock(node.into());
         let mut core = Box::new(Node::new(config, store, clock));
-        self.bucket_settings(node.relay).into_iter().for_each(|settings| core.use_bucket(settings));
+        self.bucket_settings(node).into_iter().for_each(|settings| core.use_bucket(settings));
         self.machine(node).core = Some(core);
         self.wake(node.into(), Duration::ZERO);
         self.flush_later(node);

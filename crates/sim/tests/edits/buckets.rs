@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
+use tessellate_relay::Status;
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
@@ -277,4 +278,101 @@ fn a_group_that_is_deleted_in_the_middle_of_its_move_leaves_the_bucket() {
     world.commit(ann, group, Change::Delete);
     world.run_until("the bucket is empty", |world| world.bucket(relay(1)).objects.is_empty());
     assert!(world.store(heir).logs(&topic).is_empty());
+}
+
+fn status_at(world: &World, seat: usize) -> Status {
+    world.status(NodeId { relay: relay(seat), number: 0 }).unwrap()
+}
+
+/// Each operator drops its objects as soon as the last has caught up, with one fault while it refills.
+#[test]
+fn operators_who_take_new_buckets_in_turn_lose_nothing() {
+    let (mut world, ann, group, blob) = stored(13);
+    for seat in 0..5 {
+        world.bucket(relay(seat)).lose_all();
+        world.restart(relay(seat));
+        match seat {
+            1 => world.bucket(relay(seat)).failing_share = 1.0,
+            2 => world.bucket(relay(seat)).refuses_puts = true,
+            3 => relay(seat).others().for_each(|other| {
+                world.bucket(other).failing_share = 1.0;
+                world.restart(other);
+            }),
+            4 => world.kill_after_steps(relay(seat), 200),
+            _ => {}
+        }
+        let node = NodeId { relay: relay(seat), number: 0 };
+        let is_level = |world: &mut World| world.status(node).is_some_and(|status| status.is_level);
+        if !world.run_within(Duration::from_secs(30), is_level) {
+            world.end_faults();
+            world.run_until("it has caught up", is_level);
+        }
+        assert!(world.bucket(relay(seat)).is_repaired(), "relay {seat} is level without its objects");
+    }
+    read_at(&mut world, 0, ann, group, blob);
+}
+
+#[test]
+fn objects_that_the_bucket_itself_finds_damaged_are_written_again() {
+    let (mut world, ann, group, blob) = stored(14);
+    world.bucket(relay(1)).notices_damage = true;
+    world.bucket(relay(1)).damage_all();
+    read_at(&mut world, 1, ann, group, blob);
+    world.run_until("its bucket is whole", |world| world.bucket(relay(1)).is_repaired());
+    assert!(status_at(&world, 1).bucket.unwrap().lost_objects >= 3);
+}
+
+#[test]
+fn reads_do_not_hide_that_a_bucket_takes_no_objects() {
+    let (mut world, ann, group, blob) = stored(15);
+    let reader = add_member(&mut world, ann, group, 1, Role::Viewer);
+    pin(&mut world, reader, relay(1));
+    world.bucket(relay(1)).refuses_puts = true;
+    attach(&mut world, ann, group);
+    let is_failing = |world: &mut World| status_at(world, 1).bucket.unwrap().is_failing;
+    world.run_until("an upload fails", is_failing);
+    has_it(&mut world, reader, group, blob);
+    assert!(!world.run_within(Duration::from_secs(5), |world| !is_failing(world)), "the alarm has ended");
+    assert!(world.bucket(relay(1)).gets > 0);
+    world.end_faults();
+    world.run_until("the alarm ends", |world| !is_failing(world));
+}
+
+#[test]
+fn an_heir_takes_from_other_relays_what_its_keepers_bucket_cannot_supply() {
+    let (mut world, ann, group, blob) = stored(16);
+    world.bucket(relay(1)).stranded.insert(0);
+    world.restart(relay(1));
+    move_to_node_1(&mut world, relay(1));
+    relay(1).others().for_each(|other| world.bucket(other).failing_share = 1.0);
+    read_at(&mut world, 1, ann, group, blob);
+}
+
+#[test]
+fn a_blob_that_only_one_relay_had_and_cannot_read_keeps_no_other_from_catching_up() {
+    for is_lost in [true, false] {
+        let mut world = with_buckets(17);
+        let ([ann], group) = team(&mut world);
+        relay(0).others().for_each(|other| world.kill(other));
+        let blob = world.act(ann, |core| core.add_attachment(group.first_board(), b"unsaved")).unwrap();
+        world.run_for(Duration::from_secs(20));
+        assert_eq!(pinned_records(&mut world, relay(0), group, blob), 0);
+        world.destroy(ann);
+        match is_lost {
+            true => world.bucket(relay(0)).lose_all(),
+            false => world.bucket(relay(0)).failing_share = 1.0,
+        }
+        world.restart(relay(0));
+        relay(0).others().for_each(|other| world.start(other));
+        world.run_until("the others may restart", |world| {
+            let mut others = (1..5).map(|seat| status_at(world, seat));
+            others.all(|status| status.is_level && status.peers.iter().all(|peer| peer.is_level))
+        });
+        world.run_for(Duration::from_secs(15));
+        assert_eq!(status_at(&world, 0).is_level, is_lost);
+        if !is_lost {
+            world.end_faults();
+            world.run_until("the blob spreads", |world| !world.bucket(relay(4)).objects.is_empty());
+        }
+    }
 }

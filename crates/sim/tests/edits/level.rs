@@ -101,3 +101,33 @@ fn a_starved_node_asks_for_no_new_list_while_it_pulls_the_last() {
     load.run_for(5);
     assert_eq!(questions.get(), 0);
 }
+
+#[test]
+fn a_node_whose_disk_is_stuck_counts_as_no_voter_until_it_syncs_again() {
+    let mut world = World::new(2);
+    let [author] = world.add_users();
+    let group = world.group_of(author, &[]);
+    let [peer, stuck] = [0, 4].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let views = move |world: &mut World| {
+        [world.status(stuck).unwrap().can_vote, world.status(peer).unwrap().peers[3].can_vote]
+    };
+    world.slow_disk(stuck, Duration::from_secs(20));
+    world.set(author, group, "key", "1");
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(views(&mut world), [false; 2]);
+    world.end_faults();
+    world.run_until("it votes", |world| views(world) == [true; 2]);
+}
+
+#[test]
+fn what_a_dead_peer_had_listed_is_not_left_to_repair() {
+    let mut load = Load::new();
+    load.drop_pulled();
+    load.run_for(13);
+    load.world.end_faults();
+    load.world.kill(relay(3));
+    load.world.stop_tampering();
+    load.world.run_for(Duration::from_secs(30));
+    let starved = load.starved;
+    load.world.run_until("nothing is left", |world| world.status(starved).unwrap().topics_to_repair == 0);
+}

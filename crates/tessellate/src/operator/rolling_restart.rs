@@ -8,7 +8,7 @@ use tessellate_node::trunk::Caller;
 use tessellate_wire::federation::NodeInfo;
 
 use super::fleet::{Fleet, Whereabouts};
-use super::status::{obstacle_to_restart, release, wait_until_safe};
+use super::status::{obstacle_to_remedy, obstacle_to_restart, release, wait_until_safe};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -45,14 +45,14 @@ impl Arguments {
 }
 
 fn restart(caller: &Caller, node: &NodeInfo, longest: Duration) -> anyhow::Result<()> {
-    let run = wait_until_safe(|| caller.report(node), obstacle_to_restart, longest)?.run;
+    let run = wait_until_safe(|| caller.report(node), obstacle_to_remedy, longest)?.run;
     // A node without devices may be gone before its answer is out.
     caller
         .restart(node, run)
         .or_else(|error| if error.is::<OrderRefused>() { Err(error) } else { Ok(()) })?;
     let fetch = || {
         let report = caller.report(node)?;
-        if report.run == run && obstacle_to_restart(&report).is_none() {
+        if report.run == run && obstacle_to_remedy(&report).is_none() {
             caller.restart(node, run)?;
         }
         ensure!(report.run != run, "it has not restarted yet");

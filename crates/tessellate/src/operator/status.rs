@@ -133,9 +133,14 @@ fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
 }
 
 pub fn obstacle_to_restart(report: &Report) -> Option<String> {
+    obstacle_to_remedy(report).or_else(|| (!report.core.is_level).then(|| repair(report)))
+}
+
+/// The same, but for a failed bucket or a full disk. New settings may be what mends those, and they take a restart.
+pub fn obstacle_to_remedy(report: &Report) -> Option<String> {
     (unfinished_duty(report))
         .or_else(|| (!report.unready_peers.is_empty()).then(|| waiting_for_peers(report)))
-        .or_else(|| (!report.core.is_level).then(|| repair(report)))
+        .or_else(|| own_obstacle(report))
 }
 
 /// Three other relays are enough to vote meanwhile, so one operator's trouble does not hold up another's change.
@@ -155,14 +160,31 @@ pub fn obstacle_to_move(report: &Report) -> Option<String> {
 /// What the node has left to do after the last change of its shards.
 pub fn own_obstacle(report: &Report) -> Option<String> {
     let (core, is_sibling) = (&report.core, |node: NodeId| node.relay == report.id.relay);
-    // It never becomes level with a peer that has been down since before they could meet.
+    // It never becomes level with a peer that is down. Release 0.6 leaves it to this command to work that out.
     let lacks_only_silent_peers = core.is_repaired
         && core.topics_to_repair == 0
         && core.peers.iter().any(|peer| !peer.is_up)
         && core.peers.iter().all(|peer| !peer.is_up || peer.lag.is_some() || is_sibling(peer.node));
     // A full node cannot catch up, and giving up shards is its remedy. Their new owner fetches the rest from the peers.
-    let has_caught_up = core.is_level || lacks_only_silent_peers || report.is_disk_nearly_full;
+    let has_caught_up = core.has_records_in_reach.unwrap_or(core.is_level || lacks_only_silent_peers)
+        || report.is_disk_nearly_full;
     unfinished_duty(report).or_else(|| (!has_caught_up).then(|| repair(report)))
+}
+
+/// Why the node cannot serve all its blobs from its own bucket.
+pub fn bucket_obstacle(report: &Report) -> Option<String> {
+    let bucket = report.core.bucket.as_ref()?;
+    Some(match bucket.missing_objects {
+        0 if !bucket.is_unchecked => return None,
+        _ if bucket.is_failing => {
+            "its bucket fails, as its log explains; mend that, or give it another".into()
+        }
+        0 => "comparing its bucket with its disk".into(),
+        missing if missing == bucket.unobtainable_objects => format!(
+            "no other relay supplies {missing} objects that its bucket lacks; copy back those that its log names"
+        ),
+        missing => format!("refilling its bucket, with {missing} objects known to be left"),
+    })
 }
 
 fn unfinished_duty(report: &Report) -> Option<String> {
@@ -183,18 +205,24 @@ fn waiting_for_peers(report: &Report) -> String {
 }
 
 fn state(report: &Report) -> String {
+    let does_bucket_fail = report.core.bucket.as_ref().is_some_and(|bucket| bucket.is_failing);
     match (report.core.kept_shards.ranges(), report.is_draining, report.core.can_vote) {
         _ if report.is_spare => "a spare, which its map does not list yet".into(),
         ([], true, _) => "stopping".into(),
+        _ if report.core.is_disk_stuck => {
+            format!("cannot vote: its disk has finished no sync for {} s", report.core.sync_wait.as_secs())
+        }
         (_, false, false) => "cannot vote until three other relays have answered".into(),
         ([], false, true) if report.lacks_majority => {
             "not ready: in touch with too few relays that vote".into()
         }
         ([], false, true) if report.is_disk_nearly_full => "not ready: its disk is nearly full".into(),
-        ([], false, true) if report.core.bucket.as_ref().is_some_and(|bucket| bucket.is_failing) => {
-            "ready, but its bucket fails".into()
-        }
+        ([], false, true) if does_bucket_fail => "ready, but its bucket fails".into(),
         ([], false, true) => "ready".into(),
+        _ if does_bucket_fail => format!(
+            "keeping shards [{}], and its bucket fails; if their new owner cannot finish, mend that or write this node off",
+            report.core.kept_shards
+        ),
         _ => format!("keeping shards [{}] until their new owner has them", report.core.kept_shards),
     }
 }
@@ -205,6 +233,9 @@ fn repair(report: &Report) -> String {
         "done".into()
     } else if report.is_disk_nearly_full {
         "cannot catch up while its disk is nearly full".into()
+    } else if let Some(obstacle) = bucket_obstacle(report).filter(|_| core.has_records_in_reach == Some(true))
+    {
+        obstacle
     } else {
         format!("{} topics known to be left", core.topics_to_repair)
     };
@@ -295,8 +326,9 @@ fn print_peers(report: &Report) -> anyhow::Result<()> {
     for (name, peer) in report.peer_names.iter().zip(&report.core.peers) {
         let state = match (peer.is_up, peer.can_vote, peer.is_level) {
             (false, ..) => "down",
-            (true, false, _) => "recovering",
+            (true, false, _) => "no vote",
             (true, true, false) => "repairing",
+            (true, true, true) if peer.lacks_blobs => "bad bucket",
             (true, true, true) => "up",
         };
         let trunk = report.trunks.iter().find(|trunk| trunk.node == peer.node);

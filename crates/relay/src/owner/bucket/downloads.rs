@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_storage::Store;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Record;
@@ -10,6 +11,7 @@ use tessellate_wire::repair::{Object, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::cache::AtHand;
+use super::doubts::Prospect;
 use super::job::{Content, Work};
 use super::objects::{self, name_of};
 use super::timers::{PEER_SUPPLIES_WITHIN, RETRY, SEARCH_AGAIN, SLOW_GET};
@@ -67,6 +69,8 @@ struct Search {
     asked_at: Time,
     records: Vec<u8>,
     count: usize,
+    /// How many have answered that they never had all its records.
+    denials: usize,
 }
 
 impl Reader {
@@ -88,6 +92,18 @@ impl Wanted {
 }
 
 impl Downloads {
+    pub fn are_idle(&self) -> bool {
+        self.wanted.is_empty() && self.resting.is_empty()
+    }
+
+    pub fn may_start(&self, name: &str) -> bool {
+        !self.wanted.contains_key(name) && !self.resting.contains_key(name)
+    }
+
+    pub fn checks(&self) -> usize {
+        self.wanted.values().filter(|wanted| wanted.reader == Reader::Check).count()
+    }
+
     fn first(&mut self, is_ready: impl Fn(&Wanted) -> bool) -> Option<(&String, &mut Wanted)> {
         let ready = self.wanted.iter_mut().filter(|(_, wanted)| is_ready(wanted));
         ready.min_by_key(|(_, it)| (std::cmp::Reverse(it.reader), it.since, it.object.after.position))
@@ -144,9 +160,21 @@ impl<S: Store> Shared<S> {
     }
 
     /// `content` is `None` if the bucket has failed.
-    pub(super) fn handle_got(&mut self, topic: Topic, object: Object, content: Option<Content>) {
+    pub(super) fn handle_got(
+        &mut self,
+        topic: Topic,
+        object: Object,
+        mut content: Option<Content>,
+        is_listable: bool,
+    ) {
         let name = name_of(&topic, &object);
         self.bucket.downloads.gets -= 1;
+        if content.is_none() && self.has_row(&topic, &object) {
+            self.doubt(topic, std::slice::from_ref(&object));
+            if is_listable && self.bucket.doubts.count_failed_read(&topic, &object) {
+                content = Some(Content::Lost);
+            }
+        }
         match content {
             _ if !self.has_row(&topic, &object) => _ = self.bucket.downloads.wanted.remove(&name),
             Some(Content::Sound(records)) => {
@@ -156,7 +184,9 @@ impl<S: Store> Shared<S> {
             Some(Content::Lost) => {
                 tracing::warn!(name, "an object is lost or damaged; repairing it from the other relays");
                 self.bucket.status.lost_objects += 1;
-                self.doubt(topic, std::slice::from_ref(&object));
+                if self.doubt(topic, std::slice::from_ref(&object)) {
+                    self.bucket.inventory.suspect_more();
+                }
                 if let Some(records) = self.bucket.cache.get(&name) {
                     self.put_again(topic, &object, records.clone());
                     self.arrive(topic, name, records);
@@ -190,6 +220,11 @@ impl<S: Store> Shared<S> {
         }
         if search.count < object.digests.len() {
             let has_failed = search.count == had;
+            let end = object.after.position + object.digests.len() as u64;
+            let denies = |page: &TopicPage| {
+                page.holding.heads.iter().all(|(log, head)| !log.is_kin_of(object.log) || head.position < end)
+            };
+            search.denials += usize::from(has_failed && pages.first().is_some_and(denies));
             return self.ask_peer(name, has_failed);
         }
         let records = Records(std::mem::take(&mut search.records).into());
@@ -263,6 +298,10 @@ impl<S: Store> Shared<S> {
 
     fn give_up(&mut self, name: String) {
         if let Some(wanted) = self.bucket.downloads.wanted.remove(&name) {
+            let is_unshared =
+                wanted.get == Get::Lost && wanted.search.is_some_and(|search| search.denials == RELAYS - 1);
+            let prospect = if is_unshared { Prospect::Unshared } else { Prospect::Unobtainable };
+            self.bucket.doubts.set_prospect(&wanted.topic, &wanted.object, prospect);
             let rest = if wanted.get == Get::Lost { SEARCH_AGAIN } else { RETRY };
             self.bucket.downloads.resting.insert(name, self.cx.now() + rest);
         }

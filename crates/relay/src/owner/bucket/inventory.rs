@@ -28,6 +28,13 @@ pub struct Inventory {
     due: Time,
     is_listing: bool,
     has_all_rows: bool,
+    /// All rows have been compared since it last started over.
+    has_ended: bool,
+    /// Some of the node's rows have yet to be compared, so they prove nothing.
+    pub is_owed: bool,
+    /// The shards whose listings have failed in this pass. The next pass follows at once, and has only those.
+    failed: BTreeSet<u16>,
+    retried: BTreeSet<u16>,
     /// Those that have objects, once the bucket has said so.
     shards: Option<BTreeSet<u16>>,
     shard: u16,
@@ -41,13 +48,17 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// What it has found before that says nothing about strays, so it starts over.
-    pub fn set_has_all_rows(&mut self, has_all_rows: bool) {
-        if has_all_rows && !self.has_all_rows {
-            *self =
-                Inventory { round: self.round + 1, is_deleting: self.is_deleting, ..Inventory::default() };
+    /// A read has found an object lost, and it may not be the only one.
+    pub fn suspect_more(&mut self) {
+        if self.has_ended {
+            self.start_over();
         }
-        self.has_all_rows = has_all_rows;
+    }
+
+    fn start_over(&mut self) {
+        let Inventory { round, has_all_rows, is_deleting, .. } = *self;
+        *self =
+            Inventory { round: round + 1, has_all_rows, is_deleting, is_owed: true, ..Inventory::default() };
     }
 
     pub(super) fn handle_found(&mut self, round: u64, found: Option<Found>, now: Time) {
@@ -61,12 +72,28 @@ impl Inventory {
                 self.shards.get_or_insert_default().remove(&self.shard);
                 self.unnamed = listed.into_iter().map(|object| (object.name.clone(), object)).collect();
             }
-            None => self.due = now + RETRY,
+            None => {
+                if self.shards.is_some() {
+                    self.failed.insert(self.shard);
+                    self.shard += 1;
+                }
+                self.due = now + RETRY;
+            }
         }
     }
 }
 
 impl<S: Store> Shared<S> {
+    pub(super) fn review_inventory(&mut self, has_all_rows: bool) {
+        let inventory = &mut self.bucket.inventory;
+        // What it has found without all rows says nothing about strays, or about the later rows' objects.
+        if !std::mem::replace(&mut inventory.has_all_rows, has_all_rows) && has_all_rows {
+            inventory.start_over();
+        }
+        let is_done = has_all_rows && inventory.has_ended;
+        inventory.is_owed = !is_done && !self.cx.shards.is_empty() && objects::are_any(&self.store);
+    }
+
     pub(super) fn take_inventory(&mut self) {
         let (now, mut work) = (self.cx.now(), 0);
         while let inventory = &mut self.bucket.inventory
@@ -76,14 +103,19 @@ impl<S: Store> Shared<S> {
             && self.bucket.uploads.len() < MOST_WAITING
         {
             let (round, shard) = (inventory.round, Shard(inventory.shard));
+            let is_compared = !inventory.retried.is_empty() && !inventory.retried.contains(&shard.0);
             let listing = match &inventory.shards {
                 None => Work::ListShards { round },
                 Some(_) if shard.0 == SHARDS => {
-                    (inventory.shards, inventory.shard, inventory.due) = (None, 0, now + INVENTORY_EVERY);
-                    self.bucket.status.inventories += 1;
+                    (inventory.shards, inventory.shard) = (None, 0);
+                    inventory.retried = std::mem::take(&mut inventory.failed);
+                    if inventory.retried.is_empty() {
+                        (inventory.due, inventory.has_ended) = (now + INVENTORY_EVERY, true);
+                        self.bucket.status.inventories += 1;
+                    }
                     return;
                 }
-                Some(_) if !self.cx.owns(shard) => {
+                Some(_) if !self.cx.owns(shard) || is_compared => {
                     (inventory.from, inventory.unnamed) = Default::default();
                     inventory.shard += 1;
                     continue;

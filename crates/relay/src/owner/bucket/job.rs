@@ -6,7 +6,7 @@ use tessellate_storage::{Bucket, BucketError, Listed};
 use tessellate_wire::log::{Records, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::Object;
-use tessellate_wire::{Hash, Shard, Topic};
+use tessellate_wire::{Hash, Shard, Time, Topic};
 
 use super::objects::{folder_of, folder_of_shard, name_of};
 
@@ -18,7 +18,7 @@ pub struct BucketDone(pub(super) Outcome);
 
 #[derive(Debug)]
 pub(super) enum Work {
-    Put { topic: Topic, run: Run, is_repair: bool },
+    Put { topic: Topic, run: Run, is_repair: bool, began: Time },
     Get { topic: Topic, object: Object },
     Erase(Topic),
     Delete(Vec<String>),
@@ -28,11 +28,30 @@ pub(super) enum Work {
 
 #[derive(Debug)]
 pub(super) enum Outcome {
-    Put { topic: Topic, object: Object, records: Records, is_repair: bool, result: Result<(), BucketError> },
-    Got { topic: Topic, object: Object, result: Result<Content, BucketError> },
-    Erased { topic: Topic, result: Result<(), BucketError> },
+    Put {
+        topic: Topic,
+        object: Object,
+        records: Records,
+        is_repair: bool,
+        began: Time,
+        result: Result<(), BucketError>,
+    },
+    /// After a failure, `is_listable` tells an object that cannot be read from a bucket that is down.
+    Got {
+        topic: Topic,
+        object: Object,
+        result: Result<Content, BucketError>,
+        is_listable: bool,
+    },
+    Erased {
+        topic: Topic,
+        result: Result<(), BucketError>,
+    },
     Deleted(Result<(), BucketError>),
-    Listed { round: u64, result: Result<Found, BucketError> },
+    Listed {
+        round: u64,
+        result: Result<Found, BucketError>,
+    },
 }
 
 #[derive(Debug)]
@@ -51,7 +70,7 @@ pub(super) enum Found {
 impl BucketJob {
     pub async fn run(self, bucket: &impl Bucket) -> BucketDone {
         BucketDone(match self.0 {
-            Work::Put { topic, run: Run { log, after, records: stored }, is_repair } => {
+            Work::Put { topic, run: Run { log, after, records: stored }, is_repair, began } => {
                 // Their sender may have spelt the lengths in another way than a repair would.
                 let mut plain = Vec::with_capacity(stored.0.len());
                 stored.iter().for_each(|record| Records::push(&mut plain, record));
@@ -63,7 +82,7 @@ impl BucketJob {
                     bytes: records.0.len() as u32,
                 };
                 let result = bucket.put(&name_of(&topic, &object), records.0.clone()).await;
-                Outcome::Put { topic, object, records, is_repair, result }
+                Outcome::Put { topic, object, records, is_repair, began, result }
             }
             Work::Get { topic, object } => {
                 let is_sound = |records: &Records| {
@@ -72,7 +91,8 @@ impl BucketJob {
                 let found = bucket.get(&name_of(&topic, &object)).await;
                 let result =
                     found.map(|it| it.map(Records).filter(is_sound).map_or(Content::Lost, Content::Sound));
-                Outcome::Got { topic, object, result }
+                let is_listable = result.is_err() && bucket.list(&folder_of(&topic)).await.is_ok();
+                Outcome::Got { topic, object, result, is_listable }
             }
             Work::Erase(topic) => Outcome::Erased { topic, result: erase(bucket, &folder_of(&topic)).await },
             Work::Delete(names) => Outcome::Deleted(bucket.delete(names).await),

@@ -5,6 +5,7 @@
 //! place. The rest of the owner still sees a whole log, and only [reading](downloads) it may have to wait.
 
 mod cache;
+mod doubts;
 mod downloads;
 mod inheriting;
 mod inventory;
@@ -13,6 +14,8 @@ pub mod objects;
 mod timers;
 mod uploads;
 
+use std::collections::BTreeSet;
+
 use tessellate_storage::{BucketError, Store};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::repair::Fill;
@@ -20,6 +23,7 @@ use tessellate_wire::{Hash, Time};
 
 use self::cache::Cache;
 pub use self::cache::ReadLogs;
+use self::doubts::{Doubts, Prospect};
 use self::downloads::Downloads;
 pub use self::downloads::Reader;
 use self::inventory::Inventory;
@@ -44,6 +48,9 @@ pub struct BucketState {
     cache: Cache,
     uploads: Uploads,
     downloads: Downloads,
+    doubts: Doubts,
+    /// The kinds of call of which the last has failed. A bucket that is full still serves reads.
+    failing: BTreeSet<Call>,
     inventory: Inventory,
     /// When a majority last took this node for the owner of its shards. A newer map may have been signed since.
     confirmed_at: Option<Time>,
@@ -51,10 +58,45 @@ pub struct BucketState {
     status: BucketStatus,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Call {
+    Put,
+    Get,
+    Delete,
+    List,
+}
+
+/// Whether a node can serve the records that its rows stand for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stock {
+    Whole,
+    /// It is comparing or refilling its bucket, which ends by itself.
+    Filling,
+    /// It lacks objects until its own bucket, or another relay's, is mended.
+    Lacking,
+}
+
 impl BucketState {
+    pub fn stock(&self) -> Stock {
+        let is_unchecked = self.inventory.is_owed;
+        if !is_unchecked && self.doubts.prospects().next().is_none() {
+            Stock::Whole
+        } else if self.failing.iter().all(|call| *call == Call::Delete)
+            && (is_unchecked || self.doubts.prospects().any(|prospect| prospect == Prospect::Untried))
+        {
+            Stock::Filling
+        } else {
+            Stock::Lacking
+        }
+    }
+
     pub fn status(&self, store: &impl Store) -> Option<BucketStatus> {
         self.id.map(|_| BucketStatus {
             has_objects: objects::are_any(store),
+            is_failing: !self.failing.is_empty(),
+            is_unchecked: self.inventory.is_owed,
+            missing_objects: self.doubts.prospects().count(),
+            unobtainable_objects: self.doubts.prospects().filter(|it| *it == Prospect::Unobtainable).count(),
             waiting_blobs: self.uploads.len(),
             ..self.status.clone()
         })
@@ -67,9 +109,10 @@ impl<S: Store> Owner<S> {
         shared.bucket = BucketState {
             id: Some(settings.id),
             cache: Cache::new(settings.cache_bytes),
-            uploads: Uploads::open(&shared.store, shared.cx.now()),
             ..BucketState::default()
         };
+        shared.resume_uploads();
+        shared.review_inventory(false);
         if self.follower.filling.of(&shared.cx.shards) == Fill::Unfilled {
             shared.await_keepers();
         }
@@ -83,9 +126,13 @@ impl<S: Store> Owner<S> {
         self.shared.start_uploads();
         self.shared.tend_downloads();
         let has_all_rows = !self.shared.is_inheriting() && self.is_repaired();
-        self.shared.bucket.inventory.set_has_all_rows(has_all_rows);
+        self.shared.review_inventory(has_all_rows);
+        if self.shared.bucket.uploads.len() == 0 && self.shared.bucket.downloads.are_idle() {
+            // Nothing is left to try again, so no call would end these.
+            self.shared.bucket.failing.retain(|call| *call == Call::List);
+        }
         self.shared.take_inventory();
-        if has_all_rows && self.is_level() {
+        if has_all_rows && self.has_all_records() {
             self.shared.delete_strays();
         }
         self.resume_reads();
@@ -96,24 +143,25 @@ impl<S: Store> Owner<S> {
     pub fn handle_bucket_done(&mut self, BucketDone(outcome): BucketDone) {
         let shared = &mut self.shared;
         match outcome {
-            Outcome::Put { topic, object, records, is_repair, result } => {
-                let is_confirmed = shared.note_result(result).is_some();
+            Outcome::Put { topic, object, records, is_repair, began, result } => {
+                let is_confirmed = shared.note_result(Call::Put, result).is_some();
+                shared.bucket.uploads.pace(is_confirmed, shared.cx.now() - began);
                 shared.handle_put(topic, object, records, is_repair, is_confirmed)
             }
-            Outcome::Got { topic, object, result } => {
-                let content = shared.note_result(result);
-                shared.handle_got(topic, object, content)
+            Outcome::Got { topic, object, result, is_listable } => {
+                let content = shared.note_result(Call::Get, result);
+                shared.handle_got(topic, object, content, is_listable)
             }
             Outcome::Erased { topic, result } => {
-                let is_confirmed = shared.note_result(result).is_some();
+                let is_confirmed = shared.note_result(Call::Delete, result).is_some();
                 shared.handle_erased(topic, is_confirmed)
             }
             Outcome::Deleted(result) => {
-                shared.note_result(result);
+                shared.note_result(Call::Delete, result);
                 shared.bucket.inventory.is_deleting = false;
             }
             Outcome::Listed { round, result } => {
-                let found = shared.note_result(result);
+                let found = shared.note_result(Call::List, result);
                 shared.bucket.inventory.handle_found(round, found, shared.cx.now())
             }
         }
@@ -133,11 +181,11 @@ impl<S: Store> Shared<S> {
         self.cx.outputs.push_back(Output::Bucket(BucketJob(work)));
     }
 
-    fn note_result<T>(&mut self, result: Result<T, BucketError>) -> Option<T> {
-        let status = &mut self.bucket.status;
-        match (&result, std::mem::replace(&mut status.is_failing, result.is_err())) {
-            (Err(error), false) => tracing::warn!(%error, "the bucket fails; new blobs stay on the disk"),
-            (Ok(_), true) => tracing::info!("the bucket answers again"),
+    fn note_result<T>(&mut self, call: Call, result: Result<T, BucketError>) -> Option<T> {
+        let BucketState { status, failing, .. } = &mut self.bucket;
+        match &result {
+            Err(error) if failing.insert(call) => tracing::warn!(?call, %error, "the bucket fails"),
+            Ok(_) if failing.remove(&call) => tracing::info!(?call, "the bucket answers again"),
             _ => {}
         }
         status.failures += u64::from(result.is_err());

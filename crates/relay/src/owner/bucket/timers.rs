@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const QUIET: Duration = Duration::from_secs(5);
 /// What has failed, or could not start, is tried again.
 pub const RETRY: Duration = Duration::from_secs(1);
+/// An upload takes this long: fewer run at once, or on a narrow link they would all run out of time together.
+pub const SLOW_PUT: Duration = Duration::from_secs(10);
 /// The bucket has not supplied what a device waits for: peers are asked as well.
 pub const SLOW_GET: Duration = Duration::from_millis(700);
 /// A peer's pull is answered without the blobs that have yet to come, and a device is told to ask again.

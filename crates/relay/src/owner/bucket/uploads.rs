@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use tessellate_storage::Store;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
-use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::log::{Records, Run};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::repair::Object;
 use tessellate_wire::{Map, Time, Topic};
 
 use super::Reader;
+use super::doubts::Places;
 use super::job::Work;
 use super::objects::{self, name_of};
-use super::timers::{QUIET, RETRY};
+use super::timers::{QUIET, RETRY, SLOW_PUT};
 use crate::owner::Shared;
-use crate::rows::Table;
+use crate::rows::{Table, parse};
 
 /// The main thread reads this much from the disk in one turn.
 const OBJECT_BYTES: usize = 2 << 20;
@@ -27,15 +28,14 @@ const CALLS_AT_ONCE: usize = 16;
 const BLOBS_PER_TURN: usize = 128;
 const CHECKS_PER_BLOB: usize = 8;
 
-/// A position in each object that the bucket may lack.
-type Doubts = BTreeSet<(LogId, u64)>;
-
 #[derive(Default)]
 pub struct Uploads {
     blobs: Map<Topic, Waiting>,
     /// Those with no call under way.
     queue: BTreeSet<(Time, Topic)>,
     calls: usize,
+    /// How many may be under way besides one.
+    further_calls: usize,
     paused_until: Time,
 }
 
@@ -47,13 +47,12 @@ struct Waiting {
 }
 
 impl Uploads {
-    pub fn open(store: &impl Store, now: Time) -> Uploads {
-        let mut uploads = Uploads::default();
-        let rows = Table::Unmatched.scan_from(store, &[], usize::MAX);
-        for topic in rows.iter().filter_map(|(key, _)| Topic::from_key(&key[1..])) {
-            uploads.schedule(topic, now + QUIET).changed_at = now;
+    pub fn pace(&mut self, is_confirmed: bool, took: Duration) {
+        if took >= SLOW_PUT {
+            self.further_calls /= 2;
+        } else if is_confirmed {
+            self.further_calls = (self.further_calls + 1).min(CALLS_AT_ONCE - 1);
         }
-        uploads
     }
 
     pub fn len(&self) -> usize {
@@ -106,6 +105,7 @@ impl<S: Store> Shared<S> {
             objects::delete(&mut self.store, &topic, object);
             self.bucket.cache.remove(&name_of(&topic, object));
         }
+        self.bucket.doubts.forget(&topic);
         if !objects.is_empty() || self.bucket.uploads.contains(&topic) {
             self.review_after(topic, Duration::ZERO);
         }
@@ -113,27 +113,16 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn review_after(&mut self, topic: Topic, wait: Duration) {
         if !self.bucket.uploads.contains(&topic) {
-            Table::Unmatched.put(&mut self.store, &topic.key(), &Doubts::new());
+            Table::Unmatched.put(&mut self.store, &topic.key(), &Places::new());
         }
         self.bucket.uploads.schedule(topic, self.cx.now() + wait).changed_at = self.cx.now();
     }
 
-    /// They are read until the bucket has them, also across restarts.
-    pub(super) fn doubt(&mut self, topic: Topic, objects: &[Object]) {
-        if !objects.is_empty() && self.cx.owns(topic.shard()) {
-            self.review_after(topic, RETRY);
-            let mut doubts = self.doubted_objects(&topic);
-            doubts.extend(objects.iter().map(|object| (object.log, object.after.position)));
-            Table::Unmatched.put(&mut self.store, &topic.key(), &doubts);
-        }
-    }
-
-    pub(super) fn end_doubt(&mut self, topic: Topic, object: &Object) {
-        if self.bucket.uploads.contains(&topic)
-            && let mut doubts = self.doubted_objects(&topic)
-            && doubts.remove(&(object.log, object.after.position))
-        {
-            Table::Unmatched.put(&mut self.store, &topic.key(), &doubts);
+    pub(super) fn resume_uploads(&mut self) {
+        for (key, row) in Table::Unmatched.scan_from(&self.store, &[], usize::MAX) {
+            let Some(topic) = Topic::from_key(&key[1..]) else { continue };
+            self.bucket.uploads.schedule(topic, self.cx.now() + QUIET).changed_at = self.cx.now();
+            self.bucket.doubts.resume(topic, parse(&row));
         }
     }
 
@@ -141,8 +130,9 @@ impl<S: Store> Shared<S> {
         let (now, mut bytes) = (self.cx.now(), 0);
         for _ in 0..BLOBS_PER_TURN {
             let uploads = &mut self.bucket.uploads;
-            let has_room =
-                uploads.calls < CALLS_AT_ONCE && uploads.paused_until <= now && bytes < OBJECT_BYTES / 2;
+            let has_room = uploads.calls <= uploads.further_calls
+                && uploads.paused_until <= now
+                && bytes < OBJECT_BYTES / 2;
             let Some(&(_, topic)) = uploads.queue.first().filter(|(due, _)| has_room && *due <= now) else {
                 return;
             };
@@ -161,7 +151,7 @@ impl<S: Store> Shared<S> {
         if self.cx.owns(topic.shard()) {
             let run = Run { log: object.log, after: object.after, records };
             self.bucket.uploads.calls += 1;
-            self.ask_bucket(Work::Put { topic, run, is_repair: true });
+            self.ask_bucket(Work::Put { topic, run, is_repair: true, began: self.cx.now() });
         }
     }
 
@@ -188,7 +178,9 @@ impl<S: Store> Shared<S> {
             self.review_after(topic, Duration::ZERO);
         } else if is_confirmed {
             self.bucket.status.repaired_objects += 1;
-            self.end_doubt(topic, &object);
+            if !self.bucket.doubts.was_unreadable(&topic, &object) {
+                self.end_doubt(topic, &object);
+            }
         }
         self.start_uploads();
     }
@@ -213,13 +205,15 @@ impl<S: Store> Shared<S> {
                 return Some(Work::Erase(topic));
             }
         } else if let Some(run) = self.next_pinned(&topic) {
-            return Some(Work::Put { topic, run, is_repair: false });
+            return Some(Work::Put { topic, run, is_repair: false, began: self.cx.now() });
         } else {
-            let doubts = self.doubted_objects(&topic).into_iter();
-            let doubted =
-                doubts.filter_map(|(log, position)| objects::holding(&self.store, &topic, log, position));
-            let doubted: Vec<Object> = doubted.take(CHECKS_PER_BLOB).collect();
-            is_done = doubted.is_empty();
+            // A check may lead to an upload, so they share its limit.
+            let Uploads { calls, further_calls, .. } = self.bucket.uploads;
+            let room = (2 * (1 + further_calls)).saturating_sub(calls + self.bucket.downloads.checks());
+            let mut all = self.doubted_objects(&topic).peekable();
+            is_done = all.peek().is_none();
+            let is_due = |object: &Object| self.bucket.downloads.may_start(&name_of(&topic, object));
+            let doubted: Vec<Object> = all.filter(is_due).take(room.min(CHECKS_PER_BLOB)).collect();
             doubted.into_iter().for_each(|object| self.download(topic, object, Reader::Check));
         }
         match is_done {
@@ -238,12 +232,9 @@ impl<S: Store> Shared<S> {
         })
     }
 
-    fn doubted_objects(&self, topic: &Topic) -> Doubts {
-        Table::Unmatched.get(&self.store, &topic.key()).unwrap_or_default()
-    }
-
     fn stop_waiting(&mut self, topic: Topic) {
         self.bucket.uploads.blobs.remove(&topic);
+        self.bucket.doubts.forget(&topic);
         Table::Unmatched.delete(&mut self.store, &topic.key());
     }
 }

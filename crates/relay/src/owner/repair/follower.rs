@@ -204,6 +204,14 @@ impl Follower {
             && self.unfinished_keepers(peers).next().is_none()
     }
 
+    /// The same, of the peers that are up.
+    pub fn is_level_in_reach(&self, peers: &Peers, time: Time) -> bool {
+        peers
+            .iter()
+            .all(|(node, peer)| !peer.is_up || self.caught_up_at(node) >= Some(peer.up_since.max(time)))
+            && !self.awaits_keeper(peers)
+    }
+
     fn unfinished_keepers<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = &'a Peer> {
         let unfinished = peers.keepers().filter(|(node, keeper)| keeper.is_up && !self.has_all_of(*node));
         unfinished.map(|(_, keeper)| keeper)

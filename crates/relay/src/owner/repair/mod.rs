@@ -9,3 +9,4 @@ pub mod peer_reads;
 mod pull_window;
 pub mod pulls;
 mod welcomes;
+mod withheld;

@@ -13,6 +13,7 @@ use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
 use super::pull_window::{MOST_PAGES, PullWindow};
 use super::welcomes::Unwelcomed;
+use super::withheld::Withheld;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
@@ -43,6 +44,7 @@ pub struct Pulls {
     /// Pulls may start without anything else arriving first.
     has_work: bool,
     rotation: usize,
+    withheld: Withheld,
     pub unwelcomed: Unwelcomed,
 }
 
@@ -115,8 +117,10 @@ impl Pulls {
         self.backlogs.get(&peer).map_or(0, Backlog::len)
     }
 
-    pub fn total_backlog(&self) -> usize {
-        self.backlogs.values().map(|backlog| backlog.len() + backlog.put_off.len()).sum()
+    /// What a silent peer has listed is not looked at, and may have come from others long ago.
+    pub fn total_backlog(&self, peers: &Peers) -> usize {
+        let in_reach = self.backlogs.iter().filter(|(peer, _)| peers.round_trip(**peer).is_some());
+        in_reach.map(|(_, backlog)| backlog.len() + backlog.put_off.len()).sum()
     }
 
     pub fn has_ready_backlog(&self, peer: NodeId) -> bool {
@@ -242,7 +246,8 @@ impl Pulls {
     }
 
     /// Returns whether the answer was still awaited.
-    pub fn close_answer(&mut self, shared: &mut Shared<impl Store>, answer: Answer) -> bool {
+    pub fn close_answer(&mut self, shared: &mut Shared<impl Store>, mut answer: Answer) -> bool {
+        self.note_withheld(&shared.cx, &mut answer);
         let Answer { id, mut pull, is_late, has_helped, .. } = answer;
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= has_helped;
@@ -257,9 +262,24 @@ impl Pulls {
         !is_late
     }
 
+    /// An answer has no page at all only if its blobs have yet to come from the peer's bucket.
+    fn note_withheld(&mut self, cx: &Context, answer: &mut Answer) {
+        let (peer, is_empty) = (answer.pull.peer, answer.pull.had.len() == answer.pull.holdings.len());
+        let topics = answer.pull.holdings.iter().map(|holding| holding.topic);
+        for topic in Vec::from_iter(topics.filter(|topic| matches!(topic, Topic::Blob(..)))) {
+            if !answer.pull.had.contains_key(&topic) {
+                self.withheld.note_supplied(&topic);
+            } else if is_empty && self.withheld.note(topic, peer, cx.now()) && peer.relay != cx.id.relay {
+                // Never a keeper's claim, since it erases its rows once its heir has caught up.
+                self.put_off(answer, topic, cx.now());
+            }
+        }
+    }
+
     /// Answers have been waiting at this node for `unread_for`.
     pub fn expire(&mut self, shared: &mut Shared<impl Store>, unread_for: Duration) {
         let now = shared.cx.now();
+        self.withheld.expire(now);
         let Pulls { in_flight, overdue, windows, .. } = self;
         overdue.retain(|_, pull| now - pull.sent_at < 2 * LONGEST_PULL);
         let is_lost = |_: &u64, pull: &mut Pull| {
@@ -342,7 +362,9 @@ impl Pulls {
                 has_asked = true;
             } else if !is_urgent
                 && (self.unwelcomed.asks(shared, peer, topic)
-                    || plan.is_some() && shared.awaits_keeper(peer, topic))
+                    || plan.is_some()
+                        && shared.awaits_keeper(peer, topic)
+                        && !self.withheld.is_by_keeper(&topic, shared.cx.id))
             {
                 self.backlog_of(peer).hold_back(holding.epoch, holding, now);
             } else if plan.is_some() && self.busy.contains_key(&topic) {

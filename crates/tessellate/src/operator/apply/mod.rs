@@ -15,7 +15,7 @@ use tessellate_wire::federation::NodeInfo;
 use self::node_list::NodeList;
 use self::steps::Step;
 use super::fleet::{Answer, Fleet, Whereabouts, ask_each};
-use super::status::{POLL, moves, obstacle_to_move, own_obstacle};
+use super::status::{POLL, bucket_obstacle, moves, obstacle_to_move, own_obstacle};
 use crate::output;
 
 /// A wait is explained once it has lasted so long, and again whenever its cause has changed.
@@ -87,7 +87,7 @@ impl Run {
                 .with_context(|| format!("stopped at step {nth}; the same command goes on from there"))?;
             output::progress(format!("step {nth} of {} is signed", steps.len()));
         }
-        self.wait_until_clear(own_obstacle)
+        self.wait_until_clear(|report| own_obstacle(report).or_else(|| bucket_obstacle(report)))
             .context("every step is taken, but the nodes have not finished")?;
         output::progress(format!("the relay has the {} nodes of the list", self.list.nodes.len()));
         Ok(())
