@@ -19,7 +19,8 @@ const WINDOW_GROUPS: usize = 256;
 /// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
 pub struct Inheriting {
     pub shards: Shards,
-    votes: Incarnation,
+    /// `None` if they are only a part of what is being [gathered](super::gathering).
+    pub votes: Option<Incarnation>,
     keeper: NodeId,
     /// `None` once every page has been copied.
     from: Option<GroupId>,
@@ -50,15 +51,20 @@ impl Epochs {
     pub fn handle_bequest(&mut self, host: &mut impl Host, keeper: NodeId, bequest: &Bequest) {
         let earlier = self.inheriting.remove(&keeper);
         let mut offered = bequest.votes.iter();
-        let Some(&(ref shards, votes)) =
-            offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes))
-        else {
+        let whole = offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes));
+        let is_part_wanted =
+            self.gathering.wants(keeper, &bequest.shards) && self.memory.lacking().overlaps(&bequest.shards);
+        let part = is_part_wanted.then_some((&bequest.shards, None));
+        let Some((shards, votes)) = whole.map(|(shards, votes)| (shards, Some(*votes))).or(part) else {
             return;
         };
         let earlier = earlier.filter(|earlier| earlier.shards == *shards && earlier.votes == votes);
         let mut inheriting = earlier.unwrap_or_else(|| Inheriting::new(keeper, shards.clone(), votes));
         if inheriting.from.is_none() {
-            return self.memory.note_inherited(host, inheriting.shards);
+            return match votes {
+                Some(_) => self.memory.note_inherited(host, inheriting.shards),
+                None => self.gathering.note_merged(keeper, inheriting.shards),
+            };
         }
         inheriting.prompt(host);
         self.inheriting.insert(keeper, inheriting);
@@ -101,7 +107,7 @@ impl Epochs {
 }
 
 impl Inheriting {
-    fn new(keeper: NodeId, shards: Shards, votes: Incarnation) -> Inheriting {
+    fn new(keeper: NodeId, shards: Shards, votes: Option<Incarnation>) -> Inheriting {
         let (from, differing, asked) = (shards.first().map(first_id), BTreeSet::new(), BTreeSet::new());
         Inheriting { shards, votes, keeper, from, through: None, differing, asked, active_at: None }
     }

@@ -6,13 +6,15 @@ use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::{
-    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
+    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Past, Report, Subject,
+    WholeVotes,
 };
 use tessellate_wire::ids::{MAJORITY, SHARDS};
-use tessellate_wire::{Federation, GroupId, NodeId, RelayId, RelaySet, Shard, Shards, encode};
+use tessellate_wire::{Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept};
+use super::trail::Trail;
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -23,6 +25,7 @@ const PAGE_GROUPS: usize = 2048;
 /// Read at once. Few, since those past the end of a range are read for nothing.
 const SCAN_GROUPS: usize = 128;
 const CUSTODY_ROW: &[u8] = b"custody";
+const TRAIL_ROW: &[u8] = b"trail";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Memory {
@@ -87,6 +90,12 @@ impl Memory {
             is_new: true,
             custody: Custody::default(),
         });
+        // Release 0.6 leaves the row as it is, so it counts only beside the memory that it was saved with.
+        let trail = Table::Memory.get::<(Hash, Trail)>(host.store(), TRAIL_ROW);
+        memory.custody.trail = match trail.filter(|(saved_with, _)| *saved_with == memory.digest()) {
+            Some((_, trail)) => trail,
+            None => Trail::beginning_at(memory.map_version, host.federation().operator(relay)),
+        };
         if boot == Boot::Lost {
             memory.disown_votes();
             memory.custody.disown_kept_votes();
@@ -141,9 +150,63 @@ impl Memory {
         self.save(host);
     }
 
+    pub fn lacking(&self) -> Shards {
+        &self.owned - &self.all_intact()
+    }
+
+    pub fn past(&self, shards: &Shards) -> Past {
+        let mut past = Past { kept: self.custody.kept_shards(), ..self.custody.trail.past.clone() };
+        past.tenures.retain(|(_, tenure)| tenure.shards.overlaps(shards));
+        past.whole.retain(|whole| whole.shards.overlaps(shards));
+        past
+    }
+
+    /// The shards that one of these disks had whole, and for which no other node is known to have announced itself since.
+    pub fn unrivalled(&self, pasts: &BTreeMap<u16, Past>) -> Shards {
+        let without_rivals = |whole: &WholeVotes| {
+            let lives = self.ledger.all().filter(|held| held.relay == self.relay).map(|held| &held.statement);
+            let rivals =
+                lives.filter(|it| it.incarnation > whole.life && !pasts.contains_key(&it.incarnation.node));
+            rivals.fold(whole.shards.clone(), |left, rival| &left - &rival.shards)
+        };
+        let all = pasts.values().flat_map(|past| &past.whole);
+        let wanted = all.filter(|whole| self.wants_inheritance(&whole.shards, whole.life));
+        wanted.fold(Shards::default(), |found, whole| &found | &without_rivals(whole))
+    }
+
+    pub fn note_gathered(
+        &mut self,
+        host: &mut impl Host,
+        shards: &Shards,
+        keepers: impl Iterator<Item = u16>,
+    ) {
+        let trail = &mut self.custody.trail;
+        trail.awaited.retain(|_| !trail.gathered.is_empty());
+        trail.awaited.extend(keepers);
+        trail.gathered = &trail.gathered | shards;
+        self.note_inherited(host, shards.clone());
+    }
+
+    pub fn note_records_of(&mut self, host: &mut impl Host, keeper: u16) {
+        if self.custody.trail.awaited.remove(&keeper) {
+            self.save(host);
+        }
+    }
+
+    pub fn take_gathered(&mut self, host: &mut impl Host) -> Shards {
+        let Trail { gathered, awaited, .. } = &mut self.custody.trail;
+        if gathered.is_empty() || !awaited.is_empty() {
+            return Shards::default();
+        }
+        let gathered = std::mem::take(gathered);
+        self.save(host);
+        gathered
+    }
+
     pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Shards) {
         tracing::info!(?shards, "the new owner has the records and votes of these shards");
         self.custody.let_go(shards);
+        self.custody.trail.drop_votes(shards);
         self.save(host);
     }
 
@@ -337,6 +400,7 @@ impl Memory {
     /// Whether the node has gained shards.
     fn take_shard_map(&mut self, host: &mut impl Host) -> bool {
         let owned = host.federation().shards_of(host.id());
+        self.custody.trail.follow(host.federation().operator(self.relay));
         let has_gained = !self.owned.covers(&owned);
         if owned != self.owned {
             self.keep_all_but(&owned, host.federation());
@@ -406,7 +470,14 @@ impl Memory {
         self.followed = Shards::default();
     }
 
-    fn save(&self, host: &mut impl Host) {
+    fn digest(&self) -> Hash {
+        Hash::of("tessellate memory", self)
+    }
+
+    fn save(&mut self, host: &mut impl Host) {
+        let whole = WholeVotes { shards: self.all_intact(), owned_in: self.map_version, life: self.life() };
+        self.custody.trail.note_whole(whole);
+        Table::Memory.put(host.store(), TRAIL_ROW, &(self.digest(), &self.custody.trail));
         Table::Memory.put(host.store(), &[], &(FORMAT_VERSION, encode(self)));
         Table::Memory.put(host.store(), CUSTODY_ROW, &self.custody);
     }

@@ -42,6 +42,11 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    pub(super) fn gather_votes(&mut self) {
+        let gathered = self.shared.with_epochs(|epochs, host| epochs.gather_votes(host));
+        self.follower.filling.note_filled(&mut self.shared.store, &gathered);
+    }
+
     /// Returns the heirs.
     pub(super) fn offer_kept_shards(&mut self) -> Vec<NodeId> {
         let cx = &mut self.shared.cx;
@@ -78,6 +83,7 @@ impl<S: Store> Owner<S> {
             .votes
             .iter()
             .for_each(|(shards, _)| self.follower.filling.note_filled(&mut self.shared.store, shards));
+        self.shared.with_epochs(|epochs, host| epochs.note_records_of(host, keeper));
         let has_its_welcomes = self.upgrade.has_noted_welcomes && self.pulls.backlog(keeper) == 0;
         if self.shared.epochs.is_recovered() && has_its_welcomes {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
@@ -94,12 +100,16 @@ impl<S: Store> Owner<S> {
 
 /// Whether a keeper and its heir may say this to each other. Nothing that counts towards a majority is among it.
 pub fn is_for_handover(message: &PeerMessage) -> bool {
-    use EpochPeerMessage::{AskKept, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept};
+    use EpochPeerMessage::{
+        AskKept, AskPast, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept, Past,
+    };
     match message {
         PeerMessage::Repair(_) => true,
         PeerMessage::Epoch(message) => matches!(
             message,
             AskKept(_)
+                | AskPast(_)
+                | Past(_)
                 | Kept { .. }
                 | Fetch { .. }
                 | Epochs { .. }
