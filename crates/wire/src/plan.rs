@@ -87,6 +87,11 @@ impl Operator {
         operator
     }
 
+    /// The plan's versions stay unused. It is true only if no node has signed a further step.
+    pub fn without_plan(&self) -> Operator {
+        Operator { map_version: self.after_plan().map_version, plan: Plan::default(), ..self.clone() }
+    }
+
     pub(crate) fn finish_plan(&mut self) {
         while self.take_step().is_some() {}
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::{Head, Heads, LogId, Records, Run};
 use crate::peer::RemovalMark;
-use crate::{GroupId, Hash, Shards, Topic};
+use crate::{BoardId, GroupId, Hash, Shards, Topic};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
@@ -49,6 +49,9 @@ pub enum RepairMessage {
     },
     /// What the sender holds of a topic. A device's sync waits for the receiver to copy that.
     Prompt(Holding),
+    /// "When were these last edited?" The sender has copied their edits late.
+    AskDates(Vec<BoardId>),
+    Dates(Vec<(BoardId, u64)>),
 }
 
 /// Where a page of notes begins. They come in this order, and other relays get only the first kind.

@@ -99,6 +99,9 @@ impl Memory {
         if boot == Boot::Lost {
             memory.disown_votes();
             memory.custody.disown_kept_votes();
+            if memory.is_new {
+                memory.custody.trail.emptied = Shards::all();
+            }
         }
         memory.has_gained = memory.take_shard_map(host);
         // A life under the new key is what makes peers' votes void the old key's.
@@ -207,11 +210,17 @@ impl Memory {
         tracing::info!(?shards, "the new owner has the records and votes of these shards");
         self.custody.let_go(shards);
         self.custody.trail.drop_votes(shards);
+        self.custody.trail.emptied = &self.custody.trail.emptied | shards;
         self.save(host);
     }
 
     /// The operator says that this disk has the relay's last votes for these shards.
     pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) {
+        let emptied = shards & &self.custody.trail.emptied;
+        if !emptied.is_empty() {
+            tracing::error!(shards = ?emptied, "ignoring the vouch for these, since the disk has none of their votes");
+        }
+        let shards = &(shards - &emptied);
         if !self.is_whole() {
             self.custody.inherited = &self.custody.inherited | &(shards & &self.owned);
         }

@@ -19,6 +19,8 @@ pub struct Trail {
     /// Shards whose votes have been gathered, and the keepers whose records have yet to follow.
     pub gathered: Shards,
     pub awaited: BTreeSet<u16>,
+    /// Those whose votes the disk has erased or began without, and has not had since. No operator can vouch for them.
+    pub emptied: Shards,
 }
 
 impl Trail {
@@ -30,7 +32,7 @@ impl Trail {
 
     pub fn follow(&mut self, operator: &Operator) {
         if self.keys != operator.keys.len() {
-            *self = Trail { keys: operator.keys.len(), ..Trail::default() };
+            (self.keys, self.past) = (operator.keys.len(), Past::default());
         }
         // An empty disk may have been started with an old file. A map that it learns is current.
         if std::mem::replace(&mut self.past.map_version, operator.map_version) < operator.map_version {
@@ -44,6 +46,7 @@ impl Trail {
 
     pub fn note_whole(&mut self, whole: WholeVotes) {
         self.gathered = &self.gathered & &whole.shards;
+        self.emptied = &self.emptied - &whole.shards;
         self.drop_votes(&whole.shards);
         self.past.whole.push(whole);
     }

@@ -8,13 +8,18 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::limits::MAX_BOARDS;
 use tessellate_wire::news::BoardNews;
+use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Record;
-use tessellate_wire::{BoardId, BoardKey, GroupId, Refusal, Topic};
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{BoardId, BoardKey, GroupId, NodeId, Refusal, Topic};
 
 use super::timers::DATED_WITHIN;
 use super::{Owner, Shared};
 use crate::epochs::Access;
 use crate::rows::{Table, parse};
+use crate::scheduler::{Class, LOOKUP_BYTES};
+
+const DATES_PER_MESSAGE: usize = 256;
 
 /// A board's row.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,20 +38,65 @@ impl<S: Store> Owner<S> {
         let listed_until = &mut self.shared.topic(&Topic::Board(board)).listed_until;
         if *listed_until <= now {
             *listed_until = now + DATED_WITHIN;
-            self.move_to_end(board, edit);
+            let is_old = self.late_boards.as_mut().map(|late| late.push(board)).is_some()
+                || edit.is_none() && self.follower.is_repairing_shard(board.group.shard());
+            self.move_to_end(board, if is_old { 0 } else { self.shared.cx.clock.unix_s }, |shared| {
+                edit.is_none_or(|edit| shared.is_by_writer(board, edit))
+            });
         }
     }
 
-    fn move_to_end(&mut self, board: BoardId, edit: Option<&[u8]>) {
+    /// Records have no date. Unless this node had all of the peer's a moment ago, what `store` takes from it may be
+    /// old, and the dates come from those who had it sooner.
+    pub(super) fn date_pulled(&mut self, peer: NodeId, store: impl FnOnce(&mut Self)) {
+        let now = self.shared.cx.now();
+        let is_late = self.follower.caught_up_at(peer).is_none_or(|at| now - at > DATED_WITHIN / 2);
+        self.late_boards = is_late.then(Vec::new);
+        store(self);
+        let (Some(boards), cx) = (self.late_boards.take(), &mut self.shared.cx) else { return };
+        let sources = cx.peers.iter().chain(cx.peers.keepers()).filter(|(_, peer)| peer.is_up);
+        for (source, shards) in Vec::from_iter(sources.map(|(node, peer)| (node, peer.shards.clone()))) {
+            let theirs = boards.iter().copied().filter(|board| shards.contains(&board.group.shard().0));
+            for part in Vec::from_iter(theirs).chunks(DATES_PER_MESSAGE) {
+                cx.send(source, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskDates(part.into())));
+            }
+        }
+        boards.into_iter().for_each(|board| self.shared.list_at_next_edit(board));
+    }
+
+    pub(super) fn tell_dates(&mut self, asker: NodeId, mut boards: Vec<BoardId>) {
+        boards.truncate(DATES_PER_MESSAGE);
+        self.shared.cx.scheduler.charge(Class::Storing, boards.len() * LOOKUP_BYTES / 8);
+        let dates =
+            boards.into_iter().filter_map(|board| Some((board, self.shared.listed(board)?.edited_unix_s)));
+        let answer = RepairMessage::Dates(dates.collect());
+        self.shared.cx.send(asker, Lane::Bulk, &PeerMessage::Repair(answer));
+    }
+
+    pub(super) fn handle_dates(&mut self, mut dates: Vec<(BoardId, u64)>) {
+        dates.truncate(DATES_PER_MESSAGE);
+        self.shared.cx.scheduler.charge(Class::Storing, dates.len() * LOOKUP_BYTES / 8);
+        for (board, unix_s) in dates {
+            let unix_s = unix_s.min(self.shared.cx.clock.unix_s);
+            if self.shared.cx.owns(board.group.shard())
+                && self.shared.listed(board).is_some_and(|row| row.edited_unix_s < unix_s)
+            {
+                self.move_to_end(board, unix_s, |_| false);
+            }
+        }
+    }
+
+    /// With a date of 0, the board keeps the one that it has.
+    fn move_to_end(&mut self, board: BoardId, unix_s: u64, is_genuine: impl FnOnce(&mut Shared<S>) -> bool) {
         let (shared, group) = (&mut self.shared, board.group);
         let earlier = shared.listed(board);
         earlier.iter().for_each(|row| Table::Edited.delete(&mut shared.store, &place(group, row.position)));
         let mut row = earlier.unwrap_or_default();
         row.position = self.feed.list_again(Topic::Board(board));
-        if !self.follower.is_repairing_shard(group.shard()) {
-            row.edited_unix_s = shared.cx.clock.unix_s;
+        if unix_s > 0 {
+            row.edited_unix_s = unix_s;
         }
-        if !row.is_counted && is_limited(board) && edit.is_none_or(|edit| shared.is_by_writer(board, edit)) {
+        if !row.is_counted && is_limited(board) && is_genuine(shared) {
             let count = shared.board_count(group) + 1;
             Table::Boards.put(&mut shared.store, &group.0, &count);
             row.is_counted = true;

@@ -66,7 +66,7 @@ use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, NodeId, RelayId, Shards, Time};
+use tessellate_wire::{BoardId, GroupId, NodeId, RelayId, Shards, Time};
 use upgrade::Upgrade;
 use vitals::{Signs, Vitals};
 
@@ -100,6 +100,8 @@ pub struct Owner<S> {
     trims: Trims,
     /// The groups that have added users, with when this node learned of it.
     joins: VecDeque<(Time, GroupId)>,
+    /// While a late answer to a pull is being stored: the boards that it has added to.
+    late_boards: Option<Vec<BoardId>>,
     erasing: Erasing,
     shedding: Shedding,
     cuts: CutQueue,
@@ -130,6 +132,7 @@ impl<S: Store> Owner<S> {
         let mut owner = Owner {
             cuts: CutQueue::default(),
             joins: VecDeque::new(),
+            late_boards: None,
             trims: Trims::open(&shared.store, now),
             erasing: Erasing::open(&shared.store),
             pledges: Pledges::open(&shared.store),
@@ -573,6 +576,8 @@ impl<S: Store> Owner<S> {
                 self.peer_reads.queue_notes(from, notes::Question { id, shards, place })
             }
             RepairMessage::Notes { id, notes, next } => self.handle_notes(from, id, &notes, next),
+            RepairMessage::AskDates(boards) => self.tell_dates(from, boards),
+            RepairMessage::Dates(dates) => self.handle_dates(dates),
             RepairMessage::Prompt(holding) => self.handle_prompt(from, holding),
             RepairMessage::AskWelcomes { group, epochs } => self.send_welcomes(from, group, &epochs),
             RepairMessage::Welcomes { group, welcomes } => self.handle_welcomes(from, group, welcomes),

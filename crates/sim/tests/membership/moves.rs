@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::{Change, Enrolment};
 use tessellate_group::Mail;
-use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::epoch::EpochPeerMessage;
@@ -493,4 +493,59 @@ fn a_handover_outlasts_reboots_of_both_nodes() {
         RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
     }
     assert_whole(&mut world, bob, group);
+}
+
+/// Three relays give all shards to each of `owners` in turn, and wait for no handover. The votes of a chosen change are
+/// on their first nodes alone. One node of each sleeps from the map `from` on, and all hear of every map otherwise.
+fn hurry_through(owners: &[u16], sleeper: u16, from: usize, sleep: fn(&mut World, NodeId)) {
+    let mut world = World::with(Setup { gateways: [2, 2, 2, 0, 0], ..Setup::new(4) });
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.save(ann, group, "kept");
+    choose_unseen(&mut world, [ann, bob], group);
+    (0..3).for_each(|seat| world.start(relay(seat)));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    for (step, owner) in owners.iter().enumerate() {
+        for seat in 0..3 {
+            if step == from {
+                sleep(&mut world, node(seat, sleeper));
+            }
+            world.move_shards(relay(seat), &[*owner]);
+        }
+        let awake = world.nodes().into_iter().filter(|node| step < from || node.number != sleeper);
+        awake.for_each(|node| world.tell_map(node));
+        world.run_for(seconds(1));
+    }
+    world.stop_tampering();
+    world.end_faults();
+    tell_all(&mut world);
+    let what = format!("all vote after {owners:?}, with node {sleeper} away from map {from}");
+    world.run_until(&what, |world| RelayId::ALL.into_iter().all(|relay| world.has_handed_over(relay)));
+    assert_whole(&mut world, bob, group);
+}
+
+#[test]
+fn no_short_sequence_of_maps_makes_relays_forget_their_votes() {
+    for owners in [&[1, 0][..], &[1, 2], &[1, 0, 1], &[1, 0, 2], &[1, 2, 0], &[1, 2, 1]] {
+        for (sleeper, from) in (0..3).flat_map(|sleeper| (0..owners.len()).map(move |from| (sleeper, from))) {
+            let sleep: [fn(&mut World, NodeId); 2] = [World::kill, World::pause];
+            hurry_through(owners, sleeper, from, sleep[(usize::from(sleeper) + from) % 2]);
+        }
+    }
+}
+
+#[test]
+fn a_vouch_for_an_emptied_disk_counts_for_nothing() {
+    let mut world = World::new(5);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    choose_unseen(&mut world, [ann, bob], group);
+    (0..2).for_each(|seat| world.wipe(relay(seat)));
+    [0, 1, 3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+    world.feed_node(node(0, 0), |core| core.vouch(&tessellate_wire::Shards::all()));
+    world.run_for(seconds(20));
+    assert!(!world.status(node(1, 0)).unwrap().can_vote, "it has recovered without the vote");
 }

@@ -52,3 +52,19 @@ fn a_key_that_is_dropped_ends_its_sessions_and_one_that_is_kept_does_not() {
     assert!(is_served(&mut world, late) && !is_served(&mut world, early));
     assert!(is_admitted(&mut world, early));
 }
+
+#[test]
+fn a_node_that_restarts_alone_keeps_to_a_tokens_limit() {
+    let mut world = World::new(2);
+    let users: [Dev; 3] = world.add_users();
+    (1..5).for_each(|seat| world.kill(relay(seat)));
+    users.into_iter().for_each(|user| world.kill(user));
+    world.restart(relay(0));
+    let grant = Grant { holder: Holder::UsersPerMonth { limit: 1, serial: 1 }, expires_unix_s: None };
+    world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
+    let admit = |user| {
+        world.prefer_relay(user, relay(0));
+        is_admitted(&mut world, user)
+    };
+    assert_eq!(users.map(admit), [true, false, false]);
+}

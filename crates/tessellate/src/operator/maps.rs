@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
 use tessellate_node::cluster::node_name;
 use tessellate_node::{NodeFile, Report};
@@ -13,10 +13,11 @@ use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Federation, NodeId, Shards};
 
 use super::description::parse_node;
+use super::fleet::{Answer, Fleet};
 use super::forming::show_nodes;
 use super::placement::{add, drain, give, rebalance, replace};
 use super::seat::{Seat, SeatFiles};
-use super::status::{obstacle_to_move, wait_until_safe};
+use super::status::{moves, obstacle_to_move, wait_until_safe};
 use crate::output;
 
 /// Enough for a node to notice a new file, or to restart.
@@ -129,6 +130,9 @@ impl Change {
         if !self.unchecked && !givers.is_empty() {
             ask_givers(&seat.file.charter.federation, &givers, &self.ask)?;
         }
+        if !self.unchecked {
+            seat = ensure_at_rest(seat)?;
+        }
         let is_dropped =
             |old: &NodeInfo| !old.shards.is_empty() && nodes.iter().all(|new| new.number != old.number);
         // A plan would wait for ever for a node that is gone.
@@ -140,6 +144,21 @@ impl Change {
         output::line(format!("map version {}", seat.operator().map_version))?;
         show_nodes(seat.operator())
     }
+}
+
+/// A further map makes all planned moves at once, and one from an old file could have the version of another.
+fn ensure_at_rest(seat: Seat) -> anyhow::Result<Seat> {
+    let (last, mut fleet) = (seat.settled().map_version, Fleet::from(seat));
+    for Answer { name, outcome, .. } in fleet.survey() {
+        if let Some(moves) = outcome.ok().as_ref().and_then(moves) {
+            bail!("{name}: {moves}; wait for that, or pass --unchecked to move them all at once");
+        }
+    }
+    ensure!(
+        fleet.seat.settled().map_version == last,
+        "your nodes have a newer map than this file; `operator merge` their federation.learned.toml first"
+    );
+    Ok(fleet.seat)
 }
 
 /// One is enough, since each node checks again before it gives up any shard.

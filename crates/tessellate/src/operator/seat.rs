@@ -94,6 +94,13 @@ impl Seat {
         self.sign_next_map(nodes, Operator::plan_next_map)
     }
 
+    pub fn call_off_plan(&mut self) -> anyhow::Result<()> {
+        self.sign_next_map(self.operator().nodes.to_vec(), |operator, nodes| {
+            *operator = operator.without_plan();
+            operator.set_next_map(nodes);
+        })
+    }
+
     fn sign_next_map(
         &mut self,
         nodes: Vec<NodeInfo>,

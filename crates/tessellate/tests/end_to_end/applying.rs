@@ -173,3 +173,25 @@ fn a_list_with_a_slip_is_refused_before_anything_is_signed() {
     }
     assert!(!relays.node(0).dir.join("operator.keys.signed").exists());
 }
+
+#[test]
+fn a_node_keeps_its_shards_and_votes_if_its_successor_never_starts() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let change = |what: &str| {
+        let line = format!(
+            "{what} {} --node {} --ask nodes/washington-0/node.toml",
+            seat("washington"),
+            free_address()
+        );
+        operator(&relays.cluster.dir, &line)
+    };
+    change("replace-node --number 0").expect(0);
+    eventually(|| relays.node(0).report().unwrap().core.shards_to_move > 0);
+    change("add-node --gateway-only").expect_failure("have yet to move");
+    relays.kill([3, 4]);
+    write_list(&relays, "washington", "", &[0]);
+    apply(&relays, "washington", "--gone 1").expect(0);
+    alice.ok(&["group", "rotate", &group]);
+}

@@ -91,7 +91,9 @@ impl<S: Store> Owner<S> {
             self.resume_reads();
             return self.note_surveyed(from, id, &pages);
         };
-        pages.into_iter().for_each(|page| self.take_page(from, &mut answer, page));
+        self.date_pulled(from, |owner| {
+            pages.into_iter().for_each(|page| owner.take_page(from, &mut answer, page))
+        });
         if self.pulls.close_answer(&mut self.shared, answer) {
             self.follower.follow_feeds(&mut self.shared, &self.pulls);
         }

@@ -222,8 +222,10 @@ fn is_spent(shared: &Shared<impl Store>, user: Payer, account: Account) -> bool 
 fn spend(shared: &mut Shared<impl Store>, user: Payer, account: Account, amount: u64) {
     let key = account.key(user);
     let mut budget = budget(shared, &key);
-    // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
-    let now = calendar_time(shared.cx.calendar.agreed_unix_s().unwrap_or(0));
+    // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored. But an admission is for
+    // good, so it always counts, and a wrong date at worst sends newcomers to other nodes.
+    let own_unix_s = if matches!(account, Account::NewUsers(_)) { shared.cx.clock.unix_s } else { 0 };
+    let now = calendar_time(shared.cx.calendar.agreed_unix_s().unwrap_or(own_unix_s));
     let share = (amount as f64 / limit(shared, account) as f64).min(2.0);
     budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
     Table::Allowances.put(&mut shared.store, &key, &budget);

@@ -160,3 +160,36 @@ fn a_group_with_one_board_has_a_date_and_an_unread_mark_with_no_further_subscrip
     assert!(entry(&mut world).0 >= first + 100);
     assert_eq!(further.get(), 0);
 }
+
+/// Ann edits a board, and some minutes later `upkeep` happens. Returns how far off a newcomer's date for it is.
+fn date_error_s(world: &mut World, upkeep: impl FnOnce(&mut World)) -> u64 {
+    let ([ann], group) = team(world);
+    let board = create(world, ann, group, "plans");
+    world.run_for(ms(130_000));
+    write_and_close(world, ann, board, "goal");
+    await_settled(world, ann, group);
+    let date_at = |world: &mut World, seat| {
+        let reader = add_member(world, ann, group, seat, Role::Viewer);
+        world.synced_list(reader, group).into_iter().find(|info| info.id == board).unwrap().updated_unix_s
+    };
+    let date = date_at(world, 1);
+    world.run_for(ms(150_000));
+    upkeep(world);
+    date_at(world, 2).abs_diff(date)
+}
+
+#[test]
+fn a_relay_that_returns_dates_the_edits_that_it_missed_as_its_peers_do() {
+    let mut world = World::new(1);
+    world.kill(relay(2));
+    assert_eq!(date_error_s(&mut world, World::settle) / 60, 0);
+}
+
+#[test]
+fn boards_keep_their_dates_when_all_five_relays_move_them() {
+    let move_all = |world: &mut World| {
+        (0..5).for_each(|seat| world.move_shards(relay(seat), &[1]));
+        world.settle();
+    };
+    assert_eq!(date_error_s(&mut World::new(2), move_all) / 60, 0);
+}

@@ -60,14 +60,14 @@ impl Arguments {
         if let Some(Answer { name, .. }) = gone.iter().find(|answer| answer.outcome.is_ok()) {
             bail!("{name} still answers, and can hand its shards over; leave out --gone");
         }
-        let (map, unused) = (fleet.seat.settled(), fleet.seat.unused_number()?);
+        let gone = gone.iter().map(|answer| answer.node.number).collect();
+        let (map, unused) = (steps::start(fleet.seat.operator(), &gone), fleet.seat.unused_number()?);
         for number in list.nodes.iter().map(|entry| entry.number) {
             ensure!(
                 number >= unused || map.nodes.numbered(number).is_some(),
                 "the number {number} may have been used before; a new node needs {unused} or a higher one"
             );
         }
-        let gone = gone.iter().map(|answer| answer.node.number).collect();
         let steps = steps::plan(fleet.seat.operator(), &list, &gone)?;
         (1..)
             .zip(&steps)
@@ -87,7 +87,7 @@ impl Run {
                 .with_context(|| format!("stopped at step {nth}; the same command goes on from there"))?;
             output::progress(format!("step {nth} of {} is signed", steps.len()));
         }
-        self.wait_until_clear(|report| own_obstacle(report).or_else(|| bucket_obstacle(report)))
+        self.wait_until_clear(true, |report| own_obstacle(report).or_else(|| bucket_obstacle(report)))
             .context("every step is taken, but the nodes have not finished")?;
         output::progress(format!("the relay has the {} nodes of the list", self.list.nodes.len()));
         Ok(())
@@ -99,13 +99,18 @@ impl Run {
             let listed = self.list.entry(node.number).map(|entry| entry.node().trunk_address);
             self.gone.contains(&node.number) || listed.is_some_and(|address| address != node.trunk_address)
         });
-        self.wait_until_clear(|report| {
+        let version = self.fleet.seat.operator().map_version;
+        self.wait_until_clear(!are_moves_stuck, |report| {
+            if *step == Step::CallOff && version_at(report) > version {
+                return Some("its shards are still moving, so their new owner is not gone".into());
+            }
             moves(report).filter(|_| !are_moves_stuck).or_else(|| obstacle(step, report))
         })?;
-        let (mut map, nodes) = (self.fleet.seat.settled(), self.nodes());
+        let (mut map, nodes) = (steps::start(self.fleet.seat.operator(), &self.gone), self.nodes());
         step.change(&mut map, &self.list)?;
         self.fleet.seat.set_lasting_name(map.lasting_name);
         match step {
+            Step::CallOff => self.fleet.seat.call_off_plan()?,
             Step::Move { .. } => self.fleet.seat.publish_plan(map.nodes.to_vec())?,
             _ => self.fleet.seat.publish(map.nodes.to_vec())?,
         }
@@ -115,10 +120,13 @@ impl Run {
     }
 
     /// Until every node answers, has the newest map and shows no obstacle.
-    fn wait_until_clear(&self, obstacle: impl Fn(&Report) -> Option<String>) -> anyhow::Result<()> {
+    fn wait_until_clear(
+        &self,
+        awaits_moves: bool,
+        obstacle: impl Fn(&Report) -> Option<String>,
+    ) -> anyhow::Result<()> {
         let (caller, nodes, start) = (self.fleet.caller(), self.nodes(), Instant::now());
         let (version, last) = (self.fleet.seat.operator().map_version, self.fleet.seat.settled().map_version);
-        let version_at = |report: &Report| report.edition.map_versions[report.id.relay.index()];
         let ask = |caller: &Caller, node: &NodeInfo| {
             let report = caller.report(node)?;
             if version_at(&report) < version {
@@ -134,6 +142,9 @@ impl Run {
             let is_overtaken =
                 answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > last);
             ensure!(!is_overtaken, "another command has changed your map meanwhile");
+            if awaits_moves {
+                self.ensure_heirs_have_room(&Vec::from_iter(answers.iter().flat_map(|it| &it.outcome)))?;
+            }
             let causes = answers.iter().filter_map(|Answer { node, name, outcome }| match outcome {
                 Ok(report) => Some(format!("{name}: {}", obstacle(report)?)),
                 Err(error) if self.list.entry(node.number).is_some() => Some(format!("{name}: {error:#}")),
@@ -154,21 +165,39 @@ impl Run {
         }
     }
 
+    fn ensure_heirs_have_room(&self, reports: &[&Report]) -> anyhow::Result<()> {
+        for Report { name, id, shards, .. } in reports.iter().filter(|report| report.is_disk_nearly_full) {
+            let mut planned = self.fleet.seat.operator().plan.moves.iter();
+            ensure!(
+                planned.all(|planned| planned.to != id.number || shards.covers(&planned.shards))
+                    && reports.iter().all(|keeper| !keeper.core.kept_shards.overlaps(shards)),
+                "{name} has no room for the shards that are moving to it; free some space, or stop it, take it off \
+                 the list and pass --gone {}",
+                id.number
+            );
+        }
+        Ok(())
+    }
+
     /// Those of the list, at its addresses, and those that are still to be dropped.
     fn nodes(&self) -> Vec<NodeInfo> {
         let is_leaving =
             |node: &&NodeInfo| self.list.entry(node.number).is_none() && !self.gone.contains(&node.number);
-        let map = self.fleet.seat.settled();
+        let map = steps::start(self.fleet.seat.operator(), &self.gone);
         let leaving = map.nodes.iter().filter(is_leaving).cloned();
         self.list.nodes.iter().map(|entry| entry.node()).chain(leaving).collect()
     }
+}
+
+fn version_at(report: &Report) -> u64 {
+    report.edition.map_versions[report.id.relay.index()]
 }
 
 fn obstacle(step: &Step, report: &Report) -> Option<String> {
     let number = report.id.number;
     match step {
         // These lead up to a write-off, and until then a node may be keeping shards for an heir that is gone.
-        Step::Add(_) | Step::Advertise => None,
+        Step::CallOff | Step::Add(_) | Step::Advertise => None,
         Step::WriteOff(_) => report.is_draining.then(|| "it is starting or stopping".into()),
         Step::Move { to, .. } if *to == number && report.is_disk_nearly_full => {
             Some("its disk has no room for more shards".into())

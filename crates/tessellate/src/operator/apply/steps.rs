@@ -13,6 +13,8 @@ use crate::operator::placement;
 
 #[derive(Debug, PartialEq)]
 pub enum Step {
+    /// Shards that were to go to a node that is gone stay where they are, with their votes.
+    CallOff,
     /// They get no work yet, since a spare starts over when it finds itself in the map.
     Add(Vec<NodeInfo>),
     /// The nodes get the addresses and roles of the list, and the relay its lasting name.
@@ -30,7 +32,8 @@ pub enum Step {
 
 /// `gone` are nodes of the map that are not in the list.
 pub fn plan(present: &Operator, list: &NodeList, gone: &BTreeSet<u16>) -> anyhow::Result<Vec<Step>> {
-    let (mut map, mut steps) = (present.after_plan(), Vec::new());
+    let mut steps = Vec::from_iter(is_heir_gone(present, gone).then_some(Step::CallOff));
+    let mut map = start(present, gone);
     while let Some(step) = next_step(&map, list, gone) {
         step.change(&mut map, list)?;
         steps.push(step);
@@ -41,6 +44,16 @@ pub fn plan(present: &Operator, list: &NodeList, gone: &BTreeSet<u16>) -> anyhow
         steps.insert(0, write_off);
     }
     Ok(steps)
+}
+
+/// The map that the steps begin from.
+pub fn start(present: &Operator, gone: &BTreeSet<u16>) -> Operator {
+    if is_heir_gone(present, gone) { present.without_plan() } else { present.after_plan() }
+}
+
+/// Only the giver signs a step, and only at its heir's request. So the plan then stands still where the giver has it.
+fn is_heir_gone(present: &Operator, gone: &BTreeSet<u16>) -> bool {
+    present.plan.moves.first().is_some_and(|next| gone.contains(&next.to) && !gone.contains(&next.from))
 }
 
 fn next_step(map: &Operator, list: &NodeList, gone: &BTreeSet<u16>) -> Option<Step> {
@@ -84,6 +97,7 @@ impl Step {
     pub fn change(&self, map: &mut Operator, list: &NodeList) -> anyhow::Result<()> {
         let mut nodes = map.nodes.to_vec();
         match self {
+            Step::CallOff => {}
             Step::Add(new) => nodes.extend_from_slice(new),
             Step::Advertise => {
                 nodes = nodes.iter().map(|node| advertised(node, list)).collect();
@@ -112,6 +126,7 @@ impl Step {
             Vec::from_iter(numbers.iter().map(|number| format!("{relay}-{number}"))).join(", ")
         };
         match self {
+            Step::CallOff => "call off the planned moves".into(),
             Step::Add(new) => format!("add {}", names(new.iter().map(|node| node.number).collect())),
             Step::Advertise => "advertise the list's addresses".into(),
             Step::WriteOff(gone) => {
