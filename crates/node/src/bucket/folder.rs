@@ -3,18 +3,21 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tessellate_storage::{BucketError, Listed};
 use walkdir::WalkDir;
 
 use crate::files;
-use crate::timers::BUCKET_CALL;
 
 const MOUNT_POINT: &str =
     "this is a mount point, which stays when its volume is away; name a folder within it";
 
-/// This relay's, within that of a `file://` URL.
-pub struct Folder(pub PathBuf);
+pub struct Folder {
+    /// This relay's, within that of a `file://` URL.
+    pub path: PathBuf,
+    pub longest_call: Duration,
+}
 
 impl Folder {
     /// The folder that the URL names shows that its volume is there, so the library must never get to make it.
@@ -60,21 +63,21 @@ impl Folder {
         &self,
         call: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<T, BucketError> {
-        let too_late = |_| self.failure(format!("no answer within {} s", BUCKET_CALL.as_secs()));
-        tokio::time::timeout(BUCKET_CALL, call).await.map_err(too_late)?
+        let too_late = |_| self.failure(format!("no answer within {} s", self.longest_call.as_secs()));
+        tokio::time::timeout(self.longest_call, call).await.map_err(too_late)?
     }
 
     async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, BucketError> {
-        let own = self.0.clone();
+        let own = self.path.clone();
         let done = tokio::task::spawn_blocking(move || work(&own)).await;
         done.unwrap_or_else(|error| Err(error.into())).map_err(|error| self.failure(error))
     }
 
     fn failure(&self, why: impl std::fmt::Display) -> BucketError {
-        BucketError(format!("{}: {why}", files::folder_of(&self.0).display()))
+        BucketError(format!("{}: {why}", files::folder_of(&self.path).display()))
     }
 }
 
@@ -89,7 +92,10 @@ mod tests {
     #[test]
     fn the_draft_of_a_killed_upload_is_listed_and_deleted() {
         let volume = tempfile::tempdir().unwrap();
-        let (folder, blob) = (Folder(volume.path().into()), volume.path().join("0001/blob"));
+        let (folder, blob) = (
+            Folder { path: volume.path().into(), longest_call: Duration::MAX },
+            volume.path().join("0001/blob"),
+        );
         std::fs::create_dir_all(&blob).unwrap();
         std::fs::write(blob.join("0-hash#1"), "half").unwrap();
         tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -129,7 +129,7 @@ impl ObjectStorage {
                 let files = LocalFileSystem::new().with_fsync(true);
                 ObjectStorage {
                     store: Box::new(PrefixStore::new(files, prefix)),
-                    folder: Some(Folder(folder.join(seat))),
+                    folder: Some(Folder { path: folder.join(seat), longest_call: BUCKET_CALL }),
                 }
             }
             Location::S3 { bucket, prefix, credentials_file } => {
@@ -250,4 +250,26 @@ impl HttpConnector for DirectConnector {
 
 fn failure(error: Error) -> BucketError {
     BucketError(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_call_on_a_volume_that_hangs_fails() {
+        let (volume, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let path = volume.path().join("seat");
+        std::fs::create_dir(&path).unwrap();
+        // Opening a pipe waits for a writer.
+        rustix::fs::mkfifoat(rustix::fs::CWD, path.join("object"), rustix::fs::Mode::RWXU).unwrap();
+        let store = Box::new(LocalFileSystem::new_with_prefix(&path).unwrap());
+        let bucket =
+            ObjectStorage { store, folder: Some(Folder { path, longest_call: Duration::from_millis(200) }) };
+        let got = runtime.block_on(async { tokio::time::timeout(BUCKET_CALL, bucket.get("object")).await });
+        runtime.shutdown_background();
+        assert!(got.expect("it hangs").unwrap_err().0.contains("no answer"));
+    }
 }

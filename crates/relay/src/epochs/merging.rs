@@ -16,11 +16,11 @@ use crate::timers::SILENCE;
 pub struct Merging {
     /// The sweep or a reader is waiting for this group.
     pub is_wanted: bool,
-    /// The report of this relay's own keeper has been merged. It does not count towards recovery.
-    pub has_inherited: bool,
+    /// The keeper at this relay whose report has been merged. It does not count towards recovery.
+    pub inherited_from: Option<NodeId>,
     attempt: Option<u64>,
     /// Reports from peers that are at a later slot, until this node has caught up with them.
-    reports: BTreeMap<RelayId, (AcceptorState, Vec<Value>)>,
+    reports: BTreeMap<RelayId, (NodeId, AcceptorState, Vec<Value>)>,
     merged: RelaySet,
     asked_at: Option<Time>,
 }
@@ -51,7 +51,7 @@ impl<H: Host> Group<'_, H> {
         self.expect(from, state.slot);
         let voted = state.voted.iter().map(|vote| vote.choice.value);
         if voted.eq(values.iter().map(Value::hash)) && values.iter().all(job::is_complete) {
-            self.merging.reports.insert(from.relay, (state, values));
+            self.merging.reports.insert(from.relay, (from, state, values));
         }
     }
 
@@ -61,9 +61,10 @@ impl<H: Host> Group<'_, H> {
         }
         self.follow_attempt();
         let slot = self.slot();
-        let ready: Vec<_> = self.merging.reports.extract_if(.., |_, (state, _)| state.slot <= slot).collect();
-        for (relay, (state, values)) in ready {
-            self.merge(relay, &state, &values);
+        let ready: Vec<_> =
+            self.merging.reports.extract_if(.., |_, (_, state, _)| state.slot <= slot).collect();
+        for (_, (from, state, values)) in ready {
+            self.merge(from, &state, &values);
         }
         if self.merging.merged.len() >= MAJORITY {
             self.row.recovered_in = self.memory.attempt();
@@ -78,16 +79,16 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    fn merge(&mut self, relay: RelayId, state: &AcceptorState, values: &[Value]) {
+    fn merge(&mut self, from: NodeId, state: &AcceptorState, values: &[Value]) {
         let mut acceptor = self.row.acceptor.clone();
         let members = self.members();
         if !acceptor.merge(self.host.federation(), self.id, state, members) {
             return;
         }
-        if relay == self.host.id().relay {
-            self.merging.has_inherited = true;
+        if from.relay == self.host.id().relay {
+            self.merging.inherited_from = Some(from);
         } else {
-            self.merging.merged.insert(relay);
+            self.merging.merged.insert(from.relay);
         }
         for (vote, value) in state.voted.iter().zip(values) {
             if acceptor.state().voted.contains(vote) {

@@ -510,8 +510,11 @@ impl Epochs {
         if group.merging.is_wanted && group.is_recovered() {
             self.sweep.handle_recovered(id, now);
         }
-        if group.merging.has_inherited || group.is_recovered() {
-            self.inheriting.values_mut().for_each(|inheriting| inheriting.handle_merged(host, id));
+        let (merged, is_recovered) = (group.merging.inherited_from.take(), group.is_recovered());
+        for (_, inheriting) in
+            self.inheriting.iter_mut().filter(|(keeper, _)| is_recovered || merged == Some(**keeper))
+        {
+            inheriting.handle_merged(host, id);
         }
         self.suspended.extend(std::mem::take(&mut busy.suspension.is_new).then_some(id));
         self.questions.extend(busy.clearance.questions.drain(..));

@@ -21,6 +21,10 @@ pub struct SimBucket {
     /// Each with the date when it was written.
     pub objects: BTreeMap<String, (Bytes, u64)>,
     pub delay: Duration,
+    /// Each call that is under way delays a new one by this much.
+    pub delay_per_call: Duration,
+    pub longest_call: Duration,
+    calls: u32,
     /// These nodes have a `url` of their own, at which nothing answers.
     pub stranded: BTreeSet<u16>,
     pub failing_share: f64,
@@ -85,7 +89,10 @@ impl World {
     }
 
     pub(super) fn call_bucket(&mut self, node: NodeId, life: u64, job: BucketJob) {
-        let least = self.bucket(node.relay).delay.as_micros() as u64;
+        let bucket = self.bucket(node.relay);
+        bucket.calls += 1;
+        let least = (bucket.delay + bucket.delay_per_call * bucket.calls).as_micros() as u64;
+        bucket.longest_call = bucket.longest_call.max(Duration::from_micros(least));
         self.schedule_in(least + 2_000..least + 60_000, Step::Bucket { node, life, job: Box::new(job) });
     }
 
@@ -94,6 +101,7 @@ impl World {
         let bucket = self.buckets.get_mut(&node.relay).expect("the relay has a bucket");
         let (does_fail, unix_s) =
             (self.rng.random_bool(bucket.failing_share), START_UNIX_S + self.now.0 / 1_000_000);
+        bucket.calls -= 1;
         let does_fail = does_fail || bucket.stranded.contains(&node.number);
         let call = Call { bucket: RefCell::new(bucket), does_fail, unix_s, deleted: RefCell::default() };
         let Poll::Ready(done) = std::pin::pin!(job.run(&call)).poll(&mut Context::from_waker(Waker::noop()))

@@ -376,3 +376,16 @@ fn a_blob_that_only_one_relay_had_and_cannot_read_keeps_no_other_from_catching_u
         }
     }
 }
+
+/// A real call fails after 30 s.
+#[test]
+fn uploads_over_a_narrow_link_do_not_run_out_of_time_together() {
+    let mut world = with_buckets(18);
+    let ([ann], group) = team(&mut world);
+    world.bucket(relay(1)).delay_per_call = Duration::from_secs(3);
+    for byte in 0..40 {
+        world.act(ann, |core| core.add_attachment(group.first_board(), &[byte])).unwrap();
+    }
+    assert!(world.run_within(Duration::from_secs(150), |world| world.bucket(relay(1)).puts == 40));
+    assert!(world.bucket(relay(1)).longest_call < Duration::from_secs(30));
+}

@@ -195,3 +195,22 @@ fn a_node_keeps_its_shards_and_votes_if_its_successor_never_starts() {
     apply(&relays, "washington", "--gone 1").expect(0);
     alice.ok(&["group", "rotate", &group]);
 }
+
+#[test]
+fn a_move_to_a_node_whose_disk_fills_ends_with_the_way_out() {
+    let mut relays = Relays::start();
+    let spare = start_spare(&mut relays, "washington", 1);
+    write_list(&relays, "washington", "", &[0, spare]);
+    relays.kill([spare]);
+    let address = relays.node(spare).config.listen.trunks;
+    operator(&relays.cluster.dir, &format!("add-node {} --unchecked --node {address}", seat("washington")))
+        .expect(0);
+    let mut config = relays.node(spare).config.clone();
+    config.disk.reserve_mib = 1 << 30;
+    config.save(&relays.node(spare).config_path()).unwrap();
+    relays.restart([spare]);
+    apply(&relays, "washington", "").expect_failure("pass --gone 1");
+    relays.kill([spare]);
+    write_list(&relays, "washington", "", &[0]);
+    apply(&relays, "washington", "--gone 1").expect(0);
+}

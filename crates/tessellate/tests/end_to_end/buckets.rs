@@ -1,5 +1,8 @@
 //! Attachments in object storage. `scripts/test` runs these with a folder, and again with an S3 server.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+
 use tessellate_node::Report;
 use tessellate_node::config::Blobs;
 use tessellate_relay::BucketStatus;
@@ -80,15 +83,69 @@ fn nodes_that_first_start_while_their_bucket_is_away_fill_it_once_it_is_back() {
     assert!(bucket.names().len() >= 10);
 }
 
-#[test]
-fn a_mount_point_is_refused_as_a_bucket() {
+fn check(blobs: Blobs) -> Outcome {
     let folder = tempfile::tempdir().unwrap();
     let mut cluster = tessellate_node::cluster::Layout::local(1).unwrap().create(folder.path()).unwrap();
     let node = &mut cluster.nodes[0];
-    node.config.blobs = Some(Blobs { url: "file:///dev/shm".into(), ..Bucket::new().settings });
+    node.config.blobs = Some(blobs);
     node.save().unwrap();
     Outcome::of(tessellate().args(["node", "--check", "--config"]).arg(node.config_path()))
+}
+
+#[test]
+fn a_mount_point_is_refused_as_a_bucket() {
+    check(Blobs { url: "file:///dev/shm".into(), ..Bucket::new().settings })
         .expect_failure("is a mount point");
+}
+
+/// A service with one object and no call to delete many. Returns its endpoint.
+fn serve_one_object(version: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut key, mut content) = (String::new(), String::new());
+        for stream in listener.incoming().flatten() {
+            let mut reader = BufReader::new(&stream);
+            let head = Vec::from_iter(
+                (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
+            );
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let body = std::io::read_to_string(reader.take(length.unwrap_or(0))).unwrap();
+            let (code, answer) = match Vec::from_iter(head[0].split(' '))[..2] {
+                ["PUT", path] => {
+                    (key, content) = (path.trim_start_matches("/bucket/").into(), body);
+                    (200, String::new())
+                }
+                ["GET", path] if path.contains('?') => (
+                    200,
+                    format!(
+                        "<ListBucketResult><Contents><Key>{key}</Key><Size>1</Size>\
+                     <LastModified>2020-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>"
+                    ),
+                ),
+                ["GET", _] => (200, content.clone()),
+                ["DELETE", _] => (204, String::new()),
+                _ => (400, String::new()),
+            };
+            let headers =
+                format!("etag: 1\r\nx-amz-version-id: {version}\r\ncontent-length: {}", answer.len());
+            _ = write!(&stream, "HTTP/1.1 {code} -\r\nconnection: close\r\n{headers}\r\n\r\n{answer}");
+        }
+    });
+    endpoint
+}
+
+#[test]
+fn a_bucket_needs_no_call_to_delete_many_objects_and_must_keep_no_versions() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("keys");
+    std::fs::write(&keys, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
+    let check_with = |version| {
+        let (endpoint, credentials_file) = (Some(serve_one_object(version)), Some(keys.clone()));
+        check(Blobs { url: "s3://bucket".into(), endpoint, region: None, credentials_file, cache_mib: 64 })
+    };
+    check_with("null").expect(0);
+    check_with("1").expect_failure("keeps versions");
 }
 
 #[test]

@@ -169,6 +169,17 @@ fn a_slow_disk_and_its_headroom_show_in_the_metrics() {
 }
 
 #[test]
+fn no_restart_is_safe_beside_an_idle_node_whose_disk_is_stuck() {
+    let relays = Relays::start();
+    std::fs::write(relays.node(0).dir.join("faults.toml"), "sync_delay_ms = 3600000").unwrap();
+    eventually(|| !relays.node(0).report().unwrap().is_ready());
+    eventually(|| relays.node(1).report().unwrap().unready_peers == ["washington-0"]);
+    eventually(|| {
+        operator(&relays.node(0).dir, "status --config node.toml").expect(0).contains("finished no sync")
+    });
+}
+
+#[test]
 fn a_node_knows_what_has_happened_to_its_disk() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");
