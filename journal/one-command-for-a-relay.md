@@ -19,7 +19,7 @@ For the same reason a node stays in the map until it has handed everything over:
 
 A node never becomes level with a peer that has been down since before they could meet, so `apply` accepts one that lacks only such peers.
 
-What is left open: if a new owner's disk fills in the middle of a move, `apply` waits until the operator frees space, or stops that node and writes it off. This has no test.
+If a new owner's disk filled in the middle of a move, `apply` at first [waited without end](bugs/apply-waits-for-a-full-heir.md).
 
 ## The lasting name
 
