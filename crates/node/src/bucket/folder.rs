@@ -38,7 +38,7 @@ impl Folder {
                 let (file, name) =
                     (entry.metadata()?, entry.path().strip_prefix(own).map_err(io::Error::other)?);
                 let (name, written_unix_s) = (name.to_string_lossy().into(), file.mtime().max(0) as u64);
-                Ok(file.is_file().then(|| Listed { name, bytes: file.len(), written_unix_s }))
+                Ok(file.is_file().then_some(Listed { name, bytes: file.len(), written_unix_s }))
             };
             let entries = WalkDir::new(own.join(folder)).follow_links(true).into_iter();
             entries.filter_map(|entry| unless_absent(describe(entry)).transpose()).collect()

@@ -177,7 +177,8 @@ fn a_lost_ledger_does_not_lead_to_two_maps_of_one_version_unnoticed() {
     std::fs::remove_file(keys.with_added_extension("signed")).unwrap();
     let nodes = add(&seat("washington").replace("federation.toml", "nodes/washington-0/old.toml")).expect(0);
     assert!(nodes.contains("map version 3"), "it starts from what the node has learned: {nodes}");
-    add("--federation rival.toml --keys elsewhere.keys").expect(0);
+    add("--federation rival.toml --keys elsewhere.keys").expect_failure("a newer map");
+    add("--federation rival.toml --keys elsewhere.keys --unchecked").expect(0);
     operator(&dir, "merge --federation rival.toml federation.toml").expect_failure("two maps");
 }
 
