@@ -463,3 +463,39 @@ test('a null secret is no secret', async () => {
   const second = await openTab(ada);
   assert.equal(await second.evaluate(() => lib.start({ recoveryKey: null as never })), ada.id);
 });
+
+test('another tab does not sign out or leave while a document holds edits that cannot be sent yet', async () => {
+  const [ada, bo] = await pair(world, root);
+  await save(bo.page, 'first', 'saved');
+  const other = await openTab(bo);
+  await other.evaluate(() => lib.start());
+  const board = await bo.page.evaluate(() => provider.board.id);
+  const leave = (id: string) =>
+    client
+      .board(id)
+      .leave()
+      .catch((error: unknown) => (error as TessellateError).code);
+  const expectRefusals = async () => {
+    for (const page of [bo.page, other]) {
+      assert.equal(await page.evaluate(signOut), 'unsaved');
+      assert.equal(await page.evaluate(leave, board), 'unsaved');
+    }
+  };
+
+  await bo.page.evaluate(async () => {
+    const inner = map.set('inner', new lib.Y.Doc());
+    await provider.whenSaved();
+    inner.getText().insert(0, 'stranded');
+  });
+  await expectRefusals();
+  await bo.page.evaluate(async () => {
+    map.delete('inner');
+    await provider.whenSaved();
+    provider.disconnect();
+    map.set('last', 'notes');
+  });
+  await expectRefusals();
+  await bo.page.evaluate(() => provider.connect());
+  assert.equal(await bo.page.evaluate(leave, board), undefined);
+  await shows(ada.page, { first: 'saved', last: 'notes' });
+});

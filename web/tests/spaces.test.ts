@@ -316,3 +316,28 @@ test('a hire cannot read a subdocument that was deleted', { todo: 'a known issue
   await invite(ada, hire, 'viewer');
   assert.equal(await savedText(hire, board, 'page'), '');
 });
+
+test('after a restart, a document is not `saved` while an unloaded subdocument has a waiting edit', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  const open = (id: string) => {
+    lib.variables.provider = new lib.TessellateProvider(client, id, new lib.Y.Doc(), { subdocs: true });
+  };
+  await ada.page.evaluate(open, board);
+  await ada.page.evaluate(async () => {
+    provider.doc.getMap<Y.Doc>().set('page', new lib.Y.Doc()).getMap().set('inner', new lib.Y.Doc());
+    await provider.whenSaved();
+  });
+  ada.line.cut();
+  await ada.page.evaluate(() =>
+    provider.doc.getMap<Y.Doc>().get('page')?.getMap<Y.Doc>().get('inner')?.getText().insert(0, 'deep'),
+  );
+  await becomes(ada.page, () => provider.saveState, 'local');
+  await ada.page.reload();
+  await ada.page.evaluate(() => lib.start());
+  await ada.page.evaluate(open, board);
+  await becomes(ada.page, () => provider.saveState !== 'saving', true);
+  assert.equal(await ada.page.evaluate(() => provider.saveState), 'local');
+  ada.line.mend();
+  await ada.page.evaluate(() => provider.whenSaved());
+});

@@ -540,7 +540,7 @@ impl Download {
             && count <= MAX_BLOB_BYTES.div_ceil(PLAINTEXT_BYTES) as u64
             && self.count.is_none_or(|known| known == count)
             && !self.held.contains(&header.sequence)
-            && (!blob.is_short() || core.membership.takes_short_blob_ids(&mut core.context, board.group));
+            && core.is_readable(board.group, blob);
         if !is_wanted || core.authority(board.group, &header) == Authority::Never {
             return true;
         }

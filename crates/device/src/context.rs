@@ -51,7 +51,7 @@ pub struct Context<S> {
     pub(crate) cache: AttachmentCache,
     /// Topics that wait for the store to load rows.
     pub(crate) awaiting_rows: Set<Topic>,
-    /// Each group's boards with an unsaved edit or attachment, and whether a change waits for those.
+    /// Each group's boards on which the ledger has work that waits, and whether a change waits for those.
     pub(crate) sending: Map<GroupId, (Set<BoardId>, bool)>,
     pub(crate) sharing: Map<BoardId, Sharing>,
     /// For each space, the ids of the wishes that wait for its further boards' renewals.
@@ -97,8 +97,6 @@ pub(crate) enum Errand {
     Reattach(BoardId, BlobId),
     /// The index has merged edits, or a closed board has news.
     Relist(BoardId),
-    /// The edits and attachments that a change was waiting for are saved or refused.
-    Sent(GroupId),
 }
 
 impl<S: Store> Context<S> {

@@ -102,8 +102,9 @@ impl Drafts {
         self.unfinished.retain(|topic, _| topic.group() != Some(group));
     }
 
-    pub fn are_any_unfinished(&self) -> bool {
-        !self.unfinished.is_empty()
+    /// The board of each unfinished one.
+    pub fn boards(&self) -> impl Iterator<Item = BoardId> {
+        self.unfinished.keys().filter_map(Topic::board)
     }
 
     /// Call it before the outbox attends to a blob, which it takes for saved once all the chunks that it has are.

@@ -233,6 +233,10 @@ pub struct BoardStatus {
     pub unsaved_attachments: usize,
     /// Own versions that are still being uploaded. An automatic one may be the only copy of what an edit has erased.
     pub unsaved_versions: usize,
+    /// Own attachments that the app is still handing over in pieces.
+    pub unfinished_attachments: usize,
+    /// Edits that the command line keeps until it has read the board.
+    pub postponed: usize,
     /// Own edits that were refused, until the board has them after all or they are discarded.
     pub refused: usize,
     /// Those of the refused edits that [may be saved](crate::Device::may_be_saved) all the same.
@@ -244,7 +248,16 @@ pub struct BoardStatus {
 impl BoardStatus {
     /// Own edits, attachments and versions that are on their way to being saved.
     pub fn unsaved_work(&self) -> usize {
-        self.unsaved + self.unsaved_attachments + self.unsaved_versions
+        self.unsaved
+            + self.postponed
+            + self.unfinished_attachments
+            + self.unsaved_attachments
+            + self.unsaved_versions
+    }
+
+    /// Whether erasing the board from this device would lose any of its own work.
+    pub fn has_work(&self) -> bool {
+        self.unsaved_work() > 0 || self.has_refused_work()
     }
 
     /// Whether an own edit or attachment is kept as refused.

@@ -64,7 +64,7 @@ pub(crate) enum Table {
     Residue = b'X',
     /// By board: that date, if the deletions are this device's own.
     Renewals = b'\\',
-    /// By topic: release 0.5's mark on the blob of a merged large edit.
+    /// By topic: marks an unreadable blob whose edit has been sent anew. In release 0.5 it marked a merged large edit's.
     Scarce = b']',
     /// By board: the notice of the own snapshot that is being uploaded. For a blob, see [`crate::drafts`].
     Draft = b'_',
@@ -98,6 +98,7 @@ pub(crate) enum Table {
     /// Merged records that few relays may hold, by board and number.
     Kept = b'k',
     /// By board: the kept records that begin with edits which count without them, and where the rest start.
+    /// With the number 0: what the device has published of others' content.
     Overlaps = b'l',
     /// By board: how many own edits have come back from the relays.
     Echoes = b'm',
@@ -128,9 +129,14 @@ pub(crate) enum Table {
     HistoryWish = b'y',
     /// By board: edits of keys that wait until the board has been read.
     Postponed = b'{',
+    /// By a subdocument's board: the boards in whose documents it lies.
+    Outers = b'|',
 }
 
 impl Table {
+    /// The byte of every table is among these.
+    pub const BYTES: std::ops::RangeInclusive<u8> = b'A'..=b'~';
+
     /// What relays can supply again, or the device can do without.
     const REPLACEABLE: [Table; 25] = [
         Table::Retired,
@@ -165,7 +171,7 @@ impl Table {
 
     /// The first bytes of the keys that the census covers.
     pub fn counted() -> impl Iterator<Item = u8> {
-        (b'A'..=b'{').filter(|table| Table::is_counted(*table))
+        Table::BYTES.filter(|table| Table::is_counted(*table))
     }
 
     pub fn is_counted(table: u8) -> bool {

@@ -65,15 +65,21 @@ impl Board {
     }
 
     /// Merges a whole document, as `Y.encodeStateAsUpdate` gives it. Only what the board lacks is sent, so
-    /// importing twice is harmless, and gives `None`. That shows the content to be saved only if the board is synced.
+    /// importing twice is harmless. All of the document is saved once the returned edit is, or already if there is none.
     /// Deleted content is dropped unless the board keeps history.
     pub fn import(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id, update, false)?))
+        self.last_edit_after(|device| device.import(self.id, update, false))
+    }
+
+    /// For a caller that has found nothing to change: an edit that is saved once all that the board holds now is.
+    #[doc(hidden)]
+    pub fn rely_on_content(&self) -> Result<Option<EditId>> {
+        self.last_edit_after(|device| device.apply_difference(self.id, None))
     }
 
     /// Does [`Board::keep_history`] and [`Board::import`], or neither if the update is refused.
     pub fn import_with_history(&self, update: &[u8]) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.import(self.id, update, true)?))
+        self.last_edit_after(|device| device.import(self.id, update, true))
     }
 
     /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
@@ -213,6 +219,16 @@ impl Board {
             Ok(())
         })?;
         Ok(Board { group, id })
+    }
+
+    fn last_edit_after<T>(
+        &self,
+        call: impl FnOnce(&mut Core) -> Result<T, tessellate_device::Error>,
+    ) -> Result<Option<EditId>> {
+        self.shared().act(|state| {
+            call(&mut state.device)?;
+            Ok(state.device.last_unsaved_edit(self.id))
+        })
     }
 
     fn copy_with_refused(&self) -> Result<YrsDocument> {

@@ -38,6 +38,12 @@ impl Client {
         self.change(|device| device.discard_refused(id))
     }
 
+    /// Waits until none of this device's work on any board is on its way to being saved. Some may have been refused.
+    #[doc(hidden)]
+    pub async fn flush_all(&self) -> Result<()> {
+        self.shared.wait_for(|state| Ok((!state.device.has_waiting_work()).then_some(()))).await
+    }
+
     pub(crate) fn change(&self, change: impl FnOnce(&mut Core)) -> Result<()> {
         self.shared.act(|state| {
             change(&mut state.device);
@@ -127,13 +133,16 @@ impl Group {
     /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.
     pub async fn flush_attachments(&self) -> Result<()> {
         let outcome = |status: BoardStatus| match status.refused_attachments {
-            0 => Ok((status.unsaved_attachments == 0).then_some(())),
+            0 => Ok((status.unsaved_attachments + status.unfinished_attachments == 0).then_some(())),
             _ => Err(Error::AttachmentRefused),
         };
+        // One board's refusal must not cut the wait for the others short.
+        let mut flushed = Ok(());
         for id in self.boards_with_work()? {
-            self.client.shared.wait_for(|state| outcome(state.device.board_status(id))).await?;
+            flushed = flushed
+                .and(self.client.shared.wait_for(|state| outcome(state.device.board_status(id))).await);
         }
-        Ok(())
+        flushed
     }
 
     /// How many edits, titles and attachments of this device's are on their way to being saved, on all the boards.
@@ -162,7 +171,9 @@ impl Group {
         self.client.shared.read(|state| Ok(state.device.boards_awaiting_history(self.id)))
     }
 
-    fn boards_with_work(&self) -> Result<impl Iterator<Item = BoardId> + use<>> {
+    /// The first board, and the others that may have unsaved or refused work.
+    #[doc(hidden)]
+    pub fn boards_with_work(&self) -> Result<impl Iterator<Item = BoardId> + use<>> {
         self.client.shared.read(|state| Ok(state.device.boards_with_work(self.id).into_iter()))
     }
 }

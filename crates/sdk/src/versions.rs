@@ -3,9 +3,6 @@
 use crate::shared::Core;
 use crate::{Board, Client, EditId, Result, Version, VersionId};
 
-/// An update with no content and no deletions.
-const NO_CHANGE: [u8; 2] = [0, 0];
-
 impl Client {
     /// Waits until each version that this device has begun is saved or refused.
     pub async fn flush_versions(&self) -> Result<()> {
@@ -41,12 +38,14 @@ impl Board {
         self.retry(|device| device.version(self.id(), version)).await
     }
 
-    /// Makes the edit after which the board shows what the version does, with its attachments. `None` if it does already.
+    /// Makes the edit after which the board shows what the version does, with its attachments. `None` if it does
+    /// already, and that is saved.
     /// Edits that this device has yet to read merge with it, so [sync](Board::sync) first to undo them too.
     pub async fn restore_version(&self, version: VersionId) -> Result<Option<EditId>> {
         self.retry(|device| {
             let Some(update) = device.prepare_restore(self.id(), version)? else { return Ok(None) };
-            (update != NO_CHANGE).then(|| device.apply_edit(self.id(), update)).transpose().map(Some)
+            let made = device.apply_difference(self.id(), Some(update))?;
+            Ok(Some(made.or_else(|| device.last_unsaved_edit(self.id()))))
         })
         .await
     }

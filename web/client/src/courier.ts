@@ -9,11 +9,12 @@ import { agreedStateVector, noteAgreement } from './agreement.js';
 import { encodeState } from './codec.js';
 import { TessellateError } from './errors.js';
 import { OwnEdits } from './own-edits.js';
-import type { Contents, ToView, ViewState } from './protocol.js';
+import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
 import type { Tab } from './tab.js';
 import type { BoardId, SaveState } from './types.js';
 
 export interface Recipient {
+  outermost: Outermost;
   /** Gets every message of a connected view, after its updates have been merged. */
   receive(message: ToView, before: ViewState | undefined): void;
   /** The client is about to close. */
@@ -44,6 +45,8 @@ export class Courier {
   private doubts = 0;
   /** Yjs cannot encode the document. */
   private hasUnencoded = false;
+  /** What the host has been told of {@link hasUnsendable}. */
+  private toldUnsendable = false;
   /** The host has dropped the view, as for a malformed id or a board that was cleared. */
   private isDropped = false;
   private hasLeftDocument = false;
@@ -118,6 +121,14 @@ export class Courier {
     this.doc.once('beforeTransaction', () => (this.hasMissedEdits = true));
   }
 
+  /** Call it after any change, so that no other tab signs out or leaves in ignorance of such edits. */
+  reportUnsendable(): void {
+    const hasUnsendable = this.hasUnsendable && !this.hasLeftDocument;
+    if (this.view && hasUnsendable !== this.toldUnsendable)
+      this.tab.send({ type: 'unsendable', view: this.view, hasUnsendable });
+    this.toldUnsendable = hasUnsendable;
+  }
+
   private get through(): number {
     return this.state?.through ?? 0;
   }
@@ -163,7 +174,7 @@ export class Courier {
     if (!contents) return;
     this.hasUnsent = false;
     this.edits.noteAllSent();
-    await this.tab.call('storeDocument', this.board, contents);
+    await this.tab.call('storeDocument', this.board, contents, this.recipient.outermost);
   }
 
   private open(view: string): void {
@@ -171,7 +182,15 @@ export class Courier {
     this.sequence = this.lastOwn = 0;
     this.state = this.hostStateVector = undefined;
     const stateVector = this.isConnected ? Y.encodeStateVector(this.doc) : undefined;
-    this.tab.send({ type: 'open', view, board: this.board, stateVector });
+    this.tab.send({
+      type: 'open',
+      view,
+      board: this.board,
+      stateVector,
+      outermost: this.recipient.outermost,
+    });
+    this.toldUnsendable = false;
+    this.reportUnsendable();
     if (this.hasUnsent && !this.hasLeftDocument) this.tab.send({ type: 'unsent', view, hasUnsent: true });
     queueMicrotask(() => this.recipient.handleChange());
   }

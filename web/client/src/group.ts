@@ -64,7 +64,7 @@ export abstract class Group {
 
   async setRole(user: UserId, role: Role): Promise<void> {
     check.text({ user, role });
-    return this.change({ setRole: [user, role] }, user);
+    return this.change({ setRole: [user, role] }, role === 'viewer' ? user : undefined);
   }
 
   async rename(title: string): Promise<void> {
@@ -134,7 +134,9 @@ export abstract class Group {
   /** The device saves its user's work before that user stops writing, but only the work that it has been given. */
   private async ask(change: Change, affected?: UserId) {
     const { tab, user } = this.client;
-    if (affected === user && !tab.isStored) await tab.flush().catch(() => undefined);
-    return tab.call('change', this.group, change);
+    if (affected !== user) return tab.call('change', this.group, change);
+    // The host knows what could not be stored, in any tab, and whether it is this group's.
+    if (!tab.isStored) await tab.flush().catch(() => undefined);
+    return tab.call('stopWriting', this.group, change);
   }
 }

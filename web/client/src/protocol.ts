@@ -21,7 +21,7 @@ import type {
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 6;
+export const PROTOCOL_VERSION = 7;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -90,17 +90,22 @@ export interface Contents {
   keepsHistory: boolean;
 }
 
+/** Among synced subdocuments, the board of the document around them all. That one's save state covers theirs. */
+export type Outermost = BoardId | undefined;
+
 /** A view is one provider's connection to a board, until it disconnects or the host changes. */
 export type FromView = { view: string } &
   /** Without a state vector the view only follows the save state. */
   (
-    | { type: 'open'; board: BoardId; stateVector: Uint8Array | undefined }
+    | { type: 'open'; board: BoardId; stateVector: Uint8Array | undefined; outermost: Outermost }
     // `isApplied` says that the app applied an update, which is how refused edits are made again.
     | { type: 'edit'; update: Uint8Array; isApplied: boolean; sequence: number }
     /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
     | ({ type: 'catch-up'; sequence: number } & Contents)
     /** Whether the document holds edits that will come only with the next catch-up. */
     | { type: 'unsent'; hasUnsent: boolean }
+    /** Whether it holds edits that no catch-up can carry. */
+    | { type: 'unsendable'; hasUnsendable: boolean }
     | { type: 'presence'; update: Uint8Array }
     | { type: 'close' }
   );

@@ -97,6 +97,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.awareness = awareness ?? new Awareness(doc);
     this.undoneOrder = new UndoneOrder(doc, this);
     this.courier = new Courier(client.tab, this.board.id, doc, this, {
+      outermost: subdocs ? this.board.id : makers.get(options)?.board,
       receive: (message, before) => this.receive(message, before),
       leave: () => this.presence.leave(),
       hasStrandedEdits: () =>
@@ -108,9 +109,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       const { view, isConnected } = this.courier;
       if (view && isConnected) client.tab.send({ type: 'presence', view, update });
     });
-    this.inner = subdocs
-      ? new SyncedSubdocuments(doc, this.refresh, this.board.spaceId, this.provide)
-      : undefined;
+    this.inner = subdocs ? new SyncedSubdocuments(doc, this.refresh, this.board.id, this.provide) : undefined;
     this.outer = makers.get(options);
     this.subdocuments = this.outer
       ? new DelegatedSubdocuments(doc, this.refresh)
@@ -305,6 +304,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const { status, synced, caughtUp, claimed, toldSaveState, cutOff, access, writable } = this;
     const link = this.client.connectivity.state;
     const { isConnected } = this.courier;
+    this.courier.reportUnsendable();
     const state = isConnected ? this.courier.state : undefined;
     this.status = !isConnected ? 'disconnected' : state && link !== 'offline' ? 'connected' : 'connecting';
     this.synced = this.status === 'connected' && state?.synced === true;

@@ -2,9 +2,10 @@
 
 import type * as Y from 'yjs';
 
+import { groupOf } from './group.js';
 import type { TessellateProvider } from './provider.js';
 import { Subdocuments, hasProvider } from './subdocuments.js';
-import type { BoardId, SaveState, SpaceId } from './types.js';
+import type { BoardId, SaveState } from './types.js';
 
 const WORST_FIRST: SaveState[] = ['refused', 'saving', 'local', 'saved'];
 
@@ -26,7 +27,7 @@ export class SyncedSubdocuments extends Subdocuments {
   constructor(
     doc: Y.Doc,
     onChange: () => void,
-    private readonly group: SpaceId,
+    readonly board: BoardId,
     private readonly provide: (board: BoardId, subdoc: Y.Doc) => TessellateProvider,
   ) {
     super(doc, onChange);
@@ -65,7 +66,7 @@ export class SyncedSubdocuments extends Subdocuments {
       // The new provider reports whatever the device holds of that board.
       for (const earlier of this.leaving)
         if (earlier.doc.guid === subdoc.guid && !earlier.hasGivenUp) this.leaving.delete(earlier);
-      this.providers.set(subdoc, this.provide(`${this.group}/${subdoc.guid}`, subdoc));
+      this.providers.set(subdoc, this.provide(`${groupOf(this.board)}/${subdoc.guid}`, subdoc));
     }
     this.due.clear();
     this.onChange();

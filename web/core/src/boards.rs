@@ -79,11 +79,28 @@ impl Core {
             claimed: status.claimed_by.is_some(),
             caught_up: status.is_caught_up,
             saving: self.device.is_saving(board, &status),
+            receiving: status.unfinished_attachments > 0,
             refused: status.has_refused_work(),
             may_be_saved: status.may_be_saved > 0,
             creating: membership.group(board.group).is_some_and(|info| info.status == Status::Creating),
             standing,
         })
+    }
+
+    #[wasm_bindgen(js_name = noteSubdocument)]
+    pub fn note_subdocument(&mut self, outer: &str, inner: &str) -> Result<()> {
+        self.device.note_subdocument(parse_board(outer)?.key, parse_board(inner)?);
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = subdocumentsWithWork)]
+    pub fn subdocuments_with_work(&self, outer: &str) -> Result<Vec<String>> {
+        Ok(self.device.subdocuments_with_work(parse_board(outer)?).iter().map(ToString::to_string).collect())
+    }
+
+    #[wasm_bindgen(js_name = applyDifference)]
+    pub fn apply_difference(&mut self, board: &str, update: Vec<u8>) -> Result<()> {
+        Ok(self.device.apply_difference(parse_board(board)?, Some(update)).map(drop)?)
     }
 
     #[wasm_bindgen(js_name = takesEdits)]

@@ -104,6 +104,7 @@ pub struct BoardStatus {
     pub caught_up: bool,
     pub claimed: bool,
     pub saving: bool,
+    pub receiving: bool,
     pub refused: bool,
     pub may_be_saved: bool,
     pub creating: bool,

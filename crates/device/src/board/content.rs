@@ -16,6 +16,7 @@ use super::replica::{Accepted, Replica, StreamKey, Unchecked, stream_of};
 use super::residue::{Residue, leaves_residue};
 use super::rounds::Footing;
 use crate::context::{Core, Errand, Standing};
+use crate::document::published::Published;
 use crate::document::{Added, add_all};
 use crate::fragment::LargeEdit;
 use crate::membership::Authority;
@@ -40,6 +41,8 @@ pub(super) struct Content<D> {
     pub replica: Replica,
     pub kept: Kept,
     pub premises: Premises,
+    /// A rebuild forgets it, since a copy may then have been refused or lost.
+    published: Published,
     pub hand_in_at: Option<Time>,
     pub echoes: Echoes,
     pub residue: Residue,
@@ -128,6 +131,7 @@ impl<D: Document> Content<D> {
             replica,
             hand_in_at: None,
             premises: Premises::new(&kept, outbox.held_back(board)),
+            published: core.context.rows.get(&published_key(board)).unwrap_or_default(),
             kept,
             residue: Residue::load(&mut core.context, outbox, &echoes, board, &cursor),
             echoes,
@@ -162,6 +166,7 @@ impl<D: Document> Content<D> {
             content.forgo_gaps(core);
         }
         content.load_history_wish(core);
+        content.find_unreadable_blobs(core, outbox);
         // Edits that were made while the board was closed are only in the outbox.
         for (edit, blob) in outbox.spending_edits(board) {
             if content.replica.next(&(edit.author, edit.stream)) <= edit.sequence {
@@ -428,14 +433,22 @@ impl<D: Document> Content<D> {
 
     /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
     pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+        // A rebuild has forgotten the records that they waited for.
+        if self.premises.has_waiting() && self.interim.is_some() {
+            if core.standing(self.board.group) != Standing::Writer {
+                return;
+            }
+            self.publish_unconfirmed(core, outbox);
+        }
         if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.board, &self.kept, feed)
             && core.standing(self.board.group) == Standing::Writer
             // It would wait there too, and each start would add another.
             && !outbox.has_edits_behind_quota(self.board)
             && let Some(update) = self.union(core, outbox, self.kept.records(serials.clone()))
         {
-            self.publish(core, outbox, update);
+            self.publish_once(core, outbox, update);
             self.premises.note_held(serials.end);
+            core.context.agenda.touch(feed.topic);
         }
     }
 
@@ -630,7 +643,7 @@ impl<D: Document> Content<D> {
         let Some(update) = self.union(core, outbox, lost.iter().map(|lost| &lost.record)) else { return };
         self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
         lost.iter().rev().for_each(|lost| self.replica.take_back(core, lost));
-        self.publish(core, outbox, update);
+        self.publish_once(core, outbox, update);
         core.context.agenda.touch(Topic::Board(self.board));
     }
 
@@ -638,21 +651,27 @@ impl<D: Document> Content<D> {
     /// board. It then reads the logs afresh, since no other member's streams and heads will be the ones that it has.
     /// A viewer does so as soon as it may write.
     pub fn resupply<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, is_loss: bool) {
-        if is_loss && !std::mem::replace(&mut self.holds_lost_edits, true) {
-            core.context.rows.put(Table::LostEdits.of_board(self.board), &());
+        if is_loss {
+            self.note_loss(core);
         }
         if self.holds_lost_edits && core.standing(self.board.group) == Standing::Writer && !self.is_tainted {
             tracing::warn!(board = ?self.board, "relays have lost edits, which this device publishes again");
             self.apply(core);
             outbox.end_stream(self.board);
             self.publish(core, outbox, self.encode_without_unsaved(outbox).into());
-            self.replica
-                .pending
-                .spent
-                .iter()
-                .for_each(|blob| _ = outbox.push_release(core, self.board, *blob));
+            for blob in &self.replica.pending.spent {
+                if core.is_readable(self.board.group, *blob) {
+                    outbox.push_release(core, self.board, *blob);
+                }
+            }
             core.context.errands.push_back(Errand::Doubt(self.board));
             self.is_tainted = true;
+        }
+    }
+
+    pub fn note_loss<S: Store>(&mut self, core: &mut Core<S>) {
+        if !std::mem::replace(&mut self.holds_lost_edits, true) {
+            core.context.rows.put(Table::LostEdits.of_board(self.board), &());
         }
     }
 
@@ -690,13 +709,30 @@ impl<D: Document> Content<D> {
         self.note_own(core, &edits, Bytes::new(), true);
     }
 
+    /// Leaves out what it has published before. Others' copies come back as new records, and would go round for ever.
+    fn publish_once<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
+        // Ids do not tell rival copies apart.
+        let are_ids_unique = !self.state.has_rivals() && !self.state.may_have_rivals();
+        let news = self.published.take_news(&update).ok().filter(|_| are_ids_unique);
+        if let Some(update) = news.map_or(Some(update), |news| news.map(Bytes::from)) {
+            core.context.rows.put(published_key(self.board), &self.published);
+            self.publish(core, outbox, update);
+        }
+    }
+
     pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
         let (edits, large) = outbox.push_edit(core, self.board, update.clone());
         self.note_own_fragments(large);
         self.note_own(core, &edits, update, false);
-        self.premises.note_republished(edits.first);
+        if self.premises.note_republished() {
+            outbox.await_copy(&mut core.context, self.board, edits.first);
+        }
         core.context.emit(Event::Republished { board: self.board, edits });
     }
+}
+
+fn published_key(board: BoardId) -> Vec<u8> {
+    Table::Overlaps.numbered(Topic::Board(board), 0)
 }
 
 /// Returns what a document can take, if it need not be filled afresh, and whether there are new rivals.

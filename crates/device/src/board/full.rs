@@ -143,7 +143,8 @@ impl<D: Document> Full<D> {
         }
         if core.standing(board.group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);
-            if self.content.is_caught_up && outbox.held_back(board).is_none() && outbox.take_review(board) {
+            let awaits_witnesses = outbox.held_back(board).is_some() && !outbox.awaits_copy(board);
+            if self.content.is_caught_up && !awaits_witnesses && outbox.take_review(board) {
                 self.condense_backlog(core, outbox);
             }
             // At every refusal, since it may be another writer that has deleted the content.

@@ -80,16 +80,20 @@ impl<D: Document> Board<D> {
     /// Call it before an own edit enters the outbox. It may build on records that the rebuild has forgotten and that
     /// relays may yet lose, so their updates go ahead of it.
     pub fn prepare_edit<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        if let Some(full) = self.full.as_mut().filter(|full| full.content.interim.is_some())
-            && let Some(update) = core.context.rows.get_bytes(&Row::Unconfirmed.key(self.id))
-        {
-            core.context.rows.delete(Row::Unconfirmed.key(self.id));
-            full.content.publish(core, outbox, update);
+        if let Some(full) = self.full.as_mut().filter(|full| full.content.interim.is_some()) {
+            full.content.publish_unconfirmed(core, outbox);
         }
     }
 }
 
 impl<D: Document> Content<D> {
+    pub fn publish_unconfirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        if let Some(update) = core.context.rows.get_bytes(&Row::Unconfirmed.key(self.board)) {
+            core.context.rows.delete(Row::Unconfirmed.key(self.board));
+            self.publish(core, outbox, update);
+        }
+    }
+
     /// The board that the document shows.
     pub fn shown(&self) -> &BoardState {
         self.interim.as_ref().unwrap_or(&self.state)

@@ -31,6 +31,7 @@ mod snapshot;
 mod snapshotting;
 mod timers;
 mod undecided;
+mod unreadable_blobs;
 mod versions;
 
 use bytes::Bytes;
@@ -51,6 +52,7 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
+pub(crate) use self::unreadable_blobs::note_replaced;
 pub(crate) use self::versions::BoardCopy;
 use crate::context::{Context, Core, Standing};
 use crate::fragment::LargeEdit;
@@ -278,6 +280,11 @@ impl<D: Document> Board<D> {
             full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
+    }
+
+    /// Has the next own edit wait until two relays hold all that is merged. Returns whether they may not yet.
+    pub fn rely_on_all(&mut self) -> bool {
+        self.full.as_mut().is_some_and(|full| full.content.premises.rely_on_all(&full.content.kept))
     }
 
     /// Goes before [`Board::note_own`], for an edit that may be large.

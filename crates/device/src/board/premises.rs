@@ -29,12 +29,11 @@ const NO_MARK_YET: u64 = u64::MAX;
 pub(super) struct Premises {
     /// What merged records have inserted, with the mark of all that it may build on in turn.
     recent: VecDeque<(Ids, u64)>,
-    /// The records under this mark were merged before the board was opened, and may have inserted anything.
+    /// The records under this mark may matter to any edit, as do those from before the board was opened.
     loaded: u64,
-    /// Two relays hold the records under this mark, or will once `republished` has its receipts.
+    /// Two relays hold the records under this mark, or will once the device's copy of them has its receipts.
     held: u64,
     waiting: VecDeque<(EditId, u64)>,
-    republished: Option<EditId>,
     asked_at: Option<Time>,
     /// Relays have been asked about the records under this mark.
     asked: u64,
@@ -50,9 +49,13 @@ struct Delay {
 
 impl Premises {
     pub fn new(kept: &Kept, waiting: Option<EditId>) -> Premises {
-        let (recent, held, republished, asked_at, asked, delay) = Default::default();
+        let (recent, held, asked_at, asked, delay) = Default::default();
         let waiting = waiting.map(|edit| (edit, kept.mark())).into_iter().collect();
-        Premises { recent, loaded: kept.mark(), held, waiting, republished, asked_at, asked, delay }
+        Premises { recent, loaded: kept.mark(), held, waiting, asked_at, asked, delay }
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub fn note_merged(&mut self, update: &[u8]) {
@@ -77,19 +80,31 @@ impl Premises {
         self.note_held(kept.first_unless(self.held, |_| false));
         let mut builds_on_recent = self.held < self.loaded;
         _ = outline(update, |part| {
-            if let (Part::RefersTo(ids), false) = (part, builds_on_recent) {
-                builds_on_recent = self.recent.iter().any(|(recent, _)| recent.overlaps(&ids));
-            }
+            let ids = match part {
+                _ if builds_on_recent => return,
+                Part::RefersTo(ids) => ids,
+                // An update from elsewhere may go on where another device's has left its Yjs client.
+                Part::Inserts(ids) if ids.start > 0 => Ids { start: ids.start - 1, end: ids.start, ..ids },
+                _ => return,
+            };
+            builds_on_recent = self.recent.iter().any(|(recent, _)| recent.overlaps(&ids));
         });
         if builds_on_recent && self.waiting.back().is_none_or(|(_, mark)| *mark < kept.mark()) {
             self.waiting.push_back((edit, kept.mark()));
         }
     }
 
-    /// The edit stands in for kept records, so it must be stored in their place.
-    pub fn note_republished(&mut self, edit: EditId) {
-        self.republished = Some(edit).filter(|_| !self.waiting.is_empty());
+    /// Has the next own edit wait for all records so far. Returns whether there is any to wait for.
+    pub fn rely_on_all(&mut self, kept: &Kept) -> bool {
+        self.note_held(kept.first_unless(self.held, |_| false));
+        self.loaded = kept.mark();
+        self.held < self.loaded
+    }
+
+    /// An own edit stands in for kept records. Returns whether earlier ones wait for it.
+    pub fn note_republished(&mut self) -> bool {
         self.delay = None;
+        !self.waiting.is_empty()
     }
 
     pub fn note_held(&mut self, mark: u64) {
@@ -108,12 +123,8 @@ impl Premises {
         feed: &Feed,
     ) -> Option<Range<u64>> {
         self.note_held(self.first_unheld(&context.holdings, kept, feed));
-        self.republished.take_if(|edit| outbox.has_receipts_through(board, *edit));
-        while self
-            .waiting
-            .pop_front_if(|(_, mark)| *mark <= self.held && self.republished.is_none())
-            .is_some()
-        {
+        let awaits_copy = outbox.awaits_copy(board);
+        while self.waiting.pop_front_if(|(_, mark)| *mark <= self.held && !awaits_copy).is_some() {
             self.delay = None;
         }
         outbox.hold_back(context, board, self.waiting.front().map(|(edit, _)| *edit));
@@ -174,7 +185,8 @@ impl Premises {
                 context.agenda.wake(topic, delay.repeat_at);
             }
         }
-        if reachable.len() < SAVED_RELAYS {
+        // A copy could not be saved either.
+        if context.link.storing_relays().len() < SAVED_RELAYS {
             delay.since = now;
         }
         is_late && now - delay.since >= context.patience(SHOWN_WITHIN)

@@ -29,7 +29,9 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Returns the id of a *draft*, which is no attachment yet. A restart erases one that is unfinished.
     pub fn begin_attachment(&mut self, id: BoardId) -> Result<BlobId, Error> {
         self.check_writable(id)?;
-        Ok(self.drafts.begin(&mut self.core.context, id))
+        let draft = self.drafts.begin(&mut self.core.context, id);
+        self.review_ledger(id);
+        Ok(draft)
     }
 
     /// The bytes stay in memory until the turn ends. After an error the draft is erased.
@@ -51,6 +53,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Erases the draft, unless it is finished.
     pub fn abandon_attachment(&mut self, id: BoardId, draft: BlobId) {
         self.drafts.abandon(&mut self.core.context.rows, Topic::Blob(id, draft));
+        self.review_ledger(id);
     }
 
     /// Whether the board would take an attachment of this size.

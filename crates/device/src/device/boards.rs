@@ -16,6 +16,8 @@ use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Err
 
 /// A larger audience is better spread over all of a relay's gateways.
 const SMALL_GROUP_DEVICES: usize = 512;
+/// An update with no content and no deletions.
+const NO_CHANGE: [u8; 2] = [0, 0];
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Whether the board can be opened now. If not, ask again after [`Device::handle_loaded`].
@@ -113,36 +115,15 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
         let board = self.shown_board(id);
         let stays_synced = board.is_some_and(Board::stays_synced);
-        let mut status = BoardStatus {
+        BoardStatus {
             is_open: board.is_some(),
             is_caught_up: stays_synced || board.is_some_and(Board::is_caught_up),
             claimed_by: board.and_then(Board::claimant),
             has_all_in_reach: stays_synced || board.is_some_and(Board::has_all_in_reach),
             is_synced: stays_synced || board.is_some_and(Board::is_synced),
-            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, id)
-                + self.checks.count_doubted(id),
-            unsaved_versions: self.count_unlisted_versions(id),
-            refused: self.outbox.refused_edits(id),
-            may_be_saved: self.outbox.edits_that_may_be_saved(id),
-            refused_attachments: self.outbox.refused_attachments(id).count(),
-            ..BoardStatus::default()
-        };
-        for (edits, update, is_saved) in self.outbox.own_edits(id) {
-            let is_part_of_upload = status.unsaved_attachments > 0 && Catalogue::is_only_adding(update);
-            status.unsettled += edits.count as usize;
-            status.unsaved += if is_saved || is_part_of_upload { 0 } else { edits.count as usize };
+            unsettled: self.outbox.own_edits(id).map(|(edits, ..)| edits.count as usize).sum(),
+            ..self.work_on(id)
         }
-        if status.unsaved_work() > 0 && self.is_uninvited(id) {
-            status.refused_attachments += std::mem::take(&mut status.unsaved_attachments);
-            status.refused += std::mem::take(&mut status.unsaved);
-        }
-        status
-    }
-
-    /// Whether the board, or own work on it, is still on its way to being saved. `status` is the board's.
-    pub fn is_saving(&self, id: BoardId, status: &BoardStatus) -> bool {
-        status.unsaved_work() > 0
-            || self.core.membership.group(id.group).is_some_and(|info| info.status == Status::Creating)
     }
 
     /// Call it before changing the document.
@@ -176,10 +157,11 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// For the simulator: [submits](Device::submit_edit) an edit of an open board in a blob, as release 0.5 did with large ones.
+    /// That release's blobs had short ids.
     #[doc(hidden)]
-    pub fn submit_edit_in_blob(&mut self, id: BoardId, update: Vec<u8>) -> (EditId, BlobId) {
+    pub fn submit_edit_in_blob(&mut self, id: BoardId, update: Vec<u8>, is_short: bool) -> (EditId, BlobId) {
         let update = Bytes::from(update);
-        let (edits, blob) = self.outbox.push_edit_in_blob(&mut self.core, id, update.clone());
+        let (edits, blob) = self.outbox.push_edit_in_blob(&mut self.core, id, update.clone(), is_short);
         let board = self.boards.get_mut(&id).expect("the board is open");
         board.note_own(&mut self.core, &edits, update, Some(blob), true);
         (edits.first, blob)
@@ -194,6 +176,27 @@ impl<S: Store, D: Document> Device<S, D> {
             return Err(BadUpdate("it builds on an edit that the board does not have".into()).into());
         }
         Ok(self.take_edit(id, update.into(), false))
+    }
+
+    /// For a call that has compared an open board with what the user wants, and found that only `update` is missing.
+    /// The rest may be another's unsaved edit, so this edit is saved only once all that the board holds now is.
+    /// `None` if nothing is missing. Then [the last unsaved edit](Device::last_unsaved_edit) waits in its place.
+    pub fn apply_difference(
+        &mut self,
+        id: BoardId,
+        update: Option<Vec<u8>>,
+    ) -> Result<Option<EditId>, Error> {
+        self.check_writable(id)?;
+        let board = self.boards.get_mut(&id).ok_or(Error::NotMember)?;
+        board.prepare_edit(&mut self.core, &mut self.outbox);
+        let empty = board.rely_on_all().then(|| NO_CHANGE.to_vec());
+        match update.filter(|update| *update != NO_CHANGE) {
+            Some(update) => self.apply_edit(id, update).map(Some),
+            None => {
+                empty.into_iter().for_each(|update| _ = self.push_edit(id, update.into(), true));
+                Ok(None)
+            }
+        }
     }
 
     /// Fills an open board's document afresh, without any change that was not submitted.

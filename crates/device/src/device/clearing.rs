@@ -23,12 +23,14 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.forget_space(group);
         self.drafts.forget(group);
+        self.postponed_counts.retain(|id, _| id.group != group);
+        self.core.context.sending.remove(&group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
         let spared = [Table::Outbox as u8, Table::Proof as u8];
         let rows = &mut self.core.context.rows;
         // Every table puts the group's id first in its keys, so one that is added later is covered too.
-        for table in (b'A'..=b'z').filter(|table| !spared.contains(table)) {
+        for table in Table::BYTES.filter(|table| !spared.contains(table)) {
             rows.delete_all(&[&[table][..], &group.0].concat());
         }
         rows.shred();

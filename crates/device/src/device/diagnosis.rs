@@ -32,8 +32,7 @@ impl<S: Store, D: Document> Device<S, D> {
             findings.extend(diagnose_group(info).map(|finding| Finding { board, ..finding }));
         }
         let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
-        for id in BTreeSet::from_iter(open.chain(self.outbox.boards()).chain(self.boards_with_refused_work()))
-        {
+        for id in BTreeSet::from_iter(open.chain(self.ledger_boards())) {
             let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { id });
             findings.extend(
                 self.diagnose_board(id, is_device_well).into_iter().map(|it| Finding { board, ..it }),

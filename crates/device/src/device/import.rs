@@ -48,7 +48,7 @@ impl<S: Store, D: Document> Device<S, D> {
         edit.map(|edit| self.apply_edit(id, edit)).transpose()
     }
 
-    /// Makes an edit of whatever an open board lacks of `update`. `None` if it lacks nothing.
+    /// Makes an edit of whatever an open board lacks of `update`. The result is as of [`Device::apply_difference`].
     /// A refused import changes nothing, so `keeps_history` takes effect only after the checks.
     pub fn import(
         &mut self,
@@ -71,7 +71,7 @@ impl<S: Store, D: Document> Device<S, D> {
             board.prepare_edit(&mut self.core, &mut self.outbox);
         }
         let news = self.board_state(id).ok_or(Error::NotMember)?.news_in(update)?;
-        let edit = news.map(|news| self.apply_edit(id, news)).transpose()?;
+        let edit = self.apply_difference(id, news)?;
         self.review_refused(id);
         Ok(edit.or(history))
     }

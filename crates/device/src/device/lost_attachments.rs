@@ -30,8 +30,8 @@ pub(super) struct Checks {
 
 impl Checks {
     /// They count as unsaved, so that whoever waits for the group's attachments stays until they are back.
-    pub fn count_doubted(&self, id: BoardId) -> usize {
-        self.doubted.iter().filter(|topic| topic.board() == Some(id)).count()
+    pub fn doubted_boards(&self) -> impl Iterator<Item = BoardId> {
+        self.doubted.iter().filter_map(Topic::board)
     }
 }
 

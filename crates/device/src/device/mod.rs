@@ -9,6 +9,7 @@ mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod import;
 mod inbound;
+mod ledger;
 mod lost_attachments;
 #[cfg(feature = "yrs")]
 pub(crate) mod postponed;
@@ -27,7 +28,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::SeedableRng;
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{
     BoardId, Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
@@ -46,7 +49,7 @@ use crate::reading::closed_boards::ClosedBoards;
 use crate::reading::mailbox::Mailbox;
 use crate::reading::news::News;
 use crate::reading::subscriptions::Subscriptions;
-use crate::rows::{Rows, Table};
+use crate::rows::{Rows, Table, parse_board};
 use crate::{Config, Connectivity, Document, Error, Store, encrypted, learned_charter, upgrade};
 
 pub struct Device<S, D> {
@@ -58,7 +61,7 @@ pub struct Device<S, D> {
     unwatched: Map<BoardId, Option<u64>>,
     awaiting_backstage: BTreeSet<BoardId>,
     /// Relays' wishes for snapshots of those boards.
-    snapshot_wishes: Map<BoardId, Option<bytes::Bytes>>,
+    snapshot_wishes: Map<BoardId, Option<Bytes>>,
     closed_boards: ClosedBoards,
     news: News,
     spaces: spaces::Spaces,
@@ -67,6 +70,8 @@ pub struct Device<S, D> {
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
     drafts: Drafts,
+    /// Of the boards that have postponed edits.
+    postponed_counts: BTreeMap<BoardId, usize>,
     /// A reader of an attachment has asked for other chunks.
     wants_turn: bool,
     checks: lost_attachments::Checks,
@@ -233,8 +238,12 @@ impl<S: Store, D: Document> Device<S, D> {
         let outbox = Outbox::load(&mut context);
         context.wake_for_versions(&outbox);
         let drafts = Drafts::load(&mut context.rows);
+        // Each row is a list, which begins with its length.
+        let count = |(key, row): (Bytes, Bytes)| Some((parse_board(&key)?, decode_first(&row).ok()?.0));
+        let postponed_counts =
+            context.rows.scan_bytes(&Table::Postponed.key()).into_iter().filter_map(count).collect();
         context.rows.check()?;
-        Ok(Device {
+        let mut device = Device {
             deadline: Some(context.now()),
             core: Core { context, membership, id },
             outbox,
@@ -250,6 +259,7 @@ impl<S: Store, D: Document> Device<S, D> {
             mailboxes: Map::default(),
             downloads: Map::default(),
             drafts,
+            postponed_counts,
             wants_turn: false,
             checks: Default::default(),
             withheld: BTreeMap::new(),
@@ -262,6 +272,8 @@ impl<S: Store, D: Document> Device<S, D> {
             in_touch_at: None,
             has_failed: false,
             stalled: Duration::ZERO,
-        })
+        };
+        BTreeSet::from_iter(device.ledger_boards()).into_iter().for_each(|id| device.review_ledger(id));
+        Ok(device)
     }
 }

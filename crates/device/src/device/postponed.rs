@@ -12,7 +12,7 @@ use yrs::{Map, ReadTxn, Transact, TransactionMut, WriteTxn};
 
 use super::Device;
 use crate::context::Standing;
-use crate::rows::{Table, parse_board};
+use crate::rows::Table;
 use crate::{
     BadUpdate, BoardState, Connectivity, Contest, Document, Error, KeyOutcome, MapKey, Store, YrsDocument,
 };
@@ -57,13 +57,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn boards_with_postponed(&self) -> Vec<BoardId> {
-        self.core
-            .context
-            .rows
-            .keys(&Table::Postponed.key())
-            .iter()
-            .filter_map(|key| parse_board(key))
-            .collect()
+        self.postponed_counts.keys().copied().collect()
     }
 
     /// Those that can be made on a board that is not synced. That leaves out a deletion of a key that the device has
@@ -84,6 +78,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.check_writable(id)?;
         let (board, due) = self.due_among(id, ready)?;
         self.mark_as_made(id, &board, &due, |change| due.iter().for_each(|it| it.edit.apply(change)))?;
+        // An edit that is not needed, or a deletion that finds nothing, may rest on another's unsaved edit.
+        if due.len() < ready.len() || due.iter().any(|it| it.edit.value.is_none()) {
+            self.apply_difference(id, None)?;
+        }
         self.forget_postponed(id, ready);
         Ok(())
     }
@@ -198,6 +196,9 @@ impl<S: Store, D: Document> Device<S, D> {
             _ => rows.put(key, &all),
         }
         rows.ticket();
+        self.postponed_counts.insert(id, all.len());
+        self.postponed_counts.retain(|_, count| *count > 0);
+        self.review_ledger(id);
     }
 }
 

@@ -3,10 +3,8 @@
 //! A rebuild empties the stored board, so the *former copy* stays beside it until the board has been read again.
 //! After that only the part that the board lacks is kept, and only while refused edits may build on it.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use tessellate_wire::{BoardId, GroupId, Set, StreamId, Topic};
+use tessellate_wire::{BoardId, StreamId, Topic};
 
 use super::Device;
 use crate::context::Standing;
@@ -84,6 +82,11 @@ impl<S: Store, D: Document> Device<S, D> {
             self.discard_refused(id.group.index());
         }
         self.refuse_if_uninvited(id);
+        // Only a device that may write could still make them.
+        if self.core.standing(id.group) == Standing::Out && self.postponed_counts.remove(&id).is_some() {
+            self.core.context.rows.delete(Table::Postponed.of_board(id));
+            self.review_ledger(id);
+        }
         let rows = &mut self.core.context.rows;
         self.outbox.drop_refused_edits(rows, id);
         self.outbox.drop_refused_attachments(rows, id);
@@ -128,31 +131,6 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    pub fn boards_with_refused_work(&self) -> impl Iterator<Item = BoardId> {
-        let is_stuck = |id: &BoardId| self.board_status(*id).has_refused_work();
-        let stuck = self.outbox.boards().filter(|id| self.is_uninvited(*id)).filter(is_stuck);
-        self.outbox.boards_with_refused_work().chain(stuck).collect::<Set<_>>().into_iter()
-    }
-
-    /// The first board, and the group's others that may have unsaved or refused work.
-    pub fn boards_with_work(&self, group: GroupId) -> BTreeSet<BoardId> {
-        let mut boards = self.active_boards(group);
-        boards.extend(
-            self.outbox.boards().chain(self.outbox.boards_with_refused_work()).filter(|id| id.group == group),
-        );
-        boards
-    }
-
-    /// Whether erasing the device would lose an edit, an attachment, a change, or work that it owes to others.
-    pub fn has_unsaved_work(&self) -> bool {
-        let mut boards = self.outbox.boards().map(|id| self.board_status(id));
-        self.boards_with_refused_work().next().is_some()
-            || boards.any(|status| status.unsaved_work() + status.refused > 0)
-            || !self.core.context.rows.keys(&Table::Postponed.key()).is_empty()
-            || self.drafts.are_any_unfinished()
-            || self.core.membership.owes_work()
-    }
-
     /// Whether the device has looked for an invitation to a group that it has yet to join, and found none. Or relays
     /// will not let it join or make one, since they have turned down its link code or recovery key.
     /// Its edits then count as refused, though they still go out if it gets in after all.
@@ -160,7 +138,9 @@ impl<S: Store, D: Document> Device<S, D> {
         let membership = &self.core.membership;
         match membership.group(id.group).map(|info| info.status) {
             None | Some(Status::Joining)
-                if membership.is_in_step(id.group) && membership.is_account_settled() =>
+                if membership.is_in_step(id.group)
+                    && membership.is_account_settled()
+                    && !membership.awaits_seat(id.group) =>
             {
                 true
             }

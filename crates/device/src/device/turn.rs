@@ -241,7 +241,6 @@ impl<S: Store, D: Document> Device<S, D> {
             Errand::Doubt(id) => self.doubt_attachments(id),
             Errand::Reattach(id, blob) => self.note_attachment_added(id, blob),
             Errand::Relist(id) => self.relist(id),
-            Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(id) => {
                 context.agenda.touch(Topic::Board(id));
                 self.boards.get_mut(&id).into_iter().for_each(Board::taint);
@@ -288,6 +287,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let (Topic::Blob(id, blob), true) = (topic, topic.is_version()) {
             self.advance_version(id, blob);
         }
+        topic.board().into_iter().for_each(|id| self.review_ledger(id));
         if let Topic::Board(id) = topic
             && let Some(board) = self.boards.get_mut(&id)
         {

@@ -74,6 +74,10 @@ pub(super) enum Detail {
     Content,
 }
 
+impl Detail {
+    pub const ALL: [Detail; 3] = [Detail::Length, Detail::Place, Detail::Content];
+}
+
 impl<'a> Block<'a> {
     pub fn collected(ids: Ids) -> Block<'a> {
         Block { ids, anchor: Anchor::Between { left: None, right: None }, content: Content::Collected }

@@ -19,7 +19,7 @@ pub(crate) struct Ids {
 }
 
 /// Runs that neither overlap nor touch, as the first id and the end of each.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IdSet(BTreeMap<Id, u32>);
 
 impl From<Id> for Ids {

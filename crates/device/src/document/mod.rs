@@ -19,6 +19,7 @@ mod nesting;
 pub(crate) mod outline;
 mod pairs;
 mod pruning;
+pub(crate) mod published;
 mod reader;
 mod restore;
 mod rivals;

@@ -79,20 +79,19 @@ impl<'a> Union<'a> {
 
     /// What this one tells and `other` does not.
     pub fn beyond(self, other: &Union) -> Union<'a> {
-        let known = [Detail::Length, Detail::Place, Detail::Content].map(|detail| other.ids(detail));
+        let known = Detail::ALL.map(|detail| other.ids(detail));
+        let news = self.beyond_known(&known, &other.deleted, &other.catalogue);
+        Union { forgotten: news.forgotten.filter(|_| other.forgotten.is_none()), ..news }
+    }
+
+    /// `known` has the ids for each [`Detail`].
+    pub fn beyond_known(self, known: &[IdSet; 3], deleted: &IdSet, catalogue: &Catalogue) -> Union<'a> {
         let mut blocks = Vec::new();
         for block in self.blocks {
             blocks.extend(outside(block, &known[block.detail() as usize]));
         }
-        let forgotten = self.forgotten.filter(|_| other.forgotten.is_none());
-        let catalogue = self.catalogue.beyond(&other.catalogue);
-        Union {
-            blocks,
-            deleted: self.deleted.difference(&other.deleted),
-            forgotten,
-            catalogue,
-            ..Union::default()
-        }
+        let (deleted, catalogue) = (self.deleted.difference(deleted), self.catalogue.beyond(catalogue));
+        Union { blocks, deleted, forgotten: self.forgotten, catalogue, ..Union::default() }
     }
 
     /// Only their places are left.

@@ -165,6 +165,11 @@ impl Membership {
         held.is_none_or(Group::is_in_step) && changes <= held.map_or(0, Group::lodged_changes)
     }
 
+    /// Whether the device has yet to join, and has an invitation or a request for a seat that relays have not denied.
+    pub(crate) fn awaits_seat(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::awaits_seat)
+    }
+
     /// Whether the device has read its user's mail from a majority of relays, and its key packages, name, link codes
     /// and revocations are saved, and it has looked for its seat in each group that it was invited back to. That never comes about for a device that [is turned down](Self::standing).
     pub fn is_account_settled(&self) -> bool {

@@ -48,7 +48,10 @@ impl Outbox {
                 .into_iter()
                 .for_each(|blob| self.abandon_upload(&mut core.context, board, blob));
             let cargo = match cargo {
-                Cargo::Edits { edits, blob, .. } => Cargo::Edits { edits, update: Bytes::new(), blob },
+                Cargo::Edits { edits, blob, .. } => {
+                    let blob = blob.filter(|blob| core.is_readable(board.group, *blob));
+                    Cargo::Edits { edits, update: Bytes::new(), blob }
+                }
                 Cargo::Fragment { number, fragment, .. } => {
                     let first = *first_fragment.get_or_insert(number);
                     let Some(root) = fragment.is_last().then(|| fragment.root()).flatten() else { continue };

@@ -1,23 +1,45 @@
 //! Edits that are not saved by their receipts alone, since too few relays are known to hold what they build on.
 
+use serde::{Deserialize, Serialize};
 use tessellate_wire::{BoardId, Topic};
 
 use super::Outbox;
+use super::queue::Queue;
 use crate::context::Context;
-use crate::rows::Table;
+use crate::rows::{Table, or_default};
 use crate::{EditId, Store};
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    gate: EditId,
+    /// [`Queue::copy`]. Release 0.6 and earlier ones did not store it.
+    #[serde(deserialize_with = "or_default")]
+    copy: Option<Option<EditId>>,
+}
 
 impl Outbox {
     /// Calls nothing saved from this edit on. That outlasts a restart.
     pub fn hold_back<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, from: Option<EditId>) {
         let topic = Topic::Board(board);
         let Some(queue) = self.queues.get_mut(&topic).filter(|queue| queue.gate != from) else { return };
-        match from {
-            Some(edit) => context.rows.put(Table::Gate.of_topic(topic), &edit),
-            None => context.rows.delete(Table::Gate.of_topic(topic)),
-        }
-        queue.gate = from;
+        (queue.gate, queue.copy) = (from, from.and(queue.copy));
+        queue.store_gate(context);
         queue.report_saved(context);
+    }
+
+    /// The edit carries what those that are held back may build on. That outlasts a restart too.
+    pub fn await_copy<S: Store>(&mut self, context: &mut Context<S>, board: BoardId, edit: EditId) {
+        if let Some(queue) = self.queues.get_mut(&Topic::Board(board)) {
+            queue.copy = Some(edit);
+            queue.store_gate(context);
+        }
+    }
+
+    /// Whether that edit, or one before it, lacks its receipts.
+    pub fn awaits_copy(&self, board: BoardId) -> bool {
+        let Some(queue) = self.queues.get(&Topic::Board(board)) else { return false };
+        let mut unsigned = queue.entries.range(queue.saved..).skip_while(|entry| entry.has_receipts);
+        queue.copy.is_some_and(|copy| unsigned.any(|entry| entry.has_edit(copy)))
     }
 
     pub fn held_back(&self, board: BoardId) -> Option<EditId> {
@@ -25,15 +47,23 @@ impl Outbox {
         self.own_edits(board).any(|(edits, ..)| edits.contains(gate)).then_some(gate)
     }
 
-    /// Whether this edit and all before it have their receipts.
-    pub fn has_receipts_through(&self, board: BoardId, edit: EditId) -> bool {
-        let entries = self.queues.get(&Topic::Board(board)).into_iter().flat_map(|queue| &queue.entries);
-        !entries.skip_while(|entry| entry.has_receipts).any(|entry| entry.has_edit(edit))
-    }
-
     pub(super) fn load_gates<S: Store>(&mut self, context: &Context<S>) {
         for queue in self.queues.values_mut() {
-            queue.gate = context.rows.get(&Table::Gate.of_topic(queue.topic));
+            if let Some(Row { gate, copy }) = context.rows.get(&Table::Gate.of_topic(queue.topic)) {
+                let last = || queue.entries.iter().rev().find_map(|entry| Some(entry.edits()?.first));
+                (queue.gate, queue.copy) = (Some(gate), copy.unwrap_or_else(last));
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn store_gate<S: Store>(&self, context: &mut Context<S>) {
+        match self.gate {
+            Some(gate) => {
+                context.rows.put(Table::Gate.of_topic(self.topic), &Row { gate, copy: Some(self.copy) })
+            }
+            None => context.rows.delete(Table::Gate.of_topic(self.topic)),
         }
     }
 }

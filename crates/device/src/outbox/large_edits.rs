@@ -1,11 +1,15 @@
 //! Edits that take several records.
 
 use bytes::Bytes;
+use rand::RngExt;
 use tessellate_wire::limits::EDIT_MARK;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
-use super::{Cargo, Outbox};
+use super::quota::carrier_of;
+use super::{Cargo, ChunkHome, Outbox, chunk_cargo};
 use crate::blob::MAX_BLOB_BYTES;
+use crate::blob_name::Name;
+use crate::board::note_replaced;
 use crate::context::{Core, Standing};
 use crate::fragment::{Fragment, LargeEdit};
 use crate::membership::Authority;
@@ -69,6 +73,24 @@ impl Outbox {
         }
     }
 
+    /// Release 0.5 may have queued a blob before the device had joined a group that takes none of its kind.
+    pub(super) fn replace_unreadable_blobs<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
+        if !self.with_short_blobs.is_empty()
+            && core.standing(board.group) == Standing::Writer
+            && self.with_short_blobs.remove(&board)
+            && !core.membership.takes_short_blob_ids(&mut core.context, board.group)
+        {
+            self.unsaved_short_blobs(board)
+                .for_each(|blob| _ = note_replaced(&mut core.context.rows, board, blob));
+            self.send_backlog_anew(core, board);
+        }
+    }
+
+    /// Those that carry the board's unsaved edits.
+    pub fn unsaved_short_blobs(&self, board: BoardId) -> impl Iterator<Item = BlobId> {
+        self.unsaved_cargo(board).filter_map(carrier_of).filter(|blob| blob.is_short())
+    }
+
     pub(super) fn send_backlog_anew<S: Store>(&mut self, core: &mut Core<S>, board: BoardId) {
         match merge_updates(self.backlog(board)).ok().filter(|update| update.len() <= MAX_BLOB_BYTES) {
             Some(update) => _ = self.replace_backlog(core, board, update.into()),
@@ -103,10 +125,14 @@ impl Outbox {
         core: &mut Core<S>,
         board: BoardId,
         update: Bytes,
+        is_short: bool,
     ) -> (Edits, BlobId) {
         let mut stream = core.context.new_stream();
         stream.0[..EDIT_MARK.len()].copy_from_slice(EDIT_MARK);
-        let blob = self.push_chunks(core, board, stream, &update, super::ChunkHome::Outbox);
+        let name = Name { author: core.id, stream, salt: core.context.rng.random() };
+        let (long, chunks) = chunk_cargo(core.id, name, &update, ChunkHome::Outbox);
+        let blob = long.bytes().first_chunk().filter(|_| is_short).map_or(long, |id| BlobId::Short(*id));
+        chunks.for_each(|chunk| self.push(&mut core.context, Topic::Blob(board, blob), chunk));
         (self.push_in_stream(core, board, update, Some(blob)), blob)
     }
 }

@@ -49,7 +49,7 @@ use self::timers::BACKLOG_AFTER;
 use self::upload_window::UploadWindow;
 pub(crate) use self::versions::Upload;
 use crate::blob_name::Name;
-use crate::context::{Context, Core, Errand, Standing};
+use crate::context::{Context, Core, Standing};
 use crate::fragment::LargeEdit;
 use crate::membership::{Host, Status};
 use crate::rows::Table;
@@ -74,6 +74,8 @@ pub(crate) struct Outbox {
     awaiting_link: Set<Topic>,
     set_aside: Map<BoardId, SetAside>,
     inquiries: Map<BoardId, Inquiry>,
+    /// Boards with an edit in such a blob, until it is known whether their members can read that.
+    with_short_blobs: Set<BoardId>,
     /// At the last look, only the own relay could store.
     is_alone: bool,
 }
@@ -114,6 +116,8 @@ impl Outbox {
         outbox.load_proofs(context);
         outbox.load_holders(context);
         outbox.load_set_aside(context);
+        outbox.with_short_blobs =
+            outbox.boards().filter(|board| outbox.unsaved_short_blobs(*board).next().is_some()).collect();
         outbox
     }
 
@@ -257,6 +261,15 @@ impl Outbox {
         self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
     }
 
+    pub fn unsaved_edits(&self, board: BoardId) -> impl Iterator<Item = (Edits, &Bytes)> {
+        self.unsaved_cargo(board).filter_map(Cargo::edits)
+    }
+
+    fn unsaved_cargo(&self, board: BoardId) -> impl Iterator<Item = &Cargo> {
+        let queue = self.queues.get(&Topic::Board(board)).into_iter();
+        queue.flat_map(|queue| queue.entries.range(queue.saved..)).map(|entry| &entry.cargo)
+    }
+
     /// The numbers of the own unsettled records, with those of fragments.
     pub fn own_numbers(&self, board: BoardId) -> impl Iterator<Item = Edits> {
         self.cargo(Topic::Board(board)).filter_map(Cargo::numbers)
@@ -382,6 +395,7 @@ impl Outbox {
     }
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
+        topic.board().into_iter().for_each(|board| self.replace_unreadable_blobs(core, board));
         if let Topic::Board(board) = topic {
             self.resume_uploads(core, board);
             self.restart_interrupted(core, board);
@@ -559,19 +573,6 @@ impl Outbox {
             if self.awaited.is_empty() {
                 (self.awaited, self.proofs) = Default::default();
             }
-        }
-        if let Some(board) = topic.board().filter(|board| core.context.sending.contains_key(&board.group))
-            && self.own_edits(board).all(|(.., is_saved)| is_saved)
-            && self.unsaved_attachments(&core.context, board) == 0
-            && self.unsaved_versions(board) == 0
-            && core
-                .context
-                .sending
-                .get_mut(&board.group)
-                .is_some_and(|(all, _)| all.remove(&board) && all.is_empty())
-            && core.context.sending.remove(&board.group).is_some_and(|(_, is_awaited)| is_awaited)
-        {
-            core.context.errands.push_back(Errand::Sent(board.group));
         }
     }
 }

@@ -73,6 +73,8 @@ pub(super) struct Queue {
     pub saved: usize,
     /// The first edit that receipts alone do not save.
     pub gate: Option<EditId>,
+    /// The latest edit in which the device has published what that one may build on.
+    pub copy: Option<EditId>,
     /// Rows before this number have been reported as local.
     reported: u64,
     starts_pass: bool,
@@ -120,6 +122,7 @@ impl Queue {
             sent: 0,
             saved: 0,
             gate: None,
+            copy: None,
             reported: 0,
             starts_pass: true,
             submissions: 0,
@@ -182,7 +185,9 @@ impl Queue {
 
     /// The row of the first marker that follows an unsaved edit. `current` is the stream of the next edit.
     pub fn next_marker(&self, current: Option<StreamId>) -> Option<u64> {
-        let mut unsaved = self.entries.range(self.saved..).skip_while(|entry| entry.is_marker());
+        // The copy that an edit waits for may lie behind the marker.
+        let first = if self.copy.is_some() { self.signed() } else { self.saved };
+        let mut unsaved = self.entries.range(first..).skip_while(|entry| entry.is_marker());
         // A marker ends its stream, so most queues need no search.
         let first = unsaved.clone().find_map(Entry::numbers)?.first.stream;
         (current != Some(first))

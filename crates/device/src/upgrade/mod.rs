@@ -8,10 +8,12 @@ use crate::rows::{Rows, Table, without_checksum};
 use crate::{Error, Store, StoreError, blob, is_chunk_key};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
-pub(crate) const STORE_VERSION: u32 = 5;
+pub(crate) const STORE_VERSION: u32 = 6;
 /// The first version whose rows have checksums.
 const CHECKSUMMED: u32 = 3;
 const WITH_CENSUS: u32 = 4;
+/// Its rows are read as they are.
+const WITH_FRAGMENTS: u32 = 5;
 
 /// Whether its rows have no checksums yet.
 pub(crate) fn needs_upgrade(store: &(impl Store + ?Sized)) -> bool {
@@ -37,12 +39,14 @@ pub(crate) fn convert(rows: &mut Rows<impl Store>, found: u32) -> Result<(), Err
     match found {
         1..CHECKSUMMED => rows.scan_unverified(&[]).for_each(|(key, value)| rows.put_bytes(key, value)),
         CHECKSUMMED => check_keys(rows),
-        WITH_CENSUS => {}
+        WITH_CENSUS | WITH_FRAGMENTS => {}
         STORE_VERSION => return Ok(()),
         _ => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
     }
-    delete_merged_edits(rows);
-    charter::convert(rows);
+    if found < WITH_FRAGMENTS {
+        delete_merged_edits(rows);
+        charter::convert(rows);
+    }
     rows.set_version(STORE_VERSION);
     Ok(())
 }

@@ -223,7 +223,7 @@ impl World {
             });
             let update = update.expect("the board changed");
             if is_in_blob {
-                let (edit, blob) = core.submit_edit_in_blob(board, update.clone());
+                let (edit, blob) = core.submit_edit_in_blob(board, update.clone(), false);
                 return Ok((edit, Some(blob), update));
             }
             core.submit_edit(board, update.clone()).map(|edit| (edit, None, update))

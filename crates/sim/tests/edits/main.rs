@@ -84,6 +84,7 @@ mod synced;
 mod trimmed;
 mod undecided_removals;
 mod unreadable;
+mod unsafe_work;
 mod versions;
 mod written_twice;
 

@@ -136,7 +136,8 @@ pub async fn save(
 }
 
 pub async fn confirm_saved(session: &Session, board: &Board, edit: Option<EditId>) -> anyhow::Result<()> {
-    if let Some(edit) = edit {
+    // What has made the edit needless may be another's unsaved one.
+    if let Some(edit) = edit.map_or_else(|| board.rely_on_content(), |edit| Ok(Some(edit)))? {
         session.confirm(board.saved(edit)).await?;
     }
     session.confirm(drain(board.group())).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
-use tessellate_sdk::{Asked, Change, Group, GroupId, Role, Status, UserId};
+use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Role, Status, UserId};
 
 use super::session::{NotConfirmed, Session, print_unless_failed};
 use crate::output::{self, Format};
@@ -224,8 +224,11 @@ async fn clear(session: &Session, group: GroupId) -> anyhow::Result<()> {
         Some(_) => {}
     }
     let is_former = group.info()?.is_some_and(|info| info.status != Status::Member);
-    if is_former && session.client.groups_with_refused_work()?.contains(&group.id()) {
-        bail!("this is the only copy of some refused work; run `board discard` first");
+    for id in group.boards_with_work()? {
+        if is_former && session.client.board_status(id)?.has_work() {
+            let id = if id.key == BoardKey::INDEX { id.group.first_board() } else { id };
+            bail!("this is the only copy of some refused work on board {id}; run `board discard` first");
+        }
     }
     Ok(group.clear()?)
 }

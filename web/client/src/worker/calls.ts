@@ -1,8 +1,8 @@
 // What a tab can ask of the device.
 
 import { bytesOf } from '../bytes.js';
-import { failureOf } from '../errors.js';
-import type { Contents, News } from '../protocol.js';
+import { TessellateError, failureOf } from '../errors.js';
+import type { Contents, News, Outermost } from '../protocol.js';
 import type {
   AttachmentId,
   BoardId,
@@ -35,7 +35,8 @@ export function makeCalls(
   openBoard: (id: BoardId) => OpenBoard,
   dropBoards: (group: SpaceId) => void,
   tellAll: (news: News) => void,
-  awaitsEdits: () => boolean,
+  /** Whether a document in any tab holds edits that the device lacks, for this group or any. */
+  awaitsEdits: (group?: SpaceId) => boolean,
 ) {
   const stored = async <T>(call: (core: Core) => T) => {
     const result = driver.act(call);
@@ -112,6 +113,16 @@ export function makeCalls(
     members: (board: BoardId) => driver.act((core) => core.members(board) as Member[]),
     invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
     change: (board: BoardId, change: Change) => driver.outcome(once((core) => core.change(board, change))),
+    /** The core holds such a change back for the work that it has. It cannot wait for the rest, which may never come. */
+    stopWriting: async (space: SpaceId, change: Change) => {
+      if (reading.size > 0) await Promise.allSettled(reading);
+      const ask = (core: Core) => {
+        if (awaitsEdits(space) && core.takesEdits(space))
+          throw new TessellateError('unsaved', 'a document holds edits that its provider cannot send yet');
+        return core.change(space, change);
+      };
+      return driver.outcome(once(ask));
+    },
     createInvite: (board: BoardId, role: Role, validForS: number, terms: InviteTerms = {}) =>
       committed(once((core): unknown => core.createInvite(board, role, validForS, terms))),
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
@@ -154,7 +165,8 @@ export function makeCalls(
       await Promise.all(driver.core.boardsWithWork(space).map((board) => openBoard(board).discardRefused()));
     },
 
-    storeDocument: (board: BoardId, contents: Contents) => openBoard(board).storeDocument(contents),
+    storeDocument: (board: BoardId, contents: Contents, outermost: Outermost) =>
+      openBoard(board).storeDocument(contents, outermost),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
     discardRefused: (board: BoardId) => openBoard(board).discardRefused(),

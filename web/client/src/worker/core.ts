@@ -55,6 +55,8 @@ export interface BoardStatus {
   claimed: boolean;
   /** The board, or own work on it, is still on its way to being saved. */
   saving: boolean;
+  /** Some tab is still handing over an attachment. */
+  receiving: boolean;
   refused: boolean;
   /** Members may have some of the refused edits all the same. */
   mayBeSaved: boolean;

@@ -127,7 +127,8 @@ export class Host {
       (group) =>
         [...this.boards.keys()].filter((id) => id.startsWith(group)).forEach((id) => this.dropBoard(id)),
       (news) => this.tellAll(news),
-      () => [...this.boards.values()].some((board) => board.awaitsEdits),
+      (group = '') =>
+        [...this.boards.values()].some((board) => board.id.startsWith(group) && board.awaitsEdits),
     );
   }
 
@@ -247,7 +248,7 @@ export class Host {
     if (message.type === 'open') {
       const board = this.openBoard(message.board);
       tab.views.set(message.view, board);
-      board.addView(message.view, message.stateVector, (reply) => tab.tell(reply));
+      board.addView(message, (reply) => tab.tell(reply));
     } else if (message.type === 'close') {
       this.closeView(tab, message.view);
     } else {

@@ -4,7 +4,7 @@ import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 
 import { type Failure, TessellateError, failureOf } from '../errors.js';
-import type { Contents, FromView, ToView, ViewState } from '../protocol.js';
+import type { Contents, FromView, Outermost, ToView, ViewState } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
@@ -50,6 +50,8 @@ interface View {
   wasReset?: boolean;
   /** Its document has edits that the core has yet to get. */
   hasUnsent?: boolean;
+  hasUnsendable?: boolean;
+  coversSubdocuments?: boolean;
   presence?: Uint8Array;
   /** Its awareness state is past the limit, and the page has been told. */
   isPresenceRefused?: boolean;
@@ -79,15 +81,16 @@ export class OpenBoard {
   }
 
   get awaitsEdits(): boolean {
-    return [...this.views.values()].some(({ hasUnsent, holdsCopy }) => hasUnsent || holdsCopy);
+    return [...this.views.values()].some((view) => view.hasUnsent || view.hasUnsendable || view.holdsCopy);
   }
 
   get isBusy(): boolean {
     return this.storing + this.reads > 0;
   }
 
-  addView(id: string, stateVector: Uint8Array | undefined, send: Send): void {
+  addView({ view: id, stateVector, outermost }: FromView & { type: 'open' }, send: Send): void {
     const view: View = { id, send, isLive: !!stateVector, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
+    view.coversSubdocuments = this.placeUnder(outermost);
     this.views.set(id, view);
     this.isActive = true;
     if (!stateVector) return this.driver.requestTurn();
@@ -106,6 +109,8 @@ export class OpenBoard {
       this.setPresence(view, message.update);
     } else if (message.type === 'unsent') {
       view.hasUnsent = message.hasUnsent;
+    } else if (message.type === 'unsendable') {
+      view.hasUnsendable = message.hasUnsendable;
     } else if (message.type === 'catch-up' && this.mayBeOthers(message)) {
       view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
@@ -155,7 +160,8 @@ export class OpenBoard {
   }
 
   /** Takes whatever the board lacks of a document whose view has ended. */
-  async storeDocument(contents: Contents): Promise<void> {
+  async storeDocument(contents: Contents, outermost: Outermost): Promise<void> {
+    this.placeUnder(outermost);
     this.load();
     if (this.submit(contents.update, contents) === 'unsupported') this.keepRefused(contents.update);
     await this.store(undefined);
@@ -262,6 +268,14 @@ export class OpenBoard {
   close(): void {
     if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id));
     this.isLoaded = false;
+  }
+
+  /** Returns whether this is the outermost board itself. */
+  private placeUnder(outermost: Outermost): boolean {
+    if (outermost === undefined) return false;
+    if (this.driver.core.boardId(outermost) === this.id) return true;
+    this.driver.act((core) => core.noteSubdocument(outermost, this.id));
+    return false;
   }
 
   private load(): void {
@@ -451,14 +465,14 @@ export class OpenBoard {
     }
   }
 
-  private status(): BoardStatus {
-    return this.driver.core.boardStatus(this.id) as BoardStatus;
+  private status(id = this.id): BoardStatus {
+    return this.driver.core.boardStatus(id) as BoardStatus;
   }
 
-  private stateOf(
-    view: View,
-    { synced, caughtUp, claimed, standing, saving, refused, mayBeSaved }: BoardStatus,
-  ): ViewState {
+  private stateOf(view: View, status: BoardStatus): ViewState {
+    const { synced, caughtUp, claimed, standing, mayBeSaved } = status;
+    const inner = view.coversSubdocuments ? this.driver.core.subdocumentsWithWork(this.id) : [];
+    const covered = [status, ...inner.map((id) => this.status(id))];
     const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
       synced: synced || this.isSyncingAgain,
@@ -472,11 +486,11 @@ export class OpenBoard {
     });
     if (view.isRefused) return state('refused', stored);
     if (view.owesCatchUp) return state('saving', stored);
-    if (refused) return state('refused', stored);
-    if (!saving) return state('saved', taken);
+    if (covered.some(({ refused }) => refused)) return state('refused', stored);
+    if (!covered.some(({ saving }) => saving)) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     if (stored < taken && told && told.through < taken) return state(told.saveState, told.through);
-    return state(this.storing > 0 ? 'saving' : 'local', stored);
+    return state(this.storing > 0 || covered.some(({ receiving }) => receiving) ? 'saving' : 'local', stored);
   }
 }
 

@@ -45,13 +45,20 @@ export function makeVersionCalls(
         return saved(board, once(make));
       }),
     prepareRestore: (board: BoardId, id: VersionId) =>
-      openBoard(board).afterReading(() => answer((core) => core.prepareRestore(board, id))),
+      openBoard(board).afterReading(() =>
+        answer((core) => {
+          const update = core.prepareRestore(board, id);
+          // The page makes the edit, which leaves out what the board has already.
+          if (update) core.applyDifference(board, new Uint8Array(EMPTY_UPDATE_BYTES));
+          return update;
+        }),
+      ),
     restoreVersion: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(async () => {
         // In one step, or a second call would prepare the same insertions.
         await answer((core) => {
           const update = core.prepareRestore(board, id);
-          if (update && update.length > EMPTY_UPDATE_BYTES) core.applyEdit(board, update);
+          if (update) core.applyDifference(board, update);
           return update;
         });
         await openBoard(board).store(undefined);

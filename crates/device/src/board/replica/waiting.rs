@@ -24,6 +24,11 @@ use crate::sealing::parse_authored;
 use crate::{EditId, Edits, Store};
 
 impl Pending {
+    /// Those that merged edits have come in or released, whether or not their records have been read.
+    pub fn named_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.spent.iter().copied().chain(self.unechoed.iter().map(|(_, blob)| *blob))
+    }
+
     pub fn rename(&mut self, renaming: &Renaming) {
         let places = self.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
         places.for_each(|(log, _)| renaming.apply(log));

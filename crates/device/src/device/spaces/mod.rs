@@ -122,7 +122,7 @@ impl<S: Store, D: Document> Device<S, D> {
             let context = &self.core.context;
             let shared = context.sharing.keys().copied().filter(|id| context.is_sharing(*id));
             boards.extend(self.spaces.open.range(group.boards()));
-            boards.extend(self.outbox.boards().chain(shared).filter(|id| id.group == group));
+            boards.extend(self.ledger_boards().chain(shared).filter(|id| id.group == group));
             boards.extend(context.rows.boards_in(Table::Renewals, group));
             boards.extend(self.spaces.checks.running_in(group));
         }

@@ -168,6 +168,12 @@ impl Group {
         self.is_only_invited() && self.seeking.as_ref().is_some_and(|seeking| seeking.is_turned_away())
     }
 
+    pub fn awaits_seat(&self) -> bool {
+        let seeking = self.seeking.as_deref();
+        seeking.is_some_and(Seeking::is_admitted)
+            || self.summary.invited_unix_s.is_some() && !seeking.is_some_and(Seeking::is_turned_away)
+    }
+
     /// Whether the user is in the group, or may be.
     pub fn may_be_users(&self) -> bool {
         let is_invited = self.summary.invited_unix_s.is_some() || self.info().status == Status::Joining;

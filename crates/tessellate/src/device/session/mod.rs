@@ -186,13 +186,6 @@ impl Session {
             for id in awaiting.into_iter().filter(|_| info.status == Status::Member) {
                 self.sync_board(&self.open_board(id)?).await?;
             }
-            let flushed = async {
-                match self.client.group(info.group).flush_attachments().await {
-                    Err(Error::AttachmentRefused) => Ok(()),
-                    flushed => flushed,
-                }
-            };
-            self.confirm(flushed).await?;
         }
         self.confirm(self.client.flush_versions()).await?;
         // An earlier release may have erased what refused edits build on, and the export needs that.
@@ -200,6 +193,8 @@ impl Session {
             let board = self.open_board(id)?;
             _ = self.wait_until(self.deadline, board.sync()).await;
         }
+        // That may have put work back on its way.
+        self.confirm(self.client.flush_all()).await?;
         ensure!(self.client.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
     }

@@ -1,0 +1,14 @@
+# `board import` exited with 0 for content that no running relay had
+
+**Found by** a model tester of 230106d0, on the real programs.
+
+**How it showed.** Bob had read Alice's unsaved import at a lone relay, which then went down. He imported the same file with four relays up, and got exit 0. A third member's synced board was empty.
+
+**Cause.** The import found nothing to add, and [took a sync as proof](import-confirmed-too-soon.md) that all of the board was saved. A synced board may hold merged records that no witness has. An import that added only a part had the same fault, unless that part referred to the rest.
+
+**Fix.** A call that compares the board with what the user wants ends in `Device::apply_difference`. Its edit waits until two relays hold *all* that is merged, as an edit [does for what it builds on](../what-an-edit-builds-on.md). With nothing to add, it makes an empty edit for that, or returns the device's last unsaved one.
+We chose an edit over a wait in the command, since an edit is stored. So it outlasts the command, makes a closed board hand the records in, and counts for `sync` and a sign-out.
+
+**Test.** `an_import_of_what_only_this_device_has_read_is_saved_only_with_that`, in `crates/sim/tests/edits/unsafe_work/premises.rs`.
+
+**Cost.** One record of about 160 bytes, if the board has merged something that no round of witnesses has confirmed. The SDK's `import` and `restore_version` may now return an edit where they returned `None`.
