@@ -24,3 +24,13 @@ They now take the median of 25 runs, which include those three, against the same
 **It has grown worse.** At 5c75452a, 18 of 50 runs waited 3 s or more, and the worst 8 s. Even the median of 25 was over the limit on one commit shortly before. The longest waits now follow the wipe.
 In one trace the empty node asked a starved peer for the board, and kept that pull for 6 s while the healthy peer's batches waited for it. [Giving such a pull up](pull-from-a-starved-peer.patch) took that run from 8 s to 3.4, but all runs only from 18 to 14, so it is not in the code.
 Two other traces had their history at once. In one of those, a device stayed for 4 s at a starved relay.
+
+## How much of a script is luck
+
+Before 0.7.0 we played three more of these scripts with 12 other seeds each.
+
+| Script | Failed | What we did |
+|---|---|---|
+| `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | 0 of 12, with 26 uploads each | Nothing. The one dial stays untraced. |
+| `with_two_good_relays_and_an_empty_one` | 2 of 12 | Nothing. That stall of just over 3 s is an open bug. |
+| `a_crowd_goes_home_a_few_at_a_time` | In 2 of 72 runs, seven of twelve editors went home early. | The test was wrong. It wanted one to six of twelve random waits to end within 8 s, in a single run. It now wants that of the mean of six runs, and wants all to be home after 30 s in each of them. |

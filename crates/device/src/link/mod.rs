@@ -118,6 +118,11 @@ impl Link {
         self.word().map_or_else(|| RelayId::ALL.into_iter().collect(), |word| word.reachable)
     }
 
+    /// The own relay may have yet to notice that this one has failed.
+    pub fn has_just_lost(&self, relay: RelayId, now: Time) -> bool {
+        self.lost.is_some_and(|(lost, at)| lost == relay && now - at < timers::SETTLE_IN)
+    }
+
     /// How many relays are in reach and not busy. Any others may be late to answer, or lack recent records.
     pub fn ready_relays(&self) -> usize {
         let busy = self.word().map(|word| word.busy).unwrap_or_default();

@@ -254,6 +254,7 @@ impl Witnesses {
         if !asks_all && !is_quick && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
+            others.sort_by_key(|relay| context.link.has_just_lost(*relay, context.clock.now));
             others.truncate(MAJORITY - 1);
         }
         let (question, asked) = (context.new_question(), others.into_iter().chain([own]).collect());

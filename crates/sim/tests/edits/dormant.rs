@@ -178,8 +178,8 @@ fn unchanged_mail_needs_no_witnesses_after_a_failover_and_goes_on_arriving() {
 
 #[test]
 fn mail_is_witnessed_again_if_the_new_relay_holds_less_or_more_of_it() {
-    for lagging in [0, 1] {
-        let mut world = without_idle_checks(6);
+    for (seed, lagging) in (6..12).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut world = without_idle_checks(seed);
         let [ann, _, cy] = world.add_users();
         let witnesses = with_mail_read(&mut world, ann);
         let inbox = Topic::Inbox(world.user(ann));
@@ -203,8 +203,7 @@ fn mail_is_witnessed_again_if_the_new_relay_holds_less_or_more_of_it() {
         world.run_for(ms(5_000));
         witnesses.set(0);
         world.kill(relay(0));
-        // The first round may ask the dead relay, and have to be repeated.
-        world.run_for(ms(10_000));
+        world.run_for(ms(2_000));
         assert!(witnesses.get() >= 3, "{} witnesses when relay {lagging} lags", witnesses.get());
     }
 }

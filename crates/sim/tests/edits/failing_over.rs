@@ -216,10 +216,16 @@ fn count_at(world: &World, crowd: &[(Dev, GroupId)], seat: usize) -> usize {
     crowd.iter().filter(|(device, _)| relay_of(world, *device) == Some(relay(seat))).count()
 }
 
-/// The second relay tells twelve editors that it has a queue. Its trunk to their home is slow when that returns.
+/// Each waits for a random time, so in a single run it can happen that none or most go early.
 #[test]
 fn a_crowd_goes_home_a_few_at_a_time() {
-    let mut world = World::new(5);
+    let early = [5, 6, 7, 8, 9, 10].map(editors_who_go_home_early);
+    assert!((early.len()..=6 * early.len()).contains(&early.iter().sum()), "{early:?}");
+}
+
+/// The second relay tells twelve editors that it has a queue. Its trunk to their home is slow when that returns.
+fn editors_who_go_home_early(seed: u64) -> usize {
+    let mut world = World::new(seed);
     let devices: [Dev; 60] = world.add_users();
     let crowd: Vec<_> = devices.into_iter().step_by(5).map(|one| (one, world.group_of(one, &[]))).collect();
     keep_typing(&mut world, &crowd, 30);
@@ -238,9 +244,10 @@ fn a_crowd_goes_home_a_few_at_a_time() {
     keep_typing(&mut world, &crowd, 30);
     world.start(relay(0));
     keep_typing(&mut world, &crowd, 8);
-    assert!((1..=crowd.len() / 2).contains(&count_at(&world, &crowd, 0)));
+    let early = count_at(&world, &crowd, 0);
     keep_typing(&mut world, &crowd, 22);
     assert_eq!(count_at(&world, &crowd, 0), crowd.len());
+    early
 }
 
 /// Each restart costs handshakes, which must leave enough in the bucket to send the outbox again.

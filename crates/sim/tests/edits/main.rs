@@ -18,6 +18,7 @@ mod entrances;
 mod evidence;
 mod failing_over;
 mod fleets;
+mod floods;
 mod forwarding;
 mod fragments;
 mod full_disks;

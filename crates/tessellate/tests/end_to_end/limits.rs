@@ -1,5 +1,8 @@
 //! What one device, board or user may take, and what the others feel of it.
 
+use std::io::ErrorKind;
+use std::sync::Arc;
+
 use tessellate_sdk::{Client, Connectivity, Event, Role};
 use tessellate_wire::device::{Interest, Request, ToRelay};
 use tessellate_wire::listing::Breadth;
@@ -8,7 +11,7 @@ use tessellate_wire::{Refusal, Topic, UserId, encode};
 use tokio::sync::broadcast::Receiver;
 
 use crate::harness::{
-    Outcome, RawDevice, Relays, contents, eventually, new_user, noise, set, soon, team, tessellate,
+    Downlink, Outcome, RawDevice, Relays, contents, eventually, new_user, noise, set, soon, team, tessellate,
 };
 
 async fn next_refusal(events: &mut Receiver<Event>) -> Refusal {
@@ -30,7 +33,13 @@ async fn flood_beside_a_quiet_board(relays: Relays) {
         options
     };
     let flooders = team([flooding(), flooding()]).await;
-    let [(alice, alices), (_, bobs)] = team([relays.options(0), relays.options(0)]).await;
+    // She cannot flee, so her edits pass the flood. A busy machine alone would make her move, by design.
+    let dial = Downlink::default().dialer();
+    let pinned = relays.options(0).dialer(Arc::new(move |node, address| match node.relay.index() {
+        0 => dial(node, address),
+        _ => Box::pin(std::future::ready(Err(ErrorKind::ConnectionRefused.into()))),
+    }));
+    let [(alice, alices), (_, bobs)] = team([pinned, relays.options(0)]).await;
     let (mut theirs, mut hers) = (flooders[0].0.events(), alice.events());
     for (_, board) in &flooders {
         (0..30_000).for_each(|edit| _ = set(board, edit % 100, "flood"));

@@ -533,7 +533,7 @@ fn leaks_in_a_race_at_a_lagging_relay(seed: u64) -> bool {
 
 #[test]
 fn nor_does_one_that_is_confirmed_at_a_relay_which_has_not_heard_of_the_renewal() {
-    assert!(!(20..40).any(leaks_in_a_race_at_a_lagging_relay), "the guest reads it");
+    assert!(!(20..60).any(leaks_in_a_race_at_a_lagging_relay), "the guest reads it");
 }
 
 #[test]
