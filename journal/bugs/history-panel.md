@@ -12,4 +12,4 @@ Reading the code suggested the first and third of these, and a model tester then
 
 Errors about versions now have the app's own words, and a list that was read offline is read again on reconnecting.
 
-**Left as it is.** "Before restoring" stays if the restore fails after its upload has begun, and it lacks what others write during that upload. An open panel does not hear of others' new versions by itself.
+**Left as it is.** "Before restoring" stays if the restore fails after its upload has begun. What others write during that upload [now stays on the board](app-restore-wipes-later-work.md). An open panel does not hear of others' new versions by itself.

@@ -294,3 +294,51 @@ test('a copy of an older edit by version 0.3 does not rank with a later one that
     for (const { store } of members) assert.equal(store.read().get('one')?.link, 'later');
   }
 });
+
+/** What restoring a version with only the first text does to an erased board. */
+function restoreFirstText({ doc }: Member, words: string): void {
+  doc.transact(() => {
+    doc.getArray('deletions').delete(0);
+    doc.getMap('shapes').set('one', { type: 'text', originalText: '' });
+    doc.getText('text/one').insert(0, words);
+  });
+}
+
+test('Undo brings back the deleted shapes that a restore has not', () => {
+  const [ada, bo, cy] = newBoard();
+  bo.step(() => bo.store.delete(IDS));
+  meet([ada, bo, cy]);
+  restoreFirstText(ada, 'ab');
+  meet([ada, bo, cy]);
+  assert.equal(cy.words('one'), 'ab');
+  assertGone(cy, 'two');
+  bo.undo();
+  meet([ada, bo, cy]);
+  assert.deepEqual([cy.words('one'), cy.words('two')], ['ab', FIRST]);
+  bo.redo();
+  meet([ada, bo, cy]);
+  assert.equal(cy.words('one'), 'ab');
+  assertGone(cy, 'two');
+});
+
+const UNTRACED_COPIES = { todo: 'a known issue: nothing says which letters a restore has copied' };
+
+test('Undo brings back the later words of a text that a restore has brought back', UNTRACED_COPIES, () => {
+  const [ada, bo] = newBoard();
+  bo.delete();
+  meet([ada, bo]);
+  restoreFirstText(ada, 'ab');
+  meet([ada, bo]);
+  bo.undo();
+  assert.equal(bo.words(), FIRST);
+});
+
+test('Undo does not double the words that a restore has brought back', UNTRACED_COPIES, () => {
+  const [ada, bo] = newBoard();
+  bo.type(4, 2, '');
+  meet([ada, bo]);
+  ada.doc.getText('text/one').insert(4, 'cd');
+  meet([ada, bo]);
+  bo.undo();
+  assert.equal(bo.words(), FIRST);
+});

@@ -4,6 +4,7 @@ import type { Device, Tessellate } from 'tessellate-sync';
 import { Changes, ofType, useAsking, useWaiting } from './Changes';
 import { useEndingLinks } from './ending-links';
 import { useAction, useAnswer } from './hooks';
+import { OnlyCopies, useOnlyCopies } from './OnlyCopies';
 import { Confirm, Copyable, Dialog, NameField, Problem } from './parts';
 import { ReplaceKey } from './RecoveryKey';
 import { count, dateOf } from './words';
@@ -98,8 +99,10 @@ export function Devices({ client, onClose }: { client: Tessellate; onClose: () =
 
 function SignOut({ client }: { client: Tessellate }) {
   const { run, error } = useAction();
+  const onlyCopies = useOnlyCopies(client);
   return (
     <>
+      <OnlyCopies boards={onlyCopies} />
       <footer className="row wrap">
         <small className="grow lead">
           Signing out erases your boards here. Getting back in takes another device or your recovery key.

@@ -5,6 +5,7 @@ import { Changes, useWaiting } from './Changes';
 import { colourOf } from './colours';
 import { Devices } from './Devices';
 import { useAction, useBoards } from './hooks';
+import { useOnlyCopies } from './OnlyCopies';
 import { Avatar, Confirm, Logo, Problem } from './parts';
 import { FinishRecovery, useRecovery } from './RecoveryKey';
 import { Relays } from './Relays';
@@ -30,6 +31,7 @@ export function Home({ session }: { session: Session }) {
   const { run, error } = useAction();
   const recovery = useRecovery(client);
   const standing = useStanding(client);
+  const onlyCopies = useOnlyCopies(client).map(({ id }) => id);
   useEffect(() => void (document.title = 'Tessellate'), []);
   if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
 
@@ -78,7 +80,7 @@ export function Home({ session }: { session: Session }) {
         )}
         <div className="boards">
           {boards.map((board) => (
-            <Card key={board.id} client={client} board={board} />
+            <Card key={board.id} client={client} board={board} isOnlyCopy={onlyCopies.includes(board.id)} />
           ))}
         </div>
       </main>
@@ -87,7 +89,7 @@ export function Home({ session }: { session: Session }) {
   );
 }
 
-function Card({ client, board }: { client: Tessellate; board: BoardInfo }) {
+function Card({ client, board, isOnlyCopy }: { client: Tessellate; board: BoardInfo; isOnlyCopy: boolean }) {
   const { id, access, role, leaving } = board;
   const isDeleting = useWaiting(client, id).some(({ type }) => type === 'delete');
   const { run, error } = useAction();
@@ -98,11 +100,12 @@ function Card({ client, board }: { client: Tessellate; board: BoardInfo }) {
         <span className="cover" style={{ backgroundColor: colourOf(id) }} />
         <strong>{titleOf(board)}</strong>
         <small>{leaving ? 'Not left yet' : isDeleting ? 'Not deleted yet' : standing}</small>
+        {isOnlyCopy && access !== 'creating' && <small>Some of it is only on this device</small>}
       </a>
       {(access === 'removed' || access === 'deleted') && (
         <Confirm
           label="Clear"
-          question="Erase this copy?"
+          question={isOnlyCopy ? 'Erase the only copy?' : 'Erase this copy?'}
           onConfirm={() => run(() => client.board(id).clear())}
         />
       )}

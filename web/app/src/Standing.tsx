@@ -4,13 +4,14 @@ import { useCallback } from 'react';
 import type { Standing, Tessellate } from 'tessellate-sync';
 
 import { useAction, useAnswer, useBoards } from './hooks';
+import { OnlyCopies, useOnlyCopies } from './OnlyCopies';
 import { Confirm, Notice, Problem } from './parts';
 import { titleOf } from './words';
 
 const SHUT_OUT: Partial<Record<Standing, [title: string, advice: string]>> = {
   revoked: [
     'This browser was revoked',
-    'One of your other devices shut it out. You still have your boards there, and can add this browser again with a new device code.',
+    'One of your other devices shut it out. You still have all that was saved there, and can add this browser again with a new device code.',
   ],
   'code-used': [
     'That device code was used already',
@@ -46,7 +47,8 @@ export function ShutOut({ client, standing }: { client: Tessellate; standing: St
   const [title = '', advice] = SHUT_OUT[standing] ?? [];
   const copies = useBoards(client).filter(({ access }) => access !== 'joining');
   const { run, error } = useAction();
-  const startAgain = () => run(() => client.signOut({ discardUnsaved: true }));
+  const onlyCopies = useOnlyCopies(client);
+  const startAgain = (discardUnsaved: boolean) => run(() => client.signOut({ discardUnsaved }));
   return (
     <Notice title={title}>
       <p>{advice}</p>
@@ -60,16 +62,25 @@ export function ShutOut({ client, standing }: { client: Tessellate; standing: St
             {copies.map((board) => (
               <li key={board.id}>
                 <a href={`#/board/${board.id}`}>{titleOf(board)}</a>
+                {onlyCopies.some(({ id }) => id === board.id) && ' (only here)'}
               </li>
             ))}
           </ul>
         </>
       )}
+      <OnlyCopies boards={onlyCopies} />
       <Problem>{error}</Problem>
-      {copies.length > 0 ? (
-        <Confirm label="Start again" question="Erase and start again?" onConfirm={startAgain} />
+      {error ? (
+        <Confirm
+          key="anyway"
+          label="Start again anyway"
+          question="Drop that and start again?"
+          onConfirm={() => startAgain(true)}
+        />
+      ) : copies.length > 0 ? (
+        <Confirm label="Start again" question="Erase and start again?" onConfirm={() => startAgain(false)} />
       ) : (
-        <button className="primary" onClick={startAgain}>
+        <button className="primary" onClick={() => startAgain(true)}>
           Start again
         </button>
       )}

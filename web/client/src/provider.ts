@@ -195,16 +195,19 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     });
   }
 
-  /** Like {@link Board.restoreVersion}, but as a transaction of the document with this origin, which an undo manager can track. */
-  async restoreVersion(id: VersionId, origin: unknown = null): Promise<void> {
-    check.text({ id });
+  /**
+   * Like {@link Board.restoreVersion}, but as a transaction of the document with this origin, which an undo manager can
+   * track. If the board was kept as a version first, `keptAs` names that, and nothing written after it is deleted.
+   */
+  async restoreVersion(id: VersionId, origin: unknown = null, keptAs?: VersionId): Promise<void> {
+    check.text({ id }, { keptAs });
     const expectConnected = () => {
       if (!this.courier.isConnected)
         throw new TessellateError('invalid', 'only a connected provider can restore a version');
     };
     expectConnected();
     const restored = this.lastRestore.then(async () => {
-      const update = await this.client.tab.call('prepareRestore', this.board.id, id);
+      const update = await this.client.tab.call('prepareRestore', this.board.id, id, keptAs);
       expectConnected();
       Y.applyUpdate(this.doc, update, origin);
     });

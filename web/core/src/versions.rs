@@ -40,8 +40,14 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = prepareRestore)]
-    pub fn prepare_restore(&mut self, board: &str, id: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.device.prepare_restore(parse_board(board)?, id.parse()?)?)
+    pub fn prepare_restore(
+        &mut self,
+        board: &str,
+        id: &str,
+        kept_as: Option<String>,
+    ) -> Result<Option<Vec<u8>>> {
+        let kept_as = kept_as.map(|kept| kept.parse()).transpose()?;
+        Ok(self.device.prepare_restore_sparing(parse_board(board)?, id.parse()?, kept_as)?)
     }
 
     #[wasm_bindgen(js_name = openVersion)]

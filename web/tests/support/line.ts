@@ -4,6 +4,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 const PACKET_BYTES = 1400;
 
+type Direction = 'sent' | 'received';
+
 /** One person's connection to the local servers, which a test can slow down, hang or cut. */
 export class Line {
   /** Added in each direction. */
@@ -18,7 +20,7 @@ export class Line {
   private readonly sockets = new Set<Socket>();
   private readonly freeAtMs = { sent: 0, received: 0 };
   private isCut = false;
-  private stall: { ended: Promise<void>; end: () => void } | undefined;
+  private stall: { ended: Promise<void>; end: () => void; only: Direction | undefined } | undefined;
 
   /** Returns the text with every loopback URL replaced by one that goes through this line. */
   async reroute(text: string): Promise<string> {
@@ -34,9 +36,9 @@ export class Line {
   }
 
   /** Takes connections and requests, and passes nothing on until it is mended. */
-  hang(): void {
+  hang(only?: Direction): void {
     let end = () => {};
-    this.stall = { ended: new Promise((resolve) => (end = resolve)), end };
+    this.stall = { ended: new Promise((resolve) => (end = resolve)), end, only };
   }
 
   mend(): void {
@@ -64,18 +66,19 @@ export class Line {
   }
 
   /** How long until these bytes have passed. */
-  private queueMs(direction: 'sent' | 'received', bytes: number): number {
+  private queueMs(direction: Direction, bytes: number): number {
     const now = performance.now();
     this.freeAtMs[direction] = Math.max(this.freeAtMs[direction], now) + (bytes * 8) / this.kbitPerS;
     return this.freeAtMs[direction] - now;
   }
 
-  private pipe(from: Socket, to: Socket, direction: 'sent' | 'received'): void {
+  private pipe(from: Socket, to: Socket, direction: Direction): void {
     this.sockets.add(from);
     let queue: Promise<unknown> = Promise.resolve();
     const pass = (deliver: () => unknown, bytes = 0) => {
       const waitMs = this.delayMs + this.queueMs(direction, bytes);
-      queue = Promise.all([queue, this.stall?.ended, waitMs > 0 && sleep(waitMs)]).then(deliver);
+      const isHeld = (this.stall?.only ?? direction) === direction;
+      queue = Promise.all([queue, isHeld && this.stall?.ended, waitMs > 0 && sleep(waitMs)]).then(deliver);
     };
     from.on('data', (chunk) => {
       this.bytes[direction] += chunk.length;

@@ -240,11 +240,25 @@ impl BoardState {
     }
 
     /// The update after which the board shows what `version` does. Its client id is the first unused one from `client` on.
-    pub fn restoring_update(&self, version: &[u8], client: u32) -> Result<Vec<u8>, BadUpdate> {
+    pub fn restoring_update(
+        &self,
+        version: &[u8],
+        kept: Option<&[u8]>,
+        client: u32,
+    ) -> Result<Vec<u8>, BadUpdate> {
         Outline::of(version)?;
         let is_unused = |client: &u64| !self.held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
         let (client, board) = ((client.into()..).find(is_unused).expect("few are used"), self.encode());
-        Ok(restoring_update(&self.gate.tree(version), &self.gate.tree(&board), client))
+        let spared = kept
+            .map(Outline::of)
+            .transpose()?
+            .map(|kept| self.held.difference(&kept.inserted.into_iter().collect()));
+        Ok(restoring_update(
+            &self.gate.tree(version),
+            &self.gate.tree(&board),
+            &spared.unwrap_or_default(),
+            client,
+        ))
     }
 
     pub(crate) fn catalogue(&self) -> &Catalogue {

@@ -7,6 +7,7 @@ import { useAction, useAnswer, useLive } from '../hooks';
 import { Confirm, Dialog, Problem } from '../parts';
 import type { People } from './people';
 import { Preview } from './Preview';
+import { restore } from './restoring';
 
 const DATES = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
 
@@ -121,31 +122,4 @@ export function History({ client, provider, info, people, onClose }: Props) {
       )}
     </Dialog>
   );
-}
-
-/** Keeps the board as it is, and then has it show the version. */
-async function restore(provider: TessellateProvider, id: VersionId): Promise<void> {
-  const { board } = provider;
-  // An outage can last for hours, and what others do meanwhile is in no version.
-  let wasCutOff = false;
-  const noteSync = (isSynced: boolean) => void (wasCutOff ||= !isSynced);
-  const expectNoOutage = () => {
-    if (wasCutOff) throw new Error('the connection was lost before the restore');
-  };
-  provider.on('synced', noteSync);
-  try {
-    // Nothing is kept for a version that cannot be had.
-    await board.version(id);
-    expectNoOutage();
-    // A full board must be restorable too.
-    await board.saveVersion('Before restoring').catch((error: unknown) => {
-      expectNoOutage();
-      const question = 'The board as it is now could not be kept as a version. Restore anyway?';
-      if (!provider.writable || !confirm(question)) throw error;
-    });
-    expectNoOutage();
-    await board.restoreVersion(id);
-  } finally {
-    provider.off('synced', noteSync);
-  }
 }

@@ -42,14 +42,18 @@ export function usePeople(client: Tessellate, provider: TessellateProvider): Peo
   );
   const ownNames = useAnswer(client, 'boards', readMembers);
   const [people, setPeople] = useState<People>({ nameOf: () => '', present: [] });
+  // Restoring a version takes later members' names out of the document.
+  const [met] = useState(() => new Map<UserId, string>());
   useEffect(() => {
     const recorded = provider.doc.getMap('people');
     let shown = '';
     const update = () => {
       const present = presentNames(provider);
+      for (const [user, person] of recorded) met.set(user, nameIn(person));
+      for (const [user, name] of present) met.set(user, name);
       // Whoever can write records the names of those it meets.
       if (provider.writable && provider.synced) {
-        for (const [user, name] of present) if (!recorded.has(user)) recorded.set(user, { name });
+        for (const [user, name] of met) if (!recorded.has(user)) recorded.set(user, { name });
       }
       const summary = JSON.stringify([[...present], recorded.size]);
       if (summary === shown) return;
@@ -69,7 +73,7 @@ export function usePeople(client: Tessellate, provider: TessellateProvider): Peo
       provider.off('synced', update);
       recorded.unobserve(update);
     };
-  }, [provider, ownNames]);
+  }, [provider, ownNames, met]);
   return people;
 }
 

@@ -4,9 +4,9 @@
 
 import * as Y from 'yjs';
 
-import { type Content, type Run, addItem, deleteItems, itemsIn, runOf } from '../letter-runs';
+import { type Content, type Run, addItem, deleteItems, itemsIn, runOf, runsIn } from '../letter-runs';
 import { type Copied, noteCopies } from '../restored';
-import { keyForCopy, parseKey } from './made-shapes';
+import { keyForCopy, madeShapes, parseKey } from './made-shapes';
 import { copiedTextsIn, newCopyingClient, textsIn } from './texts';
 
 type Deletion = [deleter: string, ids: unknown[]];
@@ -23,6 +23,8 @@ export class Deletions {
   private readonly erased: Y.Array<unknown>;
   private erasedIds: Set<unknown> | undefined;
   private kept: Kept[] = [];
+  /** This visit's entries that a restore has taken out, with the shapes that it has not brought back. */
+  private unrestored: [entry: Y.ID, shapes: string[]][] = [];
   private readonly client = newCopyingClient();
 
   constructor(
@@ -58,17 +60,34 @@ export class Deletions {
     this.settle();
   }
 
-  /** Restoring a version takes entries out too. It brings its own copies of those shapes, so the kept ones must go. */
-  readonly heedRestore = ({ local, changed }: Y.Transaction): void => {
-    const types: Map<unknown, unknown> = changed;
+  /**
+   * Restoring a version takes entries out too. It brings its own copies of the shapes that it has, so the kept ones must
+   * go. This visit may have the last copy of the others.
+   */
+  readonly heedRestore = (transaction: Y.Transaction): void => {
+    const types: Map<unknown, unknown> = transaction.changed;
     if (types.has(this.erased)) this.erasedIds = undefined;
-    if (local || !types.has(this.entries)) return;
-    const own = this.idsOf((deleter) => deleter === this.visit);
-    this.kept = this.kept.filter(({ shape }) => own.has(shape));
+    if (transaction.local || !types.has(this.entries)) return;
+    const [own, made] = [this.idsOf((deleter) => deleter === this.visit), madeShapes(this.doc)];
+    this.kept = this.kept.filter(({ shape }) => own.has(shape) || !made.has(shape));
+    const left = new Set<unknown>(this.kept.map(({ shape }) => shape).filter((shape) => !own.has(shape)));
+    for (const { id, parent, content } of runsIn(transaction.deleteSet).flatMap((run) =>
+      itemsIn(transaction, run),
+    )) {
+      if (parent !== this.entries) continue;
+      for (const [at, entry] of (content.getContent() as unknown[]).entries()) {
+        if (!isDeletion(entry) || entry[0] !== this.visit) continue;
+        const shapes = entry[1].filter(
+          (shape): shape is string => left.has(shape) && !this.final().has(shape),
+        );
+        if (shapes.length > 0) this.unrestored.push([Y.createID(id.client, id.clock + at), shapes]);
+      }
+    }
   };
 
   /** Takes out and puts back what the entries call for. */
   settle(): void {
+    for (const [entry, shapes] of this.unrestored.splice(0)) this.replace(entry, shapes);
     const [own, erased] = [this.idsOf((deleter) => deleter === this.visit), this.final()];
     if (own.size + erased.size + this.kept.length === 0) return;
     const found = runsOf(this.doc, (shape) => own.has(shape) || erased.has(shape));
@@ -96,6 +115,16 @@ export class Deletions {
         back.map((kept) => this.putBack(transaction, kept)),
       );
     }, this);
+  }
+
+  /** The new entry counts as a copy of the old, so that the same step of the Undo history takes it out. */
+  private replace(id: Y.ID, shapes: string[]): void {
+    const { clientID, store } = this.doc;
+    const redone = Y.createID(clientID, Y.getState(store, clientID));
+    this.doc.transact(() => {
+      this.add(shapes);
+      noteCopies(this.doc, [{ id, length: 1, redone, content: Y.getItem(store, redone).content }]);
+    });
   }
 
   /** Each letter or change goes just before its original, since others may have put theirs between any two. */

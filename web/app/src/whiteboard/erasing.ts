@@ -5,7 +5,7 @@ import type * as Y from 'yjs';
 
 import { SETTLING_EVENTS, afterOtherVisits, isSettled } from '../board/visits';
 import { type StoredImage, awaitedFiles, filesIn, stopAwaiting, storedImages } from './images';
-import type { ShapeStore } from './store';
+import { type ShapeStore, filesOfShapes } from './store';
 
 export function bindErasing(client: Tessellate, provider: TessellateProvider, store: ShapeStore): () => void {
   const { doc } = provider;
@@ -19,7 +19,7 @@ export function bindErasing(client: Tessellate, provider: TessellateProvider, st
 
   const free = () => {
     if (doubtful.size + replaced.size === 0 || !isSettled(provider)) return;
-    const [used, awaited] = [store.files(), new Set(awaitedFiles(doc).map(([, file]) => file))];
+    const [used, awaited] = [filesOfShapes(doc), new Set(awaitedFiles(doc).map(([, file]) => file))];
     for (const [key, { file = key, attachment, heldBy }] of storedImages(doc)) {
       const isUnused = doubtful.has(file) && !used.has(file) && !awaited.has(file);
       if (heldBy || !(isUnused || replaced.has(key))) continue;

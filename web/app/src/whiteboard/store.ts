@@ -165,13 +165,6 @@ export class ShapeStore {
     return this.deletions.deleters();
   }
 
-  /** The ids of the files that shapes have, hidden ones included. */
-  files(): Set<unknown> {
-    const changed = this.changes.toArray().filter(isChange);
-    const parts = [...this.shapes.values(), ...changed.map(([, properties]) => properties)];
-    return new Set(parts.filter(isObject).map(({ fileId }) => fileId));
-  }
-
   /** For deletions that nobody can undo any more. */
   eraseDeletedBy(deleters: string[]): void {
     this.deletions.makeFinal(deleters);
@@ -300,3 +293,10 @@ const isObject = (value: unknown): value is Properties => typeof value === 'obje
 
 const isChange = (value: unknown): value is Change =>
   Array.isArray(value) && typeof value[0] === 'string' && isObject(value[1]);
+
+/** The ids of the files that shapes have, hidden ones included. */
+export function filesOfShapes(doc: Y.Doc): Set<unknown> {
+  const changed = doc.getArray('changes').toArray().filter(isChange);
+  const parts = [...doc.getMap('shapes').values(), ...changed.map(([, properties]) => properties)];
+  return new Set(parts.filter(isObject).map(({ fileId }) => fileId));
+}

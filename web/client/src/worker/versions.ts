@@ -44,10 +44,10 @@ export function makeVersionCalls(
         };
         return saved(board, once(make));
       }),
-    prepareRestore: (board: BoardId, id: VersionId) =>
+    prepareRestore: (board: BoardId, id: VersionId, keptAs: VersionId | undefined) =>
       openBoard(board).afterReading(() =>
         answer((core) => {
-          const update = core.prepareRestore(board, id);
+          const update = core.prepareRestore(board, id, keptAs);
           // The page makes the edit, which leaves out what the board has already.
           if (update) core.applyDifference(board, new Uint8Array(EMPTY_UPDATE_BYTES));
           return update;

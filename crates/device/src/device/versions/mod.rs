@@ -76,10 +76,28 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Brings back a version's attachments, and returns the update that makes the board show the version. The caller
     /// makes an edit of that. `None` while the version is fetched, as above.
     pub fn prepare_restore(&mut self, id: BoardId, version: VersionId) -> Result<Option<Vec<u8>>, Error> {
+        self.prepare_restore_sparing(id, version, None)
+    }
+
+    /// The same, for a board that has been kept as a version. It deletes nothing that was written after that one.
+    pub fn prepare_restore_sparing(
+        &mut self,
+        id: BoardId,
+        version: VersionId,
+        kept_as: Option<VersionId>,
+    ) -> Result<Option<Vec<u8>>, Error> {
         let (blob, entry) = self.find_version(id, version)?;
         let Some(content) = self.version_content(id, blob)? else { return Ok(None) };
+        let kept = match kept_as.map(|kept| self.version(id, kept)).transpose()? {
+            Some(None) => return Ok(None),
+            fetched => fetched.flatten(),
+        };
         let client = self.core.context.rng.random();
-        let update = self.board_state(id).ok_or(Error::NotMember)?.restoring_update(&content, client)?;
+        let update = self.board_state(id).ok_or(Error::NotMember)?.restoring_update(
+            &content,
+            kept.as_deref(),
+            client,
+        )?;
         self.restore_attachments(id, &self.catalogue(id).held_by(&entry));
         Ok(Some(update))
     }

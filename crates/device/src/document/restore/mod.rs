@@ -18,6 +18,8 @@ use super::union::{Union, cut};
 struct Restore<'a, 't> {
     version: &'t Tree<'a>,
     board: &'t Tree<'a>,
+    /// What the board has gained since it was kept as a version, and so exists nowhere else.
+    spared: &'t IdSet,
     next: Id,
     inserted: Vec<Block<'a>>,
     deleted: Vec<Ids>,
@@ -33,10 +35,16 @@ enum Unit<'a> {
 }
 
 /// `client` must be new to the board.
-pub(super) fn restoring_update<'a>(version: &Tree<'a>, board: &Tree<'a>, client: u64) -> Vec<u8> {
+pub(super) fn restoring_update<'a>(
+    version: &Tree<'a>,
+    board: &Tree<'a>,
+    spared: &IdSet,
+    client: u64,
+) -> Vec<u8> {
     let roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
     let (next, due) = (Id { client, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
-    let mut restore = Restore { version, board, next, inserted: Vec::new(), deleted: Vec::new(), due };
+    let mut restore =
+        Restore { version, board, spared, next, inserted: Vec::new(), deleted: Vec::new(), due };
     while let Some((from, to)) = restore.due.pop() {
         for key in restore.keys(from, to) {
             let wanted = version.shown((from, key));
@@ -58,6 +66,7 @@ impl<'a> Restore<'a, '_> {
     fn set_value(&mut self, wanted: Option<&Block<'a>>, slot: Slot<'a>) {
         match (wanted, self.board.shown(slot).first()) {
             (Some(wanted), Some(held)) if wanted.content == held.content => self.descend(wanted, held),
+            (_, Some(held)) if self.spared.overlaps(held.ids) || self.encloses_spared(held) => {}
             (_, held) => {
                 self.deleted.extend(held.map(|held| held.ids));
                 let last = self.board.blocks(slot).last().map(|last| last.ids.last());
@@ -105,8 +114,24 @@ impl<'a> Restore<'a, '_> {
             let shown: u64 = blocks.iter().filter(|it| is_shown(it)).map(|it| u64::from(it.ids.len())).sum();
             take_shown(&mut blocks, shown - behind)
         });
-        self.deleted.extend(added.into_iter().filter(is_shown).map(|block| block.ids));
+        let doomed = added.into_iter().filter(|block| is_shown(block) && !self.encloses_spared(block));
+        let doomed: IdSet = doomed.map(|block| block.ids).collect();
+        self.deleted.extend(doomed.difference(self.spared).runs());
         self.copy(lost, slot, [left, right]);
+    }
+
+    /// Whether it is a type of the board that shows something spared, at any depth.
+    fn encloses_spared(&self, block: &Block) -> bool {
+        let mut due = Vec::from_iter(type_in(block).filter(|_| !self.spared.is_empty()));
+        while let Some(parent) = due.pop() {
+            for inner in self.board.keys(parent).flat_map(|key| self.board.shown((parent, key))) {
+                if self.spared.overlaps(inner.ids) {
+                    return true;
+                }
+                due.extend(type_in(&inner));
+            }
+        }
+        false
     }
 
     fn copy(

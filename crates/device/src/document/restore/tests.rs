@@ -33,7 +33,7 @@ impl Writer {
     }
 
     fn restore(&mut self, version: &[u8], client: u32) -> Vec<u8> {
-        let update = self.state.restoring_update(version, client).unwrap();
+        let update = self.state.restoring_update(version, None, client).unwrap();
         assert_eq!((self.state.check(&update), self.state.supports(&update)), (Ok(()), Ok(true)));
         self.take(&update);
         update
@@ -215,7 +215,7 @@ fn a_surrogate_pair_that_was_split_comes_back_whole() {
     for split in [&between[..], &first_half, &second_half] {
         let (mut state, mut reader) = (BoardState::default(), Writer::new(1));
         [&version, split].into_iter().for_each(|update| state.add(update.to_vec().into()).unwrap());
-        state.add(state.restoring_update(&version, 9).unwrap().into()).unwrap();
+        state.add(state.restoring_update(&version, None, 9).unwrap().into()).unwrap();
         reader.take(&state.encode());
         assert_eq!(reader.shown(), writer.shown());
     }
@@ -232,4 +232,30 @@ fn a_version_of_a_board_that_keeps_history_has_no_deleted_text() {
     }
     let has_secret = |update: Vec<u8>| String::from_utf8_lossy(&update).contains("secret");
     assert!(has_secret(writer.state.encode()) && !has_secret(writer.state.encode_version()));
+}
+
+#[test]
+fn a_restore_deletes_nothing_that_came_after_the_board_was_kept() {
+    let mut ann = Writer::new(1);
+    let write = |edit: &mut TransactionMut, keys: &[&str], value: &str| {
+        edit.get_or_insert_text("text").push(edit, value);
+        keys.iter().for_each(|key| _ = edit.get_or_insert_map("map").insert(edit, *key, value));
+    };
+    ann.edit(|edit| write(edit, &["a", "b"], "1"));
+    let version = ann.state.encode();
+    ann.edit(|edit| write(edit, &["a", "b"], "2"));
+    let list = ann.view.edit(|edit| edit.get_or_insert_array("list")).0;
+    ann.edit(|edit| ["x", "y"].into_iter().for_each(|it| _ = list.push_back(edit, TextPrelim::new(it))));
+    let kept = ann.state.encode();
+    ann.edit(|edit| write(edit, &["b"], "3"));
+    ann.edit(|edit| list.get(edit, 1).unwrap().cast::<yrs::TextRef>().unwrap().push(edit, "z"));
+
+    ann.take(&ann.state.restoring_update(&version, Some(&kept), 9).unwrap());
+    let mut expected = Writer::new(2);
+    expected.edit(|edit| {
+        write(edit, &["a"], "1");
+        write(edit, &["b"], "3");
+        edit.get_or_insert_array("list").push_back(edit, TextPrelim::new("yz"));
+    });
+    assert_eq!(ann.shown(), expected.shown());
 }

@@ -1,0 +1,15 @@
+# A restore destroyed the last copy of later work
+
+**Found by** a model tester of 230106d0, in Chromium.
+
+**How it showed.** Ada saved a version and drew more. Bo erased the board, and Ada restored. "Before restoring" was empty, and Bo's Undo did nothing.
+
+**Cause.** Deleted shapes exist only in their deleter's page. A restore takes out the deleter's entry, and `heedRestore` then dropped every kept shape, on the assumption that the restore brings all of them.
+
+**Fix.** It drops only those that came back. The page writes a new entry for the rest, and notes it as a copy of the old one, so the same step of its history takes it out. Simply keeping the shapes would not do: with no entry they come back at once, and undo the restore.
+
+**Test.** `Undo brings back the deleted shapes that a restore has not`.
+
+**Cost.** One small edit by the deleter.
+
+**Still open.** Later words and changes in a shape that the restore does bring back are dropped with its kept copy. The page cannot tell them from what the version has, since a restore's copies have new ids. `Undo brings back the later words of a text that a restore has brought back` shows it.

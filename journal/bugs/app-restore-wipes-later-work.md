@@ -1,0 +1,22 @@
+# A restore in the app wiped what others wrote meanwhile
+
+**Found by** a model tester of 230106d0, in Chromium. [An earlier entry](history-panel.md) had left it as it was.
+
+**How it showed.** Ada pressed Restore on a line of 2 Mbit/s, which took 7 s. Bo drew and typed meanwhile, and was told "Saved". His work was then neither on the board nor in "Before restoring".
+
+**Cause.** The version is made at once, and the restore waits for its upload. It then deleted whatever the board had by that time.
+
+**Fix.** The app names the version that it has kept, and the restore deletes only ids which that version has. A later value of a map stays, and so does a whole nested type with something later in it.
+
+| Option | Why not |
+|---|---|
+| Keep another version until nothing has changed | It never ends while somebody types, and only an admin can delete the versions. |
+| Restore without waiting for the upload | The erasure could be saved and the version lost. |
+| Work the restore out against the kept version, and let Yjs merge | A later value of a map then loses half the time. Another's restore or Undo during the upload would come back twice. |
+| Restore, and undo its surplus deletions in the app | Others see their shapes go and come, and a text that is open for typing closes. |
+
+**Tests.** `a restore keeps what others write while the board is being kept as a version`, in Chromium, and `a_restore_deletes_nothing_that_came_after_the_board_was_kept`.
+
+**Cost.** The restore reads one more version.
+
+**Still open.** Words that are typed in those seconds into a canvas text which the restore deletes go with that text, as they do when somebody deletes it.

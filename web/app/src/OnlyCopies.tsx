@@ -1,0 +1,29 @@
+// Boards of which this browser has something that exists nowhere else.
+
+import { useCallback } from 'react';
+import type { BoardInfo, Tessellate } from 'tessellate-sync';
+
+import { useAnswer, useBoards } from './hooks';
+import { titleOf } from './words';
+
+const TITLES = new Intl.ListFormat('en');
+
+export function useOnlyCopies(client: Tessellate): BoardInfo[] {
+  const read = useCallback(() => client.diagnose(), [client]);
+  const refused = useAnswer(client, 'boards', read)?.filter(({ code }) => code === 'refused-work') ?? [];
+  return useBoards(client).filter(
+    ({ id, access }) =>
+      access === 'creating' || access === 'deleted' || refused.some(({ board }) => board === id),
+  );
+}
+
+/** Stands beside a button that erases all boards. */
+export function OnlyCopies({ boards }: { boards: BoardInfo[] }) {
+  if (boards.length === 0) return null;
+  const titles = TITLES.format(boards.map((board) => `“${titleOf(board)}”`));
+  return (
+    <p>
+      <strong>{`Some of ${titles} is only in this browser. Download that first, or it is lost for good.`}</strong>
+    </p>
+  );
+}

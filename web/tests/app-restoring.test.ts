@@ -1,0 +1,96 @@
+// What a restore in the app does to the work of others.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+
+import { agree, arrive, newBoard, pasteNoise, press } from './support/canvas.js';
+import type { Person } from './support/person.js';
+import { World, eventually } from './support/world.js';
+
+const world = await World.start();
+after(() => world.stop());
+
+async function withVersionOf(fill: (ada: Person) => Promise<unknown>) {
+  await world.closeProfiles();
+  const [ada, bo] = [await arrive(world, 'Ada'), await arrive(world, 'Bo')];
+  const link = await newBoard(ada, bo);
+  await fill(ada);
+  await ada.sees('Saved');
+  await ada.click('History');
+  await ada.page.getByLabel('Name of a new version').fill('Draft');
+  await ada.click('Save');
+  await ada.sees('Draft');
+  await ada.click('Close');
+  return { ada, bo, link };
+}
+
+async function restore(person: Person): Promise<void> {
+  await person.click('History');
+  await person.page.getByText('Draft').click();
+  await person.click('Restore');
+}
+
+const hasRestored = ({ page }: Person) => page.locator('dialog').waitFor({ state: 'detached' });
+
+const loadsImage = (person: Person) =>
+  eventually(async () => assert.equal(Object.keys((await person.scene()).files).length, 1));
+
+test('a restore keeps what others write while the board is being kept as a version', async () => {
+  const { ada, bo } = await withVersionOf((ada) => ada.type('1'));
+  await ada.type('2');
+  await bo.seesNotes('12');
+  bo.line.hang();
+  await bo.draw('ellipse', [400, 200], [550, 300]);
+  await bo.type('3');
+  ada.line.delayMs = 700;
+  await restore(ada);
+  // The version has been made, and is on its way.
+  await ada.sees(/^(Saving…|On this device only)$/);
+  bo.line.mend();
+  await ada.seesNotes('123');
+  await hasRestored(ada);
+  ada.line.delayMs = 0;
+  const { notes, shapes } = await agree([ada, bo]);
+  assert.deepEqual([notes, shapes.map(({ type }) => type)], ['13', ['ellipse']]);
+});
+
+test('a restored image outlasts the late clean-up of its deleter', async () => {
+  const { ada, bo, link } = await withVersionOf(async (ada) => {
+    await pasteNoise(ada, [750, 400], 100);
+    await ada.seesShapes(['image']);
+    await loadsImage(ada);
+  });
+  await loadsImage(bo);
+  // He hears that his deletion is saved, and what he sends next stays on the line.
+  bo.line.delayMs = 700;
+  await bo.page.mouse.click(900, 700);
+  await press(bo, 'Control+a', 'Delete');
+  await ada.seesShapes([]);
+  bo.line.hang('sent');
+  await restore(ada);
+  await hasRestored(ada);
+  await ada.sees('Saved');
+  await bo.seesShapes(['image']);
+  bo.line.delayMs = 0;
+  bo.line.mend();
+  await bo.type('back');
+  await ada.seesNotes('back');
+  await loadsImage(await arrive(world, 'Cy', link));
+});
+
+test('a restore keeps the name of a member who joined later', async () => {
+  const { ada, link } = await withVersionOf((ada) => ada.type('1'));
+  const cy = await arrive(world, 'Cy', link);
+  await cy.seesNotes('1');
+  await cy.type('2');
+  await ada.seesNotes('12');
+  await cy.page.close({ runBeforeUnload: true });
+  await eventually(async () => assert.ok(!(await ada.scene()).cursors.includes('Cy'), 'Cy is still there'));
+  await restore(ada);
+  await hasRestored(ada);
+  await ada.sees('Saved');
+  await ada.page.reload();
+  await ada.click('Share');
+  await ada.page.getByLabel('Role of Bo').waitFor();
+  assert.equal(await ada.page.getByLabel('Role of Cy').count(), 1);
+});
