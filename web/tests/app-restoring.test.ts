@@ -5,16 +5,17 @@ import { after, test } from 'node:test';
 
 import { agree, arrive, newBoard, pasteNoise, press } from './support/canvas.js';
 import type { Person } from './support/person.js';
+import { goHome } from './support/screens.js';
 import { World, eventually } from './support/world.js';
 
 const world = await World.start();
 after(() => world.stop());
 
-async function withVersionOf(fill: (ada: Person) => Promise<unknown>) {
+async function withVersionOf(fill: (ada: Person, bo: Person) => Promise<unknown>) {
   await world.closeProfiles();
   const [ada, bo] = [await arrive(world, 'Ada'), await arrive(world, 'Bo')];
   const link = await newBoard(ada, bo);
-  await fill(ada);
+  await fill(ada, bo);
   await ada.sees('Saved');
   await ada.click('History');
   await ada.page.getByLabel('Name of a new version').fill('Draft');
@@ -93,4 +94,22 @@ test('a restore keeps the name of a member who joined later', async () => {
   await ada.click('Share');
   await ada.page.getByLabel('Role of Bo').waitFor();
   assert.equal(await ada.page.getByLabel('Role of Cy').count(), 1);
+});
+
+test('a preview gets an image that comes late', async () => {
+  const { ada, bo } = await withVersionOf(async (ada, bo) => {
+    await goHome(bo);
+    await pasteNoise(ada, [750, 400], 400);
+    await ada.seesShapes(['image']);
+    await loadsImage(ada);
+  });
+  await ada.page.close();
+  bo.line.kbitPerS = 100;
+  await bo.page.getByText('Board', { exact: true }).click();
+  await bo.seesShapes(['image']);
+  await bo.click('History');
+  const picture = bo.page.getByAltText('The whiteboard in this version');
+  const grey = await picture.getAttribute('src');
+  bo.line.kbitPerS = Infinity;
+  await eventually(async () => assert.notEqual(await picture.getAttribute('src'), grey));
 });

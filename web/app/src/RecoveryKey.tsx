@@ -12,8 +12,9 @@ export function RecoveryKey({ client, onKept }: { client: Tessellate; onKept: ()
   return (
     <Notice title="Keep your recovery key">
       <p>
-        Only this browser can open your boards. If its data is ever cleared, this key gets them back. Put it
-        somewhere safe, such as a password manager: once you continue, it cannot be shown again.
+        Only this browser can open your boards. If its data is ever cleared, this key gets them back: at once
+        where you are an admin, and elsewhere when another member is online. Put it somewhere safe, such as a
+        password manager: once you continue, it cannot be shown again.
       </p>
       <Copyable label="Recovery key" text={client.recoveryKey ?? ''} />
       <Problem>{error}</Problem>

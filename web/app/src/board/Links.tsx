@@ -56,7 +56,8 @@ export function Links({ client, board, ask }: Props) {
         <section className="changes row" role="alert">
           <span className="grow">
             <strong>{count(endedCount, 'invite link')} stopped working.</strong> Links end when a member or a
-            device is removed, or another admin revokes them. Create a new one for anyone who has yet to join.
+            device is removed, their maker stops being an admin, or another admin revokes them. Create a new
+            one for anyone who has yet to join.
           </span>
           <button onClick={() => ended.forEach(({ change }) => void client.dismissChange(change))}>OK</button>
         </section>

@@ -17,14 +17,18 @@ export function Preview({ board, version }: { board: Board; version: VersionId }
   const [{ picture, notes, message }, setShown] = useState<Shown>({ message: 'Loading…' });
   useEffect(() => {
     let isWanted = true;
-    const load = async () => {
-      const contents = await readContents(board, await board.version(version));
+    const show = async (contents: Contents) => {
       const image = isWanted && contents.elements.length > 0 && (await draw(contents));
       if (!isWanted) return;
       const canvas = image
         ? { picture: URL.createObjectURL(image) }
         : { message: 'The whiteboard was empty.' };
       setShown({ ...canvas, notes: contents.notes });
+    };
+    const load = async () => {
+      const contents = await readContents(board, await board.version(version));
+      await show(contents);
+      if (contents.missingImages > 0) await contents.whenLoaded.then(() => show(contents));
     };
     load().catch((error: unknown) => setShown({ message: explain(error) }));
     return () => void (isWanted = false);

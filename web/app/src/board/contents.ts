@@ -20,6 +20,8 @@ export interface Contents {
   elements: ExcalidrawElement[];
   files: BinaryFiles;
   missingImages: number;
+  /** Once no image is on its way any more. `files` then has those that came late too. */
+  whenLoaded: Promise<unknown>;
   /** In Markdown. */
   notes: string;
 }
@@ -45,7 +47,13 @@ export async function readContents(board: Board, update: Uint8Array): Promise<Co
   );
 
   const missingImages = [...wanted].filter((id) => !(id in files)).length;
-  return { elements, files, missingImages, notes: openNotes(doc, true).text.toJSON() };
+  return {
+    elements,
+    files,
+    missingImages,
+    whenLoaded: Promise.allSettled(loads),
+    notes: openNotes(doc, true).text.toJSON(),
+  };
 }
 
 function whileAnySettles(loads: Promise<unknown>[], waitMs: number): Promise<unknown> {
