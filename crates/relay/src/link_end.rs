@@ -1,9 +1,12 @@
 //! One end of a numbered link between a gateway and an owner.
 
+use std::time::Duration;
+
 use tessellate_wire::Time;
 use tessellate_wire::link::LinkFrame;
 
 use crate::beats::Haste;
+use crate::timers::LONGEST_TICK;
 
 /// A frame holds no more, or else one message alone.
 const FULL_BYTES: usize = 256 * 1024;
@@ -19,6 +22,17 @@ pub struct LinkEnd<T> {
     next_out: u64,
     /// Each message with its approximate size.
     queue: Vec<(T, usize)>,
+}
+
+/// When the links were last looked at.
+#[derive(Default)]
+pub struct Ticks(Option<Time>);
+
+impl Ticks {
+    /// For how long since the last tick this node was paused, or too busy to read.
+    pub fn absence(&mut self, now: Time) -> Duration {
+        (now - self.0.replace(now).unwrap_or(now)).saturating_sub(LONGEST_TICK)
+    }
 }
 
 impl<T> LinkEnd<T> {
@@ -45,6 +59,11 @@ impl<T> LinkEnd<T> {
         self.next_in += 1;
         self.heard_at = now;
         is_next
+    }
+
+    /// This node's own absence is not the other end's silence.
+    pub fn excuse(&mut self, absence: Duration, now: Time) {
+        self.heard_at = now.min(self.heard_at + absence);
     }
 
     pub fn has_seen(&self, sequence: u64) -> bool {

@@ -208,6 +208,14 @@ impl Peers {
         RelayId::ALL.into_iter().filter(is_ready).count() >= SAVED_RELAYS
     }
 
+    /// Whether at least half of the relays that answer are ready, and their work hardly waits.
+    pub fn have_time(&self) -> bool {
+        let count = |is_so: fn(&Peer) -> bool| {
+            RelayId::ALL.into_iter().filter(|relay| self.all_answering(*relay, is_so)).count()
+        };
+        2 * count(|peer| peer.health.is_ready() && peer.health.wait() < STARVED_WAIT) >= count(|_| true)
+    }
+
     /// Those of these nodes that answer and are not behind, with their round trips. Others that answer make up the
     /// two that a majority needs with this node, those with the least to do first.
     pub fn enough_of(&self, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {

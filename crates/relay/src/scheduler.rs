@@ -1,7 +1,7 @@
 //! Shares each turn among the kinds of work that can wait, by deficit round robin.
 //!
 //! Work is priced in the bytes that could be passed on meanwhile, and not timed, so a simulated node schedules as a
-//! real one does. Consensus, heartbeats and devices' requests never wait. The more a turn has of those, the more
+//! real one does. Consensus, heartbeats and devices' edits never wait. The more a turn has of those, the more
 //! the next one grants to the rest, so no kind starves on a busy node.
 
 use std::time::Duration;
@@ -17,6 +17,8 @@ const UNQUEUED_WEIGHT: usize = 16;
 /// Of the quantum, so that a burst of that work does not make the next turn as long again.
 const MOST_STRETCH: usize = 4;
 const MOST_SHRINKING: usize = 128;
+/// Readers' grants grow so many times less with that work. Their answers add to it, so they would keep a turn long.
+const READERS_DAMPING: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
@@ -29,6 +31,9 @@ pub enum Class {
     /// The first requests of devices that are failing over, and of other new sessions.
     HurriedSessions,
     NewSessions,
+    /// Subscriptions and questions at an owner: of sessions that it knows, and of new ones.
+    Readers,
+    NewReaders,
     /// Reading pages for devices, and writing them to sockets.
     Backfill,
     Pages,
@@ -40,7 +45,7 @@ pub enum Class {
 
 const CLASSES: usize = Class::Storing as usize + 1;
 /// In the order of [`Class`].
-const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 2, 1, 2, 2, 4];
+const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 12, 4, 2, 1, 2, 2, 4];
 
 pub struct Scheduler {
     usual_quantum: usize,
@@ -70,7 +75,10 @@ impl Scheduler {
         self.least_quantum = least.clamp(self.usual_quantum.div_ceil(MOST_SHRINKING), self.usual_quantum);
         let matching = std::mem::take(&mut self.unqueued) / UNQUEUED_WEIGHT;
         self.quantum = matching.clamp(self.least_quantum, MOST_STRETCH * self.usual_quantum);
-        let grants = WEIGHTS.map(|weight| weight * self.quantum as isize);
+        let mut grants = WEIGHTS.map(|weight| weight * self.quantum as isize);
+        for class in [Class::Readers as usize, Class::NewReaders as usize] {
+            grants[class] = WEIGHTS[class] * self.least_quantum.max(self.quantum / READERS_DAMPING) as isize;
+        }
         let owing = self.credits.iter().zip(grants).filter(|(credit, _)| **credit <= 0);
         let rounds = owing.map(|(credit, grant)| 1 - credit / grant).min().unwrap_or(1);
         for (credit, grant) in self.credits.iter_mut().zip(grants) {

@@ -16,6 +16,8 @@ pub struct Briefing {
     since: Option<Time>,
     is_over: bool,
     groups: Map<GroupId, Question>,
+    /// Those with a new answer, for which requests may be waiting.
+    answered: Vec<GroupId>,
 }
 
 struct Question {
@@ -53,12 +55,14 @@ impl Briefing {
         if question.is_closed {
             return true;
         }
-        let held = rows::STANDING.get(host.store(), group, &()).map(|standing| standing.epoch);
+        let mut held = || rows::STANDING.get(host.store(), group, &()).map(|standing| standing.epoch);
         let needed = able.len().min(MAJORITY - 1);
         // A liar may never answer, or name an epoch that does not exist.
-        question.is_closed = question.answered.len() >= needed && held >= Some(question.newest)
+        question.is_closed = question.answered.len() >= needed && held() >= Some(question.newest)
             || now >= question.first_asked_at + LONGEST_BRIEFING + 2 * host.own_lag();
-        if !question.is_closed && question.asked_at.is_none_or(|at| now >= at + ASK_AGAIN_AFTER) {
+        if !question.is_closed
+            && question.asked_at.is_none_or(|at| now >= at + ASK_AGAIN_AFTER + host.own_lag())
+        {
             question.asked_at = Some(now);
             for relay in host.id().relay.others().filter(|relay| !question.answered.contains(*relay)) {
                 let peer = host.federation().owner(relay, group.shard());
@@ -69,9 +73,13 @@ impl Briefing {
     }
 
     pub fn note_holder(&mut self, relay: RelayId, group: GroupId, epoch: u64) {
-        if let Some(question) = self.groups.get_mut(&group) {
-            question.answered.insert(relay);
-            question.newest = question.newest.max(epoch);
-        }
+        let Some(question) = self.groups.get_mut(&group) else { return };
+        question.newest = question.newest.max(epoch);
+        self.answered.extend((!question.is_closed).then_some(group));
+        question.answered.insert(relay);
+    }
+
+    pub fn poll_answered(&mut self) -> Option<GroupId> {
+        self.answered.pop()
     }
 }

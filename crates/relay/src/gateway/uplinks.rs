@@ -13,7 +13,7 @@ use super::routes::{Routes, choose};
 use super::timers::{OWNER_QUIET, OWNER_SILENCE};
 use crate::beats::Haste;
 use crate::context::Context;
-use crate::link_end::LinkEnd;
+use crate::link_end::{LinkEnd, Ticks};
 
 /// Every change of owner restarts sessions, which is more work for an owner that is overloaded. So one that keeps
 /// failing must serve for a while without a lapse before it is used again.
@@ -32,6 +32,7 @@ pub struct Uplinks {
     has_news: bool,
     /// The last review has to be repeated at the next tick.
     is_put_off: bool,
+    ticks: Ticks,
 }
 
 #[derive(Default)]
@@ -286,7 +287,9 @@ impl Uplinks {
         if let Some(link) = resting.min_by_key(|link| link.checked_at) {
             link.set_activity(cx, Activity::Checked);
         }
+        let absence = self.ticks.absence(cx.now());
         for (owner, link) in &mut self.links.remote {
+            link.end.excuse(absence, cx.now());
             link.end.owes_frame |= link.activity == Activity::Awake;
             self.has_news |= link.is_quiet(cx);
             // Only once, or no answer that takes longer would ever count. An owner that missed the start says so.

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use tessellate_storage::Ticket;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Time};
+use tessellate_wire::{NodeId, Time, encode};
 
 use super::timers::STUCK_SYNC;
 use crate::Histogram;
 use crate::beats::Haste;
 use crate::timers::SLOW_SYNC;
+
+/// Of messages that pile up behind a slow sync. Further ones are lost, as they might be on their way.
+const MAX_PILED_BYTES: usize = 32 << 20;
 
 type Held = (NodeId, Lane, PeerMessage, Haste);
 
@@ -20,6 +23,7 @@ pub struct WhenSynced {
     pub haste: Option<Haste>,
     uncommitted: Vec<Held>,
     committed: VecDeque<(Ticket, Held)>,
+    piled_bytes: usize,
     synced: Ticket,
     /// A commit that is not synced yet, and when it was made.
     timed: Option<(Ticket, Time)>,
@@ -45,9 +49,16 @@ impl WhenSynced {
         self.haste = self.haste.max(Some(haste));
     }
 
-    pub fn handle_committed(&mut self, ticket: Ticket, now: Time) {
+    pub fn handle_committed(&mut self, own: NodeId, ticket: Ticket, now: Time) {
         self.haste = None;
         self.timed = self.timed.or((ticket > self.synced).then_some((ticket, now)));
+        if self.is_slow(now) {
+            self.uncommitted.retain(|(to, _, message, _)| {
+                self.piled_bytes += size_of::<Held>() + encode(message).len();
+                // Nobody would repeat what the node's acceptor tells itself.
+                self.piled_bytes <= MAX_PILED_BYTES || *to == own && matches!(message, PeerMessage::Epoch(_))
+            });
+        }
         self.committed.extend(self.uncommitted.drain(..).map(|held| (ticket, held)));
     }
 
@@ -55,6 +66,7 @@ impl WhenSynced {
         self.synced = self.synced.max(ticket);
         if let Some((_, at)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
             self.time_to_sync.record(now - at);
+            self.piled_bytes = 0;
         }
     }
 
@@ -77,5 +89,23 @@ impl WhenSynced {
     /// Whether the node's start is on disk, so that a crash cannot make it reuse a log.
     pub fn has_synced(&self) -> bool {
         self.synced > Ticket::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn only_so_much_waits_for_a_disk_that_hangs() {
+        let [own, peer, ..] = RelayId::ALL.map(|relay| NodeId { relay, number: 0 });
+        let (mut held, most) = (WhenSynced::default(), MAX_PILED_BYTES / size_of::<Held>());
+        held.handle_committed(own, Ticket(1), Time(0));
+        (0..2 * most).for_each(|_| held.push(peer, Lane::Live, PeerMessage::LateViewer));
+        held.handle_committed(own, Ticket(2), Time(0) + SLOW_SYNC);
+        held.handle_synced(Ticket(2), Time(0) + SLOW_SYNC);
+        assert!((most / 2..=most).contains(&std::iter::from_fn(|| held.poll()).count()));
     }
 }

@@ -49,6 +49,7 @@ pub use serving::downlinks::LinkNumber;
 use serving::listings::hand_over_listing;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
+use serving::waiting_room::WaitingRoom;
 use serving::witness::{Prompted, Unsigned};
 pub use shared::Shared;
 use space::allowances::Allowances;
@@ -87,6 +88,7 @@ pub struct Owner<S> {
     follower: Follower,
     pulls: Pulls,
     new_logs: NewLogs,
+    waiting: WaitingRoom,
     backfill: Backfill,
     peer_reads: PeerReads,
     witnesses: Unsigned,
@@ -149,6 +151,7 @@ impl<S: Store> Owner<S> {
             copies: Copies::default(),
             follower,
             new_logs: NewLogs::default(),
+            waiting: WaitingRoom::default(),
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
@@ -326,9 +329,10 @@ impl<S: Store> Owner<S> {
         self.forwards.expire(now);
         self.store_early_answer();
         let is_due = |peer| self.disk_behind_since.is_none() && self.follower.is_backlog_due(peer, now);
-        if self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
+        if !self.is_disk_stuck() && self.pulls.start(&mut self.shared, &mut self.reserve, is_due) {
             self.act_on_epochs();
         }
+        self.serve_waiting();
         self.serve_fetches();
         // Whatever devices have asked, peers get their share.
         self.shared.heavy_reads.end_turn();
@@ -364,7 +368,8 @@ impl<S: Store> Owner<S> {
         }
         if beat.sync {
             self.feed.write(&mut self.shared.store);
-            self.shared.when_synced.handle_committed(self.shared.store.commit(), self.shared.cx.now());
+            let Shared { cx, store, when_synced, .. } = &mut self.shared;
+            when_synced.handle_committed(cx.id, store.commit(), cx.now());
             self.release_synced();
         }
         if beat.links {
@@ -384,6 +389,7 @@ impl<S: Store> Owner<S> {
         self.shared.audiences.links.keep_alive(&self.shared.cx);
         self.shared.audiences.forget_ended_links();
         self.shared.note_last_sent();
+        self.tend_waiting();
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
@@ -395,7 +401,7 @@ impl<S: Store> Owner<S> {
         self.follower.follow_feeds(&mut self.shared, &self.pulls);
         self.ask_for_notes();
         self.backfill.tidy(&mut self.shared);
-        self.reserve.tick(&mut self.shared.store, &self.follower);
+        self.reserve.tick(&mut self.shared, &self.follower);
         self.review_filling();
         self.review_health();
         self.ask_for_next_step();
@@ -451,8 +457,9 @@ impl<S: Store> Owner<S> {
             self.shared.epochs.deadline(),
             self.copies.deadline(&self.shared.cx),
             self.backfill.deadline(now, self.shared.cx.scheduler.quantum()),
+            self.waiting.deadline(now),
             self.peer_reads.deadline(now),
-            self.pulls.deadline(now),
+            self.pulls.deadline(now).filter(|_| !self.is_disk_stuck()),
             self.shared.sweep.deadline(),
         ]
         .into_iter()
@@ -522,6 +529,7 @@ impl<S: Store> Owner<S> {
         let signs = Signs {
             is_disk_stuck: self.is_disk_stuck(),
             is_needed: !peers.can_do_without_this_node(),
+            others_have_time: peers.have_time(),
             others_share: peers.share_of_two(),
             hears_majority: peers.reachable(self.shared.cx.id.relay, now - self.shared.cx.started).len()
                 >= MAJORITY,
@@ -537,8 +545,8 @@ impl<S: Store> Owner<S> {
 
     fn report_health(&mut self) {
         self.shared.cx.is_starved = self.vitals.is_starved();
-        let has_room = !self.reserve.is_reached() && !self.reserve.has_left_gaps();
-        self.shared.cx.health = self.vitals.health(has_room && !self.is_disk_stuck());
+        self.shared.cx.health = self.vitals.health(!self.reserve.is_reached() && !self.is_disk_stuck());
+        self.shared.cx.health.is_caught_up &= !self.reserve.has_left_gaps();
         self.shared.cx.health.is_congested = self.shared.cx.peers.are_mostly_congested();
         let cx = &self.shared.cx;
         let is_busy = |relay: &RelayId| *relay == cx.id.relay || cx.peers.is_partly_busy(*relay);
@@ -552,7 +560,7 @@ impl<S: Store> Owner<S> {
         self.disk_behind_since.is_none() && !self.reserve.is_reached()
     }
 
-    /// Its backlog is no hiccup, and batches would fill the memory.
+    /// Its backlog is no hiccup, and batches or pulls would fill the memory.
     fn is_disk_stuck(&self) -> bool {
         self.disk_behind_since.is_some_and(|since| self.shared.cx.now() - since > 4 * LATE)
     }

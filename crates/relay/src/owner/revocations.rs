@@ -32,7 +32,7 @@ impl<S: Store> Owner<S> {
         if shared.with_epochs(|epochs, host| epochs.is_briefed_on(host, group, heard)) {
             return Ok(());
         }
-        Err(Refusal::Later { retry_ms: 50 })
+        Err(Refusal::Later { retry_ms: 50 + shared.cx.own_lag().as_millis() as u32 })
     }
 
     pub(super) fn is_briefing_due(&mut self) -> bool {

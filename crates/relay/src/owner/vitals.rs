@@ -25,6 +25,8 @@ pub struct Vitals {
     /// It has yet to catch up, and live records have had to wait for what it missed.
     do_batches_wait: bool,
     is_cut_off: bool,
+    /// Live records are held up here, and have been since a time when other relays had time to spare.
+    is_outdone: bool,
     /// When it last stopped being caught up, or could not even pull.
     interrupted_at: Time,
     wait: Duration,
@@ -49,6 +51,8 @@ pub struct Signs {
     pub is_needed: bool,
     /// Of a processor, at two other relays.
     pub others_share: u8,
+    /// Half of the relays that answer could take this node's sessions too.
+    pub others_have_time: bool,
     pub hears_majority: bool,
     /// It has all that its peers held at this time.
     pub pulled_until: Option<Time>,
@@ -71,6 +75,7 @@ impl Vitals {
             has_gaps: stage != Stage::CaughtUp,
             do_batches_wait: false,
             is_cut_off: false,
+            is_outdone: false,
             interrupted_at: now,
             wait: Duration::ZERO,
             least_wait: Duration::ZERO,
@@ -91,7 +96,7 @@ impl Vitals {
     /// Whether gateways would do better at another relay's owner. The change restarts their sessions, so having been
     /// out of touch is not reason enough. Being so now is, since another node's gateway cannot see that.
     pub fn lags(&self) -> bool {
-        self.has_gaps || self.is_cut_off || self.do_batches_wait || self.wait >= Health::LONG_WAIT
+        self.has_gaps || self.is_cut_off || self.is_outdone
     }
 
     /// It is level only with all that its peers held at this time. A node that lives on pulls is always a little behind.
@@ -162,6 +167,9 @@ impl Vitals {
         self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || is_unfit);
         self.do_batches_wait =
             self.stage != Stage::CaughtUp && (self.do_batches_wait || !signs.do_batches_fit);
+        // Where all are short of time, gateways would chase whichever owner is least late, and their restarts keep it so.
+        self.is_outdone = (self.do_batches_wait || self.wait >= Health::LONG_WAIT)
+            && (self.is_outdone || signs.others_have_time);
         was_paused || was_behind == self.takes_batches() || was_starved && !self.is_starved()
     }
 }
@@ -177,6 +185,7 @@ mod tests {
             is_disk_stuck: false,
             is_needed: false,
             others_share: u8::MAX,
+            others_have_time: true,
             hears_majority: true,
             pulled_until,
             knows_its_groups: true,

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Fate, Message, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::{await_key, meter, move_to, relay_of, request_from, team};
@@ -211,5 +213,115 @@ fn three_full_relays_that_have_rebooted_serve_all_but_the_boards_that_they_lack(
     let owner = world.federation().owner(relay(0), edited.shard());
     world.run_until("it is repaired", |world| world.status(owner).unwrap().is_repaired);
     assert!(!world.store(owner).logs(&Topic::Board(edited.first_board())).is_empty());
+    world.settle();
+}
+
+/// With the last two relays down, those in these seats turn an edit away and then have room again.
+fn once_full_beside_two_dead_relays(seats: &[usize]) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(6);
+    let (pair @ [ann, _], group) = team(&mut world);
+    move_to(&mut world, ann, relay(2));
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    seats.iter().for_each(|seat| set_full(&mut world, *seat, group, true));
+    world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(9));
+    seats.iter().for_each(|seat| set_full(&mut world, *seat, group, false));
+    (world, pair, group)
+}
+
+#[test]
+fn three_relays_sync_a_board_after_one_of_them_was_full() {
+    for restarts in [false, true] {
+        let (mut world, [_, bob], group) = once_full_beside_two_dead_relays(&[0]);
+        if restarts {
+            world.restart(relay(0));
+        }
+        assert_first_relay_bears_witness(world, bob, group);
+    }
+}
+
+/// The first relay turns away an edit that the last two save. Those two and the author are then gone.
+fn once_full_before_two_relays_die(absent: &[usize]) -> (World, Dev, GroupId) {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(4));
+    world.kill(bob);
+    absent.iter().for_each(|seat| world.kill(relay(*seat)));
+    set_full(&mut world, 0, group, true);
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(3));
+    assert!(world.is_saved(edit));
+    world.kill(ann);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    absent.iter().for_each(|seat| world.start(relay(*seat)));
+    set_full(&mut world, 0, group, false);
+    world.start(bob);
+    world.open(bob, group);
+    (world, bob, group)
+}
+
+#[test]
+fn a_once_full_relay_bears_witness_without_the_relay_whose_edit_it_turned_away() {
+    let (world, bob, group) = once_full_before_two_relays_die(&[]);
+    assert_first_relay_bears_witness(world, bob, group);
+}
+
+#[test]
+fn but_not_while_its_two_peers_lack_that_edit_too() {
+    let (mut world, bob, group) = once_full_before_two_relays_die(&[1, 2]);
+    let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
+    assert!(!world.run_within(Duration::from_secs(30), is_synced));
+}
+
+fn assert_first_relay_bears_witness(mut world: World, bob: Dev, group: GroupId) {
+    world.act(bob, |core| core.sync_board(group.first_board()));
+    let is_synced = |world: &mut World| world.device(bob).board_status(group.first_board()).is_synced;
+    assert!(world.run_within(Duration::from_secs(15), is_synced), "the board stayed unsynced");
+    assert!(world.board(bob, group).contains_key("key"));
+    let owner = world.federation().owner(relay(0), group.shard());
+    assert!(world.status(owner).unwrap().is_repaired);
+}
+
+#[test]
+fn a_writer_leaves_a_full_relay_for_two_that_have_room_and_have_yet_to_catch_up() {
+    let (mut world, [ann, _], group) = once_full_beside_two_dead_relays(&[0, 1]);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Changes(_))) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    set_full(&mut world, 2, group, true);
+    let edit = world.set(ann, group, "later", "1");
+    assert!(world.run_within(Duration::from_secs(8), |world| world.is_saved(edit)), "it stayed unsaved");
+}
+
+#[test]
+fn a_node_whose_disk_hangs_copies_nothing_that_syncs_show_it_to_lack() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    let hung = world.federation().owner(relay(1), group.shard());
+    move_to(&mut world, bob, relay(2));
+    // As a device does whose witness lags.
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::AskWitnesses { .. } | Request::Submit { .. }) => {
+            let prompt =
+                Request::Prompt { board: group.first_board(), relays: [relay(1)].into_iter().collect() };
+            let message = Message::ToRelay(ToRelay::Request(prompt));
+            Fate::Replace(vec![packet.clone(), Packet { message, ..*packet }])
+        }
+        _ => Fate::Deliver,
+    });
+    world.feed_node(hung, |core| core.set_disk_behind(true));
+    world.run_for(Duration::from_secs(3));
+    let copied = |world: &mut World| world.status(hung).unwrap().records_copied;
+    let before = copied(&mut world);
+    for edit in 0..10 {
+        world.set(ann, group, &edit.to_string(), "1");
+        world.run_for(ms(500));
+        [ann, bob].into_iter().for_each(|it| world.act(it, |core| core.sync_board(group.first_board())));
+        world.run_for(ms(1500));
+    }
+    assert_eq!(copied(&mut world), before, "records piled up behind the disk");
+    world.feed_node(hung, |core| core.set_disk_behind(false));
+    world.run_until("it has caught up", |world| copied(world) >= before + 10);
     world.settle();
 }

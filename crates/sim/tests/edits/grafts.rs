@@ -196,7 +196,18 @@ fn newcomers_at_every_relay_sync_on_stories_that_parted_several_snapshots_ago() 
 
 #[test]
 fn an_edit_under_a_made_up_graft_arrives_while_relays_still_keep_what_they_have_trimmed() {
-    let mut setup = Setup::new(5);
+    await_edit_under_a_graft_beside_a_kept_trim(5);
+}
+
+/// A known issue, in about one run of three.
+#[test]
+#[should_panic(expected = "sees saved")]
+fn such_an_edit_arrives_in_every_run() {
+    (0..24).for_each(await_edit_under_a_graft_beside_a_kept_trim);
+}
+
+fn await_edit_under_a_graft_beside_a_kept_trim(seed: u64) {
+    let mut setup = Setup::new(seed);
     (setup.limits.snapshot_after_records, setup.limits.keep_trimmed_s) = (20, 24 * 3600);
     let (mut world, bob, group) = with_a_saved_edit_in_a_shorter_story(World::with(setup));
     world.run_for(Duration::from_secs(30));

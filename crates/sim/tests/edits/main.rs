@@ -7,6 +7,7 @@ mod at_the_limits;
 mod blobs;
 mod buckets;
 mod claims;
+mod collapse;
 mod connection;
 mod contested_edits;
 mod crowds;

@@ -196,6 +196,13 @@ impl Follower {
         self.sources.is_empty() || self.caught_up_with(MAJORITY) >= Some(time)
     }
 
+    /// Whether a node that lost nothing has fetched what it missed until `time`. Two other relays do if no more answer,
+    /// since they make a majority with this one.
+    pub fn has_made_up_for(&self, peers: &Peers, time: Time) -> bool {
+        self.sources.is_empty()
+            || self.pulled_until(peers, time).min(self.caught_up_with(MAJORITY - 1)) >= Some(time)
+    }
+
     /// Whether every peer's records are here, as it held them at `time` and when it last came into touch. Two relays
     /// make an edit saved, so three of the four may all lack one.
     pub fn is_level(&self, peers: &Peers, time: Time) -> bool {

@@ -353,7 +353,7 @@ impl Pulls {
                 (state.epoch(), lacks(state, store, &holding).then(plan))
             };
             let (epoch, plan) = shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
-            if !is_urgent && plan.is_some() && reserve.turns_away(shared, peer.relay, topic) {
+            if !is_urgent && plan.is_some() && reserve.turns_away(shared, peer.relay, topic, &holding.heads) {
                 self.backlog_of(peer).has_skipped = true;
             } else if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal, and no

@@ -111,7 +111,7 @@ impl<S: Store> Owner<S> {
             self.act_on_epochs();
         }
         if pulls::is_lacking(&mut self.shared, &holding)
-            && !self.reserve.turns_away(&mut self.shared, peer.relay, holding.topic)
+            && !self.reserve.turns_away(&mut self.shared, peer.relay, holding.topic, &holding.heads)
         {
             self.pulls.want_now(peer, holding);
         }
@@ -158,7 +158,12 @@ impl<S: Store> Owner<S> {
         }
         if !place.is_held {
             let is_origins = run.log.relay == copy.origin().relay && !copy.is_outline;
-            let absorbed = if self.reserve.turns_away(&mut self.shared, copy.origin().relay, *topic) {
+            let absorbed = if self.reserve.turns_away(
+                &mut self.shared,
+                copy.origin().relay,
+                *topic,
+                &[(run.log, place.end)],
+            ) {
                 Absorbed::Unverifiable
             } else if self.shared.awaits_revocation(copy.origin(), topic, *revoked) {
                 return Some(Need::Revocation);
@@ -218,7 +223,9 @@ impl<S: Store> Owner<S> {
         let Some(had) = answer.take_had(&topic).filter(|_| self.shared.cx.owns(topic.shard())) else {
             return;
         };
-        if !page.runs.is_empty() && self.reserve.turns_away(&mut self.shared, from.relay, topic) {
+        if !page.runs.is_empty()
+            && self.reserve.turns_away(&mut self.shared, from.relay, topic, &page.holding.heads)
+        {
             // Its claim goes back to the backlog, which skips it.
             return;
         }

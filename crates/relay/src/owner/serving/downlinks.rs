@@ -11,7 +11,7 @@ use tessellate_wire::{NodeId, Refusal, RelaySet, Time, encode};
 
 use crate::beats::Haste;
 use crate::context::Context;
-use crate::link_end::LinkEnd;
+use crate::link_end::{LinkEnd, Ticks};
 use crate::owner::timers::GATEWAY_SILENCE;
 use crate::timers::TICK;
 
@@ -58,6 +58,7 @@ pub struct Downlinks {
     congested: RelaySet,
     /// See [`Up::Rest`].
     resting: BTreeSet<NodeId>,
+    ticks: Ticks,
 }
 
 impl Downlinks {
@@ -173,6 +174,8 @@ impl Downlinks {
         // A gateway checks one resting link at each tick.
         let (now, longest_rest) =
             (cx.now(), 2 * TICK * cx.federation.operator(cx.id.relay).nodes.len() as u32);
+        let absence = self.ticks.absence(now);
+        self.links.values_mut().for_each(|(_, end)| end.excuse(absence, now));
         let resting = &self.resting;
         self.links.values_mut().for_each(|(gateway, end)| end.owes_frame |= !resting.contains(gateway));
         let patience = |gateway| GATEWAY_SILENCE + longest_rest * resting.contains(gateway).into();

@@ -18,4 +18,5 @@ mod pacing;
 mod presence;
 mod proofs;
 mod requests;
+pub mod waiting_room;
 pub mod witness;

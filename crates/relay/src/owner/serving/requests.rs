@@ -39,7 +39,6 @@ impl<S: Store> Owner<S> {
                     submissions += 1;
                 }
                 self.handle_up(link, message);
-                self.shared.note_last_sent();
             }
         }
     }
@@ -48,6 +47,8 @@ impl<S: Store> Owner<S> {
         match message {
             Up::Closed { session } => {
                 self.shared.audiences.forget(link.session(session));
+                self.shared.note_last_sent();
+                self.waiting.remove(link.session(session));
                 self.backfill.forget(link.session(session));
             }
             Up::Unknown(body) => {
@@ -61,18 +62,23 @@ impl<S: Store> Owner<S> {
             Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
-                let caller = Caller { session: link.session(session), device, user };
-                let (topic, operation) = (request.topic(), request.operation());
-                if let Err(refusal) = self.handle_request(caller, request) {
-                    if operation == Operation::Submit
-                        && self.shared.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
-                    {
-                        return self.shared.audiences.forget(caller.session);
-                    }
-                    self.shared.refuse(caller.session, topic, operation, refusal);
-                }
+                self.admit(Caller { session: link.session(session), device, user }, request)
             }
         }
+    }
+
+    pub(super) fn serve(&mut self, caller: Caller, request: Request) {
+        let (topic, operation) = (request.topic(), request.operation());
+        if let Err(refusal) = self.handle_request(caller, request) {
+            if operation == Operation::Submit
+                && self.shared.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
+            {
+                self.shared.audiences.forget(caller.session);
+            } else {
+                self.shared.refuse(caller.session, topic, operation, refusal);
+            }
+        }
+        self.shared.note_last_sent();
     }
 
     pub(super) fn check_reader(&mut self, caller: Caller, topic: Topic) -> Result<(), Refusal> {

@@ -1,22 +1,31 @@
 //! Leaving the last of the disk to consensus. A node below its reserve copies no boards or blobs from its peers,
 //! and only a share of anything else from each.
 
+use std::collections::VecDeque;
+
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::Run;
-use tessellate_wire::{Refusal, RelayId, Set, Time, Topic};
+use tessellate_wire::log::{Head, Heads, LogId, Run};
+use tessellate_wire::repair::Holding;
+use tessellate_wire::{Features, Map, Refusal, RelayId, RelaySet, Set, Time, Topic};
 
 use crate::owner::Shared;
+use crate::owner::repair::claims::raise;
 use crate::owner::repair::follower::Follower;
+use crate::owner::repair::pulls::is_lacking;
 use crate::owner::rows::Table;
+use crate::owner::vetting::SPARE_LOGS;
 
 const MAX_LISTED: usize = 65_536;
 /// Four times what a peer takes from its devices when it is full too. Four such shares are half the default reserve.
 const PEERS_SHARE_BYTES: usize = 32 << 20;
 /// Roughly what the store spends on a run besides its records.
 const RUN_BYTES: usize = 256;
+const REVIEWED_PER_TICK: usize = 256;
+/// Of [`Table::Repairing`].
+const TELLERS_ROW: &[u8] = b"tellers";
 
 pub struct Reserve {
     is_reached: bool,
@@ -26,6 +35,11 @@ pub struct Reserve {
     short_at: Option<Time>,
     /// The topics of those records. A list that has no [room](room_for) for a topic stands for it.
     short_of: Set<Topic>,
+    /// The relays that offered them.
+    tellers: RelaySet,
+    /// How far they reached, for the topics that have been listed since the node's start.
+    offered: Map<Topic, Heads>,
+    to_review: VecDeque<Topic>,
     /// Boards whose readers have been told in this tick.
     told: Set<Topic>,
 }
@@ -33,7 +47,12 @@ pub struct Reserve {
 impl Reserve {
     pub fn open(store: &impl Store, now: Time) -> Reserve {
         let short_of: Set<Topic> = Table::TurnedAway.values(store).into_iter().collect();
+        let stored =
+            || Table::Repairing.get(store, TELLERS_ROW).unwrap_or(RelayId::ALL.into_iter().collect());
         Reserve {
+            tellers: if short_of.is_empty() { RelaySet::default() } else { stored() },
+            offered: Map::default(),
+            to_review: VecDeque::new(),
             is_reached: false,
             taken: [0; RELAYS],
             short_at: (!short_of.is_empty()).then_some(now),
@@ -68,13 +87,25 @@ impl Reserve {
 
     /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
     /// needs them. Readers are told, since nothing else would show them that they are missing edits.
-    pub fn turns_away<S: Store>(&mut self, shared: &mut Shared<S>, teller: RelayId, topic: Topic) -> bool {
+    pub fn turns_away<S: Store>(
+        &mut self,
+        shared: &mut Shared<S>,
+        teller: RelayId,
+        topic: Topic,
+        heads: &[(LogId, Head)],
+    ) -> bool {
         if !self.is_reached || !is_bulky(&topic) && self.taken[teller.index()] < PEERS_SHARE_BYTES {
             return false;
         }
         self.short_at = Some(shared.cx.now());
         if self.short_of.len() < room_for(&topic) && self.short_of.insert(topic) {
             Table::TurnedAway.put(&mut shared.store, &topic.key(), &topic);
+            self.offered.insert(topic, Heads::new());
+            self.to_review.push_back(topic);
+        }
+        self.offered.entry(topic).and_modify(|offered| raise(offered, heads.to_vec()));
+        if self.tellers.insert(teller) && shared.cx.federation.features.contains(Features::SAFEGUARDS) {
+            Table::Repairing.put(&mut shared.store, TELLERS_ROW, &self.tellers);
         }
         if self.told.insert(topic) {
             let refused =
@@ -84,14 +115,41 @@ impl Reserve {
         true
     }
 
-    pub fn tick(&mut self, store: &mut impl Store, follower: &Follower) {
+    /// Three other relays have every saved edit between them. Two may not, so beside only two the node needs to know that it has
+    /// what it turned away: it has caught up with those that offered it, or it holds what they named.
+    pub fn tick<S: Store>(&mut self, shared: &mut Shared<S>, follower: &Follower) {
         self.told = Set::default();
         // During a repair the list is all that keeps the node from vouching for those topics.
-        if self.short_at.is_some_and(|at| follower.has_caught_up_since(at)) && !follower.is_repairing() {
-            self.short_at = None;
+        let is_due = |at: &Time| follower.has_made_up_for(&shared.cx.peers, *at) && !follower.is_repairing();
+        let Some(at) = self.short_at.filter(is_due) else { return };
+        let mut tellers = shared.cx.peers.iter().filter(|(node, _)| self.tellers.contains(node.relay));
+        let has_all = tellers.all(|(node, _)| follower.caught_up_at(node) >= Some(at));
+        drop(tellers);
+        if has_all || follower.has_caught_up_since(at) {
             std::mem::take(&mut self.short_of)
                 .iter()
-                .for_each(|topic| Table::TurnedAway.delete(store, &topic.key()));
+                .for_each(|topic| Table::TurnedAway.delete(&mut shared.store, &topic.key()));
+        } else if !self.is_reached && self.short_of.len() < MAX_LISTED {
+            self.strike_off_held(shared);
+        }
+        if self.short_of.is_empty() {
+            (self.short_at, self.tellers, self.offered, self.to_review) = Default::default();
+            Table::Repairing.delete(&mut shared.store, TELLERS_ROW);
+        }
+    }
+
+    fn strike_off_held<S: Store>(&mut self, shared: &mut Shared<S>) {
+        for _ in 0..self.to_review.len().min(REVIEWED_PER_TICK) {
+            let Some(topic) = self.to_review.pop_front() else { break };
+            let heads = self.offered[&topic].clone();
+            // A longer list may have had no room for a log.
+            if heads.len() > SPARE_LOGS || is_lacking(shared, &Holding { topic, epoch: None, heads }) {
+                self.to_review.push_back(topic);
+            } else {
+                self.offered.remove(&topic);
+                self.short_of.remove(&topic);
+                Table::TurnedAway.delete(&mut shared.store, &topic.key());
+            }
         }
     }
 }

@@ -1,0 +1,205 @@
+//! Devices' requests that an owner has no time for yet.
+//!
+//! A subscription makes work for all five owners, and gateways can pass on far more than those can do. Taken as they
+//! came, they would make heartbeats and edits late, which restarts sessions, which subscribe again. A refusal is no better,
+//! since the device asks again and soon changes relay. A request that waits here costs nothing, and leaves with its session.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessellate_storage::Store;
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::dormant::Dormant;
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::limits::MAX_NEWS_GROUPS;
+use tessellate_wire::link::Pace;
+use tessellate_wire::news::Known;
+use tessellate_wire::{GroupId, Map, Time, Topic, encode};
+
+use super::downlinks::LinkNumber;
+use crate::epochs::{Access, Caller};
+use crate::owner::Owner;
+use crate::owner::timers::CROWDED_AFTER;
+use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES};
+
+/// Beyond this, a session that adds to it is served or refused at once.
+const MAX_BYTES: usize = 128 << 20;
+/// A question to each peer, and its answer.
+const ROUND_BYTES: usize = 2 * (RELAYS - 1) * MESSAGE_BYTES;
+/// Sessions that are under way outweigh new ones, so that what has been begun is finished before it times out.
+const LINES: [Class; 2] = [Class::Readers, Class::NewReaders];
+
+#[derive(Default)]
+pub struct WaitingRoom {
+    /// By session. Each is in one line, or awaits one group.
+    queues: Map<u64, Queue>,
+    lines: [VecDeque<u64>; LINES.len()],
+    unbriefed: BTreeMap<GroupId, Vec<u64>>,
+    /// When each began to wait, until its device is told.
+    untold: VecDeque<(Time, u64)>,
+    bytes: usize,
+}
+
+struct Queue {
+    caller: Caller,
+    since: Time,
+    /// With their sizes.
+    requests: VecDeque<(Request, usize)>,
+}
+
+impl WaitingRoom {
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        self.lines.iter().any(|line| !line.is_empty()).then_some(now)
+    }
+
+    pub fn remove(&mut self, session: u64) -> VecDeque<(Request, usize)> {
+        let requests = self.queues.remove(&session).map(|queue| queue.requests).unwrap_or_default();
+        self.bytes -= requests.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        requests
+    }
+
+    fn push(&mut self, caller: Caller, request: Request, now: Time) {
+        let bytes = size_of::<Queue>() + size_of::<Request>() + encode(&request).len();
+        self.bytes += bytes;
+        let queue = self.queues.entry(caller.session).or_insert_with(|| {
+            self.untold.push_back((now, caller.session));
+            Queue { caller, since: now, requests: VecDeque::new() }
+        });
+        queue.requests.push_back((request, bytes));
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn admit(&mut self, caller: Caller, request: Request) {
+        let (session, price) = (caller.session, price_of(&request));
+        let is_first = || !self.waiting.queues.contains_key(&session);
+        if is_edit(&request) || price == 0 && is_first() {
+            return self.serve(caller, request);
+        }
+        if is_first() {
+            let line = usize::from(!self.shared.audiences.is_known(session));
+            let has_time =
+                self.waiting.lines[line].is_empty() && self.shared.cx.scheduler.has_credit(LINES[line]);
+            if has_time {
+                let unbriefed = self.unbriefed_groups(caller, &request).len();
+                self.shared.cx.scheduler.charge(LINES[line], price.max(unbriefed * ROUND_BYTES));
+                return self.serve(caller, request);
+            }
+            self.waiting.lines[line].push_back(session);
+        }
+        self.waiting.push(caller, request, self.shared.cx.now());
+        if self.waiting.bytes > MAX_BYTES {
+            self.waiting.remove(session).into_iter().for_each(|(request, _)| self.serve(caller, request));
+        }
+    }
+
+    pub(in crate::owner) fn serve_waiting(&mut self) {
+        while let Some(group) = self.shared.epochs.briefing.poll_answered() {
+            self.resume_if_briefed(group);
+        }
+        for (line, class) in LINES.into_iter().enumerate().rev() {
+            while self.shared.cx.scheduler.has_credit(class)
+                && let Some(session) = self.waiting.lines[line].pop_front()
+            {
+                self.serve_queue(session, class);
+            }
+        }
+    }
+
+    pub(in crate::owner) fn tend_waiting(&mut self) {
+        let groups: Vec<GroupId> = self.waiting.unbriefed.keys().copied().collect();
+        groups.into_iter().for_each(|group| self.resume_if_briefed(group));
+        let (WaitingRoom { queues, untold, .. }, now) = (&mut self.waiting, self.shared.cx.now());
+        while let Some((since, session)) = untold.pop_front_if(|(since, _)| now - *since >= CROWDED_AFTER) {
+            if queues.get(&session).is_some_and(|queue| queue.since == since) {
+                self.shared.audiences.links.reply(session, Pace::Soon, &ToDevice::Crowded);
+            }
+        }
+        queues.shrink_to(4 * queues.len());
+    }
+
+    fn resume_if_briefed(&mut self, group: GroupId) {
+        if self.waiting.unbriefed.contains_key(&group) && self.check_briefed(group).is_ok() {
+            for session in self.waiting.unbriefed.remove(&group).unwrap_or_default() {
+                self.serve_queue(session, Class::Readers);
+            }
+        }
+    }
+
+    /// As far as the class has credit.
+    fn serve_queue(&mut self, session: u64, class: Class) {
+        if !self.shared.audiences.links.is_open(LinkNumber::of(session)) {
+            self.waiting.remove(session);
+        }
+        let Some(mut queue) = self.waiting.queues.remove(&session) else { return };
+        while let Some((request, bytes)) = queue.requests.pop_front() {
+            if price_of(&request) > 0 && !self.shared.cx.scheduler.has_credit(class) {
+                self.waiting.lines[0].push_back(session);
+            } else if self.clears(queue.caller, &request, class) {
+                self.waiting.bytes -= bytes;
+                self.serve(queue.caller, request);
+                continue;
+            }
+            queue.requests.push_front((request, bytes));
+            self.waiting.queues.insert(session, queue);
+            return;
+        }
+    }
+
+    /// Pays for the request. If the peers must first be asked about its groups, it pays for that, and the session awaits them.
+    /// A refusal would cost it its place.
+    fn clears(&mut self, caller: Caller, request: &Request, class: Class) -> bool {
+        let unbriefed = self.unbriefed_groups(caller, request);
+        let Some(last) = unbriefed.last() else {
+            self.shared.cx.scheduler.charge(class, price_of(request));
+            return true;
+        };
+        self.shared.cx.scheduler.charge(class, unbriefed.len() * ROUND_BYTES);
+        self.waiting.unbriefed.entry(*last).or_default().push(caller.session);
+        false
+    }
+
+    /// A stranger is refused without a briefing, and changes of members need none.
+    fn unbriefed_groups(&mut self, caller: Caller, request: &Request) -> Vec<GroupId> {
+        if !self.is_briefing_due() || !needs_briefing(request) {
+            return Vec::new();
+        }
+        let is_unbriefed = |group: &GroupId| {
+            self.shared.cx.owns(group.shard())
+                && self.shared.with_epochs(|epochs, host| epochs.access(host, *group, caller.device))
+                    >= Access::Read
+                && self.check_briefed(*group).is_err()
+        };
+        request.topics().filter_map(|topic| topic.group()).filter(is_unbriefed).collect()
+    }
+}
+
+/// They need no subscription, so they overtake what waits.
+fn is_edit(request: &Request) -> bool {
+    matches!(request, Request::Submit { .. } | Request::Recall { .. } | Request::Notice { .. })
+        && matches!(request.topic(), Topic::Board(_) | Topic::Blob(..))
+}
+
+fn needs_briefing(request: &Request) -> bool {
+    match request {
+        Request::Epoch { .. }
+        | Request::Unsubscribe { .. }
+        | Request::Submit { topic: Topic::Intents(_), .. } => false,
+        // Longer lists are refused.
+        Request::Resubscribe { topics } => topics.len() <= Dormant::AT_ONCE,
+        Request::AskNews { groups, .. } => Known::are_askable(groups),
+        _ => true,
+    }
+}
+
+/// With what it makes the peers do. Requests that have no price start little, or have a queue of their own further on.
+fn price_of(request: &Request) -> usize {
+    match request {
+        Request::Subscribe { opening: Some(_), .. }
+        | Request::AskWitnesses { .. }
+        | Request::Lookup { .. } => ROUND_BYTES,
+        Request::Subscribe { topic, .. } if topic.group().is_some() => MESSAGE_BYTES + LOOKUP_BYTES,
+        Request::Resubscribe { topics } => MESSAGE_BYTES + topics.len().min(Dormant::AT_ONCE) * LOOKUP_BYTES,
+        Request::AskNews { groups, .. } => MESSAGE_BYTES + groups.len().min(MAX_NEWS_GROUPS) * LOOKUP_BYTES,
+        _ => 0,
+    }
+}

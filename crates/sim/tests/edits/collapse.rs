@@ -1,0 +1,88 @@
+//! Owners that have little time to spare are struck all at once. They must get back to their old rate by themselves.
+
+use std::time::Duration;
+
+use tessellate_device::EditId;
+use tessellate_sim::{Dev, Setup, World, ms};
+use tessellate_wire::{GroupId, NodeId, RelayId, Shard};
+
+const TEAMS: usize = 20;
+const TEAM: usize = 3;
+/// Of each device.
+const CLOSED_GROUPS: usize = 8;
+const EDITS_PER_S: usize = 10;
+
+/// Teams in every region. Each has one board open, and its members are in other groups too.
+struct Town {
+    world: World,
+    teams: Vec<([Dev; TEAM], GroupId)>,
+    typed: usize,
+}
+
+impl Town {
+    fn new(seed: u64, gateways: usize, share: f64) -> Town {
+        let mut world = World::with(Setup { gateways: [gateways; 5], ..Setup::new(seed) });
+        let found = |nth: usize| {
+            let devices: [Dev; TEAM] = world.add_users();
+            for (member, device) in devices.into_iter().enumerate() {
+                world.prefer_relay(device, RelayId::ALL[(nth + member / 2) % 5]);
+                world.closed_groups(device, CLOSED_GROUPS);
+            }
+            (devices, world.group_of(devices[0], &devices[1..]))
+        };
+        let teams = (0..TEAMS).map(found).collect();
+        world.run_for(Duration::from_secs(10));
+        let mut town = Town { world, teams, typed: 0 };
+        town.strike_owners(|world, owner| world.starve(owner, share));
+        town
+    }
+
+    fn strike_owners(&mut self, fault: impl Fn(&mut World, NodeId)) {
+        for relay in RelayId::ALL {
+            let owner = self.world.federation().owner(relay, Shard(0));
+            fault(&mut self.world, owner);
+        }
+    }
+
+    fn assert_prompt_after(&mut self, seconds: usize, fault: &str) {
+        self.type_for(seconds, EDITS_PER_S);
+        let prompt = self.type_for(10, EDITS_PER_S);
+        assert!(prompt > 0.8, "only {prompt:.2} of the edits are prompt {seconds} s after {fault}");
+    }
+
+    /// Returns the share of the edits that were saved and seen by their teams within three seconds.
+    fn type_for(&mut self, seconds: usize, per_s: usize) -> f64 {
+        let (mut edits, mut prompt): (Vec<(usize, EditId)>, usize) = (Vec::new(), 0);
+        for nth in 0..seconds * per_s {
+            self.typed += 1;
+            let (devices, group) = self.teams[self.typed % self.teams.len()];
+            let author = devices[self.typed / self.teams.len() % TEAM];
+            edits.push((self.typed, self.world.set(author, group, &self.typed.to_string(), "1")));
+            self.world.run_for(ms(1000) / per_s as u32);
+            if let Some((key, edit)) = nth.checked_sub(3 * per_s).map(|due| edits[due]) {
+                let (devices, group) = self.teams[key % self.teams.len()];
+                let sees = |device: &Dev| self.world.board(*device, group).contains_key(&key.to_string());
+                prompt += usize::from(self.world.is_saved(edit) && devices.iter().all(sees));
+            }
+        }
+        prompt as f64 / (seconds.saturating_sub(3) * per_s) as f64
+    }
+}
+
+/// One town plays all three, since founding it takes longer than they do. Its owners need about 0.0025 of a processor.
+#[test]
+fn owners_recover_from_a_pause_from_a_storm_and_from_a_burst() {
+    let mut town = Town::new(1, 2, 0.004);
+    town.assert_prompt_after(0, "nothing");
+
+    town.strike_owners(World::pause);
+    town.type_for(15, EDITS_PER_S);
+    town.strike_owners(World::resume);
+    town.assert_prompt_after(30, "a pause");
+
+    town.world.devices().into_iter().for_each(|device| town.world.reset_connections(device));
+    town.assert_prompt_after(10, "a storm");
+
+    town.type_for(30, 5 * EDITS_PER_S);
+    town.assert_prompt_after(30, "a burst");
+}
