@@ -66,6 +66,8 @@ So it takes separate gateways, and more than one loop feeds it.
 
 ## Next
 
+The collapse on one machine has [since been mended](owners-recover-by-themselves.md), in another way than these steps.
+
 We did not run the peak again, since one machine still collapses. These come from reading the code, and none is tried.
 
 1. A waiting group asks its peers again every 500 ms (`ASK_AGAIN_AFTER`), in four places. Two add the node's own lag and none backs off, so that work grows with the number of groups that wait.

@@ -1,0 +1,13 @@
+# A node whose disk hung kept fetching edits into memory
+
+**Found by** a model tester of 230106d0.
+
+**How it showed.** While members saved large edits and synced, the node's memory grew by a little more than each edit.
+
+**Cause.** A node with a stuck disk dropped batches and held back routine pulls, but still pulled what a sync showed it to lack. Its witnesses also piled up without a bound, waiting for the disk.
+
+**Fix.** It starts no pull while its disk is stuck. At most 32 MiB of messages pile up behind a slow sync, and further ones are dropped as if they were lost on their way.
+
+**Tests.** `a_node_whose_disk_hangs_copies_nothing_that_syncs_show_it_to_lack` and `only_so_much_waits_for_a_disk_that_hangs`.
+
+**Cost.** None on a sound disk. Such a node still learns epochs, since it must enforce removals, and those have no bound but the groups' own limits.

@@ -1,0 +1,18 @@
+# Beside two dead relays, one that had been full blocked syncs
+
+**Found by** a model tester of 230106d0.
+
+**How it showed.** With two relays down, a third was below its reserve for nine seconds. It then copied what it had missed, but no board that was edited in those seconds synced until a fourth relay was back.
+
+**Cause.** A node bears no witness of a topic whose records it has turned away. It ended that only once it had caught up with three other relays.
+
+**Fix.** Two do if no more answer, once the node knows that it holds what it turned away. It knows so if it has caught up with every relay that offered those records, or for one topic if it holds the heads that were offered.
+
+**Wrong guess.** Catching up with any two seemed enough, since a node that was down bears witness at once. An existing test showed three full relays catching up with each other, and calling a board complete without its saved edit.
+
+The other waits for three relays stay. A trim deletes, so it should wait. A note of recent joins lasts longer, and its readers already make do with two peers.
+
+**Tests.** `three_relays_sync_a_board_after_one_of_them_was_full`, `a_once_full_relay_bears_witness_without_the_relay_whose_edit_it_turned_away` and `but_not_while_its_two_peers_lack_that_edit_too`.
+
+**Cost.** One row names the relays that made the offers, once `safeguards` is on. The heads are only in memory, since a write for each edit would use up a full disk's reserve.
+So a node that has restarted still waits for a third peer if one that made an offer is down.

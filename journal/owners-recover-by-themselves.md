@@ -1,0 +1,56 @@
+# Owners recover by themselves
+
+**An owner now starts subscriptions and questions within a budget, and the rest wait there.** That alone ends the collapse after a pause. A burst needs two more rules. The whole peak has not been run since.
+
+## The problem
+
+[Five paused owners stayed collapsed](bugs/owners-stay-collapsed.md), as a range did in [the whole peak](the-whole-peak-on-0.6.md). Several loops fed each other, and mending one had not helped.
+All of them pass through one place: an owner handled every request of its gateways as it came, however late that made its heartbeats.
+
+## The script
+
+`crates/sim/tests/edits/collapse.rs` has one owner and two gateways in each relay, 60 devices in 500 groups, and ten edits a second. The owners carry that with 0.0025 of a simulated processor, and not with 0.002.
+Each figure is the share of edits that were saved and seen by their teams within 3 s, in one run of seed 1. A row has the six spells of 10 s after the fault. Every run had 1.00 before it.
+
+| A pause of 15 s, with 0.004 of a processor | | | | | | |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only: a link's end does not count its own absence | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only: an owner lags just beside peers that have time | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only: a briefing's answers load no group | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only: the budget | .29 | .76 | .94 | 1 | 1 | 1 |
+| **All that was kept** | .01 | .77 | 1 | 1 | 1 | 1 |
+
+| Three times the edits for 30 s, with 0.003 | | | | | | |
+|---|---|---|---|---|---|---|
+| Only the links' rule | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only the rule for lagging | 0 | 0 | 0 | 0 | 0 | 0 |
+| Only the budget | .01 | 0 | 0 | 0 | 0 | 0 |
+| All but the rule for lagging | .06 | 0 | .10 | .31 | .56 | .96 |
+| All but the damping | 0 | 0 | 0 | 0 | .09 | .70 |
+| All but telling devices to expect a wait | .04 | 1 | 1 | 1 | 1 | 1 |
+| **All that was kept** | .24 | .96 | 1 | 1 | 1 | 1 |
+
+Every row but 0.6.0's also adds the node's own lag to the briefing's waits. During the burst about 21 of 30 edits a second are saved, most of them late.
+
+## The rules
+
+- **The budget.** Requests are priced with what they make the peers do. Sessions that the owner knows weigh three times as much as new ones. Edits never wait. A request that has waited keeps its place while its group's briefing is under way.
+- **The damping.** The scheduler grants more after a turn with much work that cannot wait. Answers to readers are such work, so their grant fed itself, and turns stayed long. It now grows an eighth as much.
+  With no growth at all, a pause at 0.003 took 10 s longer to clear.
+- **The rule for lagging.** When all five waits hovered around 200 ms, gateways followed whichever owner had just dipped under, with 25 restarts a second for 60 devices. The owner decides, since it has its peers' heartbeats, so older gateways gain too.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| A credit that an owner sends to each gateway | Not built. It changes the wire, does nothing for older gateways, and must be shared among 155 links. |
+| The gateway finds a move futile when most owners have strikes | It gained nothing beside the damping: .39 against .29 in the second spell. The restarts come before the strikes. |
+| A briefing's answers load no group ([patch](owners-recover-by-themselves/unloaded-answers.patch)) | They had a quarter of the collapsed owners' profile, but were an effect: .71 with it and .77 without. |
+| Queues of their own for edits and second opinions, and dropping repeated questions ([patch](owners-recover-by-themselves/three-queues-a-session.patch)) | The last two changed no figure by more than .08. An edit that waited for a briefing was saved before its device could carry missing epochs to the relay, which a test of stale relays caught. |
+| Every request waits for its briefing, also at a node with time | The device then kept repeating its edit, which overtook the subscription, with the same result. |
+| A paused node does not begin its briefing again | Not built. Its peers may have released a removal without it, whoever was to blame for the silence. |
+
+## What it does not do
+
+With 0.003, which is about 80% load, a pause takes 30 s to clear. Edits have no budget, so a lasting excess of edits alone still makes turns long.
