@@ -33,3 +33,6 @@ Counting a relay as silent whose last write took most of the 4 s was not tried. 
 
 **Syncs were only partly mended at first.** Their test passed for its own world, and failed in 13 of 31 others. Over 16 worlds, 11 of 64 syncs took 13.6 to 21.6 s, and the rest at most 5.8 s. All ended.
 We guessed that the device leaves its relay for the late answer. Without that report, as many syncs were slow, and the slowest took 23.6 s. The witness took a third write. It [now overtakes the disk](../one-tracker-for-witnesses.md#a-slow-fourth-witness), and `every_sync_beside_a_slow_fourth_witness_takes_two_writes` passes.
+
+**A second try at five slow disks failed.** A relay blamed no committer for 8 s while its own disk was slow ([patch](slow-fourth-disk-stalls-changes.patch)). A change still took 26.6 s.
+The trace shows the devices changing relay about every 3 s, which ends their turns. They would have to learn that all five disks are slow, and no health report says that.

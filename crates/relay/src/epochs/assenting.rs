@@ -2,7 +2,7 @@
 
 use tessellate_consensus::{is_justified, is_unvouched};
 use tessellate_wire::epoch::{Accept, Assent, Assented, Choice, EpochPeerMessage, Value};
-use tessellate_wire::ids::RELAYS;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{NodeId, RelaySet, Time};
 
 use super::Host;
@@ -64,6 +64,9 @@ impl<H: Host> Group<'_, H> {
 
     pub fn handle_assents(&mut self, from: NodeId, assents: Vec<Assent>) {
         self.inquiry.note_heard(from.relay);
+        if assents.len() < MAJORITY && assents.iter().all(|assent| assent.relay != from.relay) {
+            self.show_majority(from);
+        }
         for assent in assents.into_iter().take(RELAYS) {
             let choice = assent.statement.choice;
             if choice.group == self.id
@@ -74,6 +77,15 @@ impl<H: Host> Group<'_, H> {
             {
                 self.assents.add(assent);
             }
+        }
+    }
+
+    /// A relay that answers, and has not assented, may be waiting for the word of three others that it cannot all hear.
+    fn show_majority(&mut self, to: NodeId) {
+        let Some(choice) = self.row.acceptor.state().assented else { return };
+        let held: Vec<Assent> = self.assents.to(choice).cloned().collect();
+        if held.len() >= MAJORITY && self.assents.proof(choice).is_none() {
+            self.send_assents(to, held);
         }
     }
 

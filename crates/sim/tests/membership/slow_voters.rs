@@ -1,7 +1,8 @@
 //! A relay whose promise and assent are needed, and come only just before it would count as silent.
 
-use tessellate_device::membership::Change;
-use tessellate_sim::{World, ms, relay};
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Setup, World, ms, relay};
+use tessellate_wire::Topic;
 
 use crate::support::seconds;
 
@@ -111,4 +112,27 @@ fn assert_changes_take_three_writes(seed: u64) {
         assert!(world.now() - began < seconds(20), "it took {:?}", world.now() - began);
         world.run_for(ms(title * 430));
     }
+}
+
+/// It answers that one, so it is never silent. Its own relay's directories are out of its reach.
+#[test]
+fn a_user_is_added_although_the_fourth_owner_reaches_only_one_relay() {
+    let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(40) });
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let half_cut = world.federation().owner(relay(1), group.shard());
+    let bob = loop {
+        let [bob] = world.add_users();
+        if world.federation().owner(relay(1), Topic::Keys(world.user(bob)).shard()) != half_cut {
+            break bob;
+        }
+    };
+    world.kill(relay(0));
+    let far = world.nodes().into_iter().filter(|node| node.relay != relay(2) && *node != half_cut);
+    far.for_each(|node| world.cut(half_cut, node));
+    world.prefer_relay(ann, relay(3));
+    world.run_for(seconds(6));
+    let began = world.now();
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    assert!(world.now() - began < seconds(8), "it took {:?}", world.now() - began);
 }
