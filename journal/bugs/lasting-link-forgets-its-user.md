@@ -7,6 +7,6 @@
 **Cause.** Only the seat that joined remembers its link, and it had to forget that, or the link would have ended with the seat.
 
 **Fix.** Another of the user's devices takes the link over. One that already stands for an open link cannot, so a user who joins by two links and revokes one device is tied to just one of them.
-A list of links for each user would cover that, and we did not add it to the roster: anyone who has seen a link can use it under a new id, which is why a plain removal ends them all.
+Version 5 of the rules covers that with [a list of each link's users](used-link-outlives-removal.md).
 
 **Test.** `a_removal_ends_the_link_that_its_user_joined_by_with_a_device_that_is_gone`.

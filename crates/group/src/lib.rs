@@ -29,6 +29,7 @@ mod renewals;
 mod restating;
 mod revocation;
 mod roster;
+mod sparing;
 mod step;
 mod stored;
 mod trust;
@@ -53,12 +54,12 @@ pub use renewals::Renewals;
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
-    Unseen, WriteRight,
+    Unseen, WriteRight, rules_in_use,
 };
 pub use value::{EpochHeader, EpochValue};
 
 /// The newest version of the rules. Every epoch names the one that it was made under.
-pub const RULES_VERSION: u16 = 4;
+pub const RULES_VERSION: u16 = 5;
 /// Every device that can reach the relays follows this version, so no new epoch is made under an older one.
 pub const BASE_RULES: u16 = 4;
 /// An intent can be decided until the group is this many epochs past the one that it names.

@@ -227,6 +227,11 @@ impl Directory {
         self.trust.get(hash).map(|held| (&held.revocation, held.is_confirmed))
     }
 
+    /// The mail that has confirmed the revocation.
+    pub fn confirmation_of(&self, revocation: &Revocation) -> Option<Mail> {
+        Mail::in_record(&self.trust.get(&revocation.hash()).filter(|held| held.is_confirmed)?.record)
+    }
+
     /// The next step towards handing over this link code or recovery key. `None` once that is decided or void.
     pub fn handover_step(&self, key: DeviceId) -> Option<HandoverStep> {
         let attempts = self.handovers_of(key).map(|held| &held.revocation);

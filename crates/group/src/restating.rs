@@ -14,17 +14,17 @@ use crate::{Directory, Identity, MAX_SPARED, Revocation};
 const MAX_UNKNOWN: usize = 16;
 
 impl Directory {
-    /// What `signer` must revoke, in this order, so that `revocation` brings back no device but those `kept`.
+    /// What `signer` must revoke, in this order, so that `revocations` bring back no device but those `kept`.
     pub fn restatements(
         &self,
-        revocation: &Revocation,
+        revocations: &[Revocation],
         kept: &[DeviceId],
         signer: &Identity,
     ) -> Vec<Revocation> {
         let holders: Vec<&Credential> = self.holders().map(|package| &package.credential).collect();
         let known: Set<DeviceId> = holders.iter().flat_map(|holder| chain(holder)).collect();
         let (mut after, mut restated, mut unknown) = (self.trust.clone(), Vec::new(), 0);
-        let mut newest = vec![revocation.clone()];
+        let mut newest = revocations.to_vec();
         // What a recovery key restates voids more in turn.
         while !newest.is_empty() {
             let voided = after.suppose_confirmed(&newest);

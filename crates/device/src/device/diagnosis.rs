@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::{BoardId, BoardKey, RelayId};
+use tessellate_wire::{BoardId, BoardKey, GroupId, RelayId};
 
 use super::Device;
 use crate::membership::{Error, GroupInfo, Status};
@@ -27,9 +27,14 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn diagnose(&self) -> Vec<Finding> {
         let mut findings = self.diagnose_device();
         let is_device_well = findings.is_empty();
+        let waiting = self.core.membership.changes().filter(|change| change.outcome.is_none());
+        let waiting: BTreeSet<Option<GroupId>> = waiting.map(|change| change.group).collect();
+        let of_changes =
+            |group| (is_device_well && waiting.contains(&group)).then(|| self.diagnose_changes(group));
+        findings.extend(of_changes(None));
         for info in self.core.membership.groups() {
-            let board = Some(info.group.first_board());
-            findings.extend(diagnose_group(info).map(|finding| Finding { board, ..finding }));
+            let (board, found) = (Some(info.group.first_board()), diagnose_group(info));
+            findings.extend(found.or_else(|| of_changes(Some(info.group))).map(|it| Finding { board, ..it }));
         }
         let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
         for id in BTreeSet::from_iter(open.chain(self.ledger_boards())) {
@@ -66,6 +71,17 @@ impl<S: Store, D: Document> Device<S, D> {
                 .push(finding(Code::CannotSave, "saving takes two relays that are in reach and can store"));
         }
         findings
+    }
+
+    /// Why the changes in a group wait, or those to the user's devices.
+    fn diagnose_changes(&self, group: Option<GroupId>) -> Finding {
+        let unix_s = self.core.context.calendar.best_guess();
+        match group.is_some_and(|group| self.core.membership.awaits_allowance(group, unix_s)) {
+            true => {
+                finding(Code::Busy, "the user has made many changes in this group, so further ones go slowly")
+            }
+            false => finding(Code::Saving, "changes are on their way to relays"),
+        }
     }
 
     fn diagnose_board(&self, id: BoardId, is_device_well: bool) -> Vec<Finding> {

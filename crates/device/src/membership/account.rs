@@ -29,6 +29,8 @@ pub(super) struct Account {
     /// The same for a key that was given for some other call. It signs nothing more, and only its seats are used.
     pub lent_key: Option<(Identity, Time)>,
     refill_at: Option<Time>,
+    /// How often a revocation has been added or confirmed since the store was opened, by anyone's doing.
+    pub trust_changes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl Account {
             recovery_key: None,
             lent_key: None,
             refill_at: None,
+            trust_changes: 0,
             stored: Stored { identity, user_key: None, linked: Vec::new() },
         };
         match enrolment {
@@ -104,6 +107,7 @@ impl Account {
             recovery_key,
             lent_key: None,
             refill_at: None,
+            trust_changes: 0,
         })
     }
 
@@ -165,6 +169,8 @@ impl Account {
     pub fn learn(&mut self, host: &mut dyn Host, record: &[u8]) -> bool {
         let is_news = self.directory.insert([record], |endorsement| endorsement.is_valid(host.federation()));
         if is_news {
+            self.trust_changes +=
+                u64::from(Mail::in_record(record).is_some_and(|mail| mail.revocation().is_some()));
             host.rows_mut().put(Table::Directory.key(), &self.directory.all_records());
         }
         is_news
@@ -185,12 +191,12 @@ impl Account {
         host: &mut dyn Host,
         changes: &mut Changes,
         mail: &Mail,
-        change: Option<ChangeId>,
+        part_of: impl IntoIterator<Item = ChangeId>,
     ) {
         let record = sign_mail(host, self.identity(), self.keys_topic(), mail);
         self.learn(host, &record);
         self.handing_back.handle_published(host, Record::digest(&self.keys_topic(), &record));
-        changes.post(host, self.keys_topic(), record, change);
+        changes.post(host, self.keys_topic(), record, part_of);
     }
 
     /// The change does not end before a majority of relays have confirmed the revocation.
@@ -201,10 +207,11 @@ impl Account {
         revocation: Revocation,
         change: Option<ChangeId>,
     ) {
-        if self.confirming.start(host, &revocation, change) {
-            change.into_iter().for_each(|change| changes.add_part(host, change));
-        }
-        self.publish(host, changes, &Mail::Revocation(revocation), change);
+        self.confirming.start(host, &revocation, change);
+        change.into_iter().for_each(|change| changes.add_part(host, change));
+        // An earlier call may have got it confirmed, and relays have yet to save that.
+        let mail = self.directory.confirmation_of(&revocation).unwrap_or(Mail::Revocation(revocation));
+        self.publish(host, changes, &mail, change);
     }
 
     /// A Welcome has used up a key package.

@@ -11,17 +11,20 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Topic, UserId};
 
 use super::ledger::Ledger;
-use super::{Asked, ChangeId, ChangeInfo, Committed, Event, Host, Membership, Refused};
+use super::{Asked, ChangeId, ChangeInfo, Committed, Event, Host, Membership, Refused, Shared};
 use crate::rows::Table;
 
 #[derive(Default)]
 pub(super) struct Changes {
     pub ledger: Ledger,
     open: BTreeMap<ChangeId, Progress>,
-    posts: BTreeMap<Hash, (Topic, Option<ChangeId>)>,
+    /// Earlier releases stored an `Option`, which is encoded like a list of one or none.
+    posts: BTreeMap<Hash, (Topic, Vec<ChangeId>)>,
     next_id: u64,
     /// Changes that are complete by this epoch of the group, or a later one, stay open with no parts.
     held_from: BTreeMap<GroupId, u64>,
+    /// A change to the user's devices has lost its last part.
+    pub has_unchecked: bool,
 }
 
 /// How one part ended.
@@ -54,6 +57,9 @@ struct Progress {
     refusal: Option<Refused>,
     #[serde(deserialize_with = "crate::rows::or_default")]
     ended_invites: Vec<DeviceId>,
+    /// The devices that a revocation was asked to keep.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    kept: Vec<DeviceId>,
 }
 
 impl Changes {
@@ -65,6 +71,7 @@ impl Changes {
             posts: host.rows().all(Table::Posts).into_iter().collect(),
             next_id: host.rows().get(&Table::NextId.key()).unwrap_or(0),
             held_from: BTreeMap::new(),
+            has_unchecked: false,
         }
     }
 
@@ -98,7 +105,30 @@ impl Changes {
     pub fn end_part(&mut self, host: &mut dyn Host, change: ChangeId, part: Part) -> Option<Event> {
         let progress = self.open.get_mut(&change)?;
         progress.note(part);
+        if progress.group.is_none() {
+            // It ends in `give_due_outcomes`, which checks its effect in the directory.
+            host.rows_mut().put(Table::Changes.of(&change), progress);
+            self.has_unchecked |= progress.parts == 0;
+            return None;
+        }
         self.end_if_due(host, change)
+    }
+
+    /// The caller adds a part in the same turn.
+    pub fn note_kept(&mut self, change: ChangeId, devices: &[DeviceId]) {
+        self.open.get_mut(&change).into_iter().for_each(|progress| progress.kept.extend(devices));
+    }
+
+    /// Lists a change that another of the user's devices has asked for, and cannot report.
+    pub fn report_refused(
+        &mut self,
+        host: &mut dyn Host,
+        group: GroupId,
+        asked: Asked,
+        why: Refused,
+    ) -> Option<Event> {
+        let change = self.start(host, Some(group), asked);
+        self.end_part(host, change, Part::Refused(why))
     }
 
     fn end_if_due(&mut self, host: &mut dyn Host, change: ChangeId) -> Option<Event> {
@@ -125,14 +155,18 @@ impl Changes {
         Some(Event::Outcome { change, group, result })
     }
 
-    /// Sends mail, as a part of `change` if there is one.
-    pub fn post(&mut self, host: &mut dyn Host, topic: Topic, record: Bytes, change: Option<ChangeId>) {
-        let digest = Record::digest(&topic, &record);
-        if let Some(change) = change {
-            self.add_part(host, change);
-        }
-        host.rows_mut().put(Table::Posts.of(&digest), &(topic, change));
-        self.posts.insert(digest, (topic, change));
+    /// Sends mail, as a part of each of these changes.
+    pub fn post(
+        &mut self,
+        host: &mut dyn Host,
+        topic: Topic,
+        record: Bytes,
+        part_of: impl IntoIterator<Item = ChangeId>,
+    ) {
+        let (digest, changes) = (Record::digest(&topic, &record), Vec::from_iter(part_of));
+        changes.iter().for_each(|change| self.add_part(host, *change));
+        host.rows_mut().put(Table::Posts.of(&digest), &(topic, &changes));
+        self.posts.insert(digest, (topic, changes));
         host.post(topic, record);
     }
 
@@ -141,15 +175,15 @@ impl Changes {
         host: &mut dyn Host,
         digest: Hash,
         result: Result<(), Refusal>,
-    ) -> Option<Event> {
-        let (topic, change) = self.posts.remove(&digest)?;
+    ) -> Vec<Event> {
+        let Some((topic, changes)) = self.posts.remove(&digest) else { return Vec::new() };
         host.rows_mut().delete(Table::Posts.of(&digest));
-        let part = match (topic, result) {
+        let part = || match (topic, &result) {
             (Topic::Keys(_), Err(refusal)) => Part::Refused(Refused(refusal.to_string())),
             // The add stands without its invitation: the user can still open the group by its id.
             _ => Part::Done,
         };
-        self.end_part(host, change?, part)
+        changes.into_iter().filter_map(|change| self.end_part(host, change, part())).collect()
     }
 
     fn complete(&self) -> impl Iterator<Item = (&ChangeId, &Progress)> {
@@ -176,6 +210,10 @@ impl Changes {
             .map(|(digest, _)| *digest)
     }
 
+    pub fn is_changing_devices(&self) -> bool {
+        self.open.values().any(|progress| progress.group.is_none())
+    }
+
     pub fn count_in(&self, group: GroupId) -> usize {
         self.open.values().filter(|progress| progress.group == Some(group)).count()
     }
@@ -197,9 +235,13 @@ impl Membership {
     }
 
     pub(crate) fn give_due_outcomes(&mut self, host: &mut dyn Host) {
-        let changes = &mut self.shared.changes;
+        let Shared { changes, account, events, .. } = &mut self.shared;
+        changes.has_unchecked = false;
+        for progress in changes.open.values_mut().filter(|progress| progress.parts == 0) {
+            progress.refusal = progress.refusal.take().or_else(|| account.shortfall(&progress.kept));
+        }
         let complete: Vec<_> = changes.complete().map(|(change, _)| *change).collect();
-        self.shared.events.extend(complete.into_iter().filter_map(|change| changes.end_if_due(host, change)));
+        events.extend(complete.into_iter().filter_map(|change| changes.end_if_due(host, change)));
     }
 
     /// The group and epoch of each change that is complete, but whose outcome is held.

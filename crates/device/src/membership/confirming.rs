@@ -20,8 +20,9 @@ const ATTEMPTS_IN_A_SYNC: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Confirming {
-    /// By the revocation's hash. Each is a part of its change, if it has one.
-    awaited: BTreeMap<Hash, Option<ChangeId>>,
+    /// By the revocation's hash. Each is a part of every change that has asked for it. Earlier releases stored an
+    /// `Option`, which is encoded like a list of one or none.
+    awaited: BTreeMap<Hash, Vec<ChangeId>>,
     endorsements: BTreeMap<Hash, Vec<Endorsement>>,
     retry: Retry,
     /// Asked once the confirmation of a new recovery key is saved.
@@ -77,16 +78,12 @@ impl Confirming {
         self.awaited_in(directory).any(|(own, _)| own.replaces_recovery_key())
     }
 
-    /// Returns false if it is awaited already.
-    pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) -> bool {
+    pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) {
         let hash = revocation.hash();
-        let is_new = !self.awaited.contains_key(&hash);
-        if is_new {
-            host.rows_mut().put(Table::Awaited.of(&hash), &change);
-            self.awaited.insert(hash, change);
-            self.retry = Retry::default();
-        }
-        is_new
+        let changes = self.awaited.entry(hash).or_default();
+        changes.extend(change);
+        host.rows_mut().put(Table::Awaited.of(&hash), changes);
+        self.retry = Retry::default();
     }
 
     /// The mail to publish, if this endorsement is the last that a revocation or a step of a handover needs.
@@ -130,11 +127,13 @@ impl Confirming {
         self.awaited.keys().filter_map(|hash| directory.revocation(hash))
     }
 
-    /// The change that its confirmation is a part of. A handover's steps may outlast a refusal.
-    pub fn change_of(&self, confirmation: &Mail) -> Option<ChangeId> {
+    /// The changes that its confirmation is a part of. A handover's steps may outlast a refusal.
+    pub fn changes_of(&self, confirmation: &Mail) -> Vec<ChangeId> {
         match confirmation {
-            Mail::Confirmed(revocation, _) => *self.awaited.get(&revocation.hash())?,
-            _ => None,
+            Mail::Confirmed(revocation, _) => {
+                self.awaited.get(&revocation.hash()).cloned().unwrap_or_default()
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -155,7 +154,7 @@ impl Confirming {
         host: &mut dyn Host,
         directory: &Directory,
         is_fresh: bool,
-    ) -> Option<(Option<ChangeId>, Ending)> {
+    ) -> Option<(Vec<ChangeId>, Ending)> {
         let is_checked = self.check.as_ref().is_some_and(Lookup::is_answered);
         let ending = |hash: &Hash| match directory.revocation(hash) {
             Some((revocation, true))
@@ -176,11 +175,11 @@ impl Confirming {
         };
         let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;
         host.rows_mut().delete(Table::Awaited.of(&hash));
-        let change = self.awaited.remove(&hash)?;
+        let changes = self.awaited.remove(&hash)?;
         if !self.is_in_doubt(directory) {
             self.check = None;
         }
-        Some((change, ending))
+        Some((changes, ending))
     }
 
     pub fn handle_connected(&mut self) {

@@ -103,9 +103,13 @@ impl Membership {
         let is_posting = self.shared.changes.is_posting_to(account.keys_topic());
         if directory.is_admitted(credential) {
             let is_of_old_key = |revocation: &Revocation| revocation.is_handover() && revocation.is_by_user();
+            // Two revocations may disown it together, though neither does alone.
+            let mut disowners = directory.disowners(credential).peekable();
             return match is_disowned {
                 false => DeviceStanding::Active,
-                true if !directory.disowners(credential).all(is_of_old_key) => DeviceStanding::Revoked,
+                true if disowners.peek().is_none() || !disowners.all(is_of_old_key) => {
+                    DeviceStanding::Revoked
+                }
                 // A device that is turned down is erased, and this one may hold the only copy of the decision.
                 true if is_posting => DeviceStanding::Linking,
                 true => DeviceStanding::KeyReplaced,

@@ -78,9 +78,9 @@ impl Membership {
     pub(super) fn handle_endorsement(&mut self, host: &mut dyn Host, endorsement: Endorsement) {
         let account = &mut self.shared.account;
         if let Some(mail) = account.confirming.handle_endorsement(host, &account.directory, endorsement) {
-            let change = account.confirming.change_of(&mail);
+            let part_of = account.confirming.changes_of(&mail);
             self.watch_directory(|shared| {
-                shared.account.publish(host, &mut shared.changes, &mail, change);
+                shared.account.publish(host, &mut shared.changes, &mail, part_of);
                 true
             });
         }
@@ -100,10 +100,10 @@ impl Membership {
             account.handing_back.doubt(lookups, user);
         }
         let is_fresh = !self.shared.stale.contains(&self.shared.account.keys_topic());
-        while let Some((change, ending)) =
+        while let Some((changes, ending)) =
             self.shared.account.confirming.poll(host, &self.shared.account.directory, is_fresh)
         {
-            self.end_confirming(host, change, ending);
+            changes.into_iter().for_each(|change| self.end_confirming(host, change, &ending));
         }
         self.advance_enrolment(host);
         self.advance_revoking(host);
@@ -148,9 +148,7 @@ impl Membership {
                 || self.shared.unread.is_empty() && !is_in_doubt && !self.groups.any(Group::may_use_secrets)
         };
         self.shared.account.recovery_key.take_if(is_over);
-        let is_lent = !self.replacements.is_empty()
-            || !self.unsent.is_empty()
-            || !self.shared.account.confirming.is_idle();
+        let is_lent = self.shared.account.lent_key.is_some() && self.shared.changes.is_changing_devices();
         self.shared.account.lent_key.take_if(|held| !is_lent && is_over(held));
         if self.shared.account.codes.used.as_ref().is_some_and(|code| self.has_expired(code.device())) {
             self.shared.account.change_codes(host, |codes| codes.used = None);
@@ -189,8 +187,8 @@ impl Membership {
         }
     }
 
-    fn end_confirming(&mut self, host: &mut dyn Host, change: Option<ChangeId>, ending: Ending) {
-        let (Some(change), context) = (change, &mut self.shared.with(host)) else { return };
+    fn end_confirming(&mut self, host: &mut dyn Host, change: ChangeId, ending: &Ending) {
+        let context = &mut self.shared.with(host);
         let part = match ending {
             Ending::Confirmed(revocation) if revocation.is_handover() => {
                 let package = context.account.directory.recovery_package();

@@ -1,6 +1,6 @@
 //! What the device passes on from its relay.
 
-use tessellate_group::{Directory, Mail, Revocation};
+use tessellate_group::{Directory, Mail};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::listing::Listing;
@@ -8,7 +8,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Shards, Topic};
 
 use super::group::Group;
-use super::{Event, Host, Membership, Shared, Status};
+use super::{Event, Host, Membership, Shared};
 use crate::reading::holdings::Answer;
 
 impl Membership {
@@ -182,16 +182,8 @@ impl Membership {
     pub(super) fn watch_directory(&mut self, change: impl FnOnce(&mut Shared) -> bool) {
         let directory = &self.shared.account.directory;
         let (holders, revocations) = (directory.holders().count(), directory.revocations());
-        let pardon = self.shared.account.pardon().map(Revocation::hash);
         if !change(&mut self.shared) {
             return;
-        }
-        if self.shared.account.pardon().is_some_and(|now| Some(now.hash()) != pardon) {
-            // The groups that have removed this device may have done so at a thief's word.
-            let removed = self
-                .groups
-                .touch_where(|group| group.info().status == Status::Removed && !group.is_cleared());
-            removed.for_each(|group| group.handle_invitation(u64::MAX));
         }
         let directory = &self.shared.account.directory;
         let has_revoked = directory.revocations() != revocations;

@@ -9,6 +9,7 @@ mod changes;
 mod confirming;
 mod device_list;
 mod devices;
+mod effects;
 mod enrolment;
 mod group;
 mod groups;
@@ -68,6 +69,7 @@ pub struct Membership {
     reported_standing: DeviceStanding,
     is_following_inbox: bool,
     has_exhausted_recovery_key: bool,
+    seen_trust_changes: u64,
 }
 
 /// What all groups use.
@@ -84,6 +86,8 @@ struct Shared {
     events: VecDeque<Event>,
     /// Until then, a Welcome that does not come is no reason to change relay.
     next_move_for_welcome: Time,
+    /// The oldest revocation that the groups have yet to be told of.
+    first_unsent: Option<ChangeId>,
 }
 
 impl Membership {
@@ -112,8 +116,19 @@ impl Membership {
         if self.is_connected && self.is_dated && host.clock().now >= self.next_upkeep() {
             self.upkeep(host);
         }
+        let trust_changes = self.shared.account.trust_changes;
+        if std::mem::replace(&mut self.seen_trust_changes, trust_changes) != trust_changes {
+            // This comes first, since the recovery key is dropped once no group needs it.
+            for group in self.groups.touch_where(|group| group.info().status == Status::Removed) {
+                group.reclaim_seat(&mut self.shared.with(host));
+            }
+        }
         self.devices_at = self.advance_devices(host);
+        self.shared.first_unsent = self.unsent.keys().next().copied();
         self.groups.advance(&mut self.shared.with(host));
+        if self.shared.changes.has_unchecked {
+            self.give_due_outcomes(host);
+        }
         self.shared.lookups.advance(host);
     }
 
@@ -157,6 +172,7 @@ impl Membership {
             unread,
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
+            first_unsent: None,
         };
         let mut membership = Membership {
             shared,
@@ -170,6 +186,7 @@ impl Membership {
             agreed_unix_s: None,
             reported_standing: DeviceStanding::Linking,
             has_exhausted_recovery_key: false,
+            seen_trust_changes: 0,
             is_following_inbox: false,
         };
         membership.reported_standing = membership.standing();
@@ -205,11 +222,21 @@ impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
         let is_mail_fresh = self.is_mail_fresh(host);
         let Shared {
-            settings, account, changes, lookups, pacing, unread, events, next_move_for_welcome, ..
+            settings,
+            account,
+            changes,
+            lookups,
+            pacing,
+            unread,
+            events,
+            next_move_for_welcome,
+            first_unsent,
+            ..
         } = self;
         Context {
             is_mail_read: unread.is_empty(),
             is_mail_fresh,
+            first_unsent: *first_unsent,
             host,
             settings,
             account,

@@ -76,7 +76,7 @@ impl Membership {
         self.roster(host, group)?.user_of(device)
     }
 
-    /// The epoch of this user's oldest seat.
+    /// The epoch since which this user has been a member.
     pub(crate) fn joined(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
         let user = self.identity().user();
         self.roster(host, group)?.joined(user)
@@ -84,7 +84,7 @@ impl Membership {
 
     /// The same of the user who has joined last.
     pub(crate) fn last_joined(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
-        self.roster(host, group)?.first_seatings().into_values().max()
+        self.roster(host, group)?.joinings().into_values().max()
     }
 
     /// The date of the oldest key in a seat. The group is no younger.
@@ -148,6 +148,10 @@ impl Membership {
             let mut own_adds = group.changes_adding(self.identity().user());
             group.may_seal() && !own_adds.any(|change| self.shared.changes.is_creation(change))
         })
+    }
+
+    pub(crate) fn awaits_allowance(&self, group: GroupId, unix_s: u64) -> bool {
+        self.groups.get(group).is_some_and(|group| group.awaits_allowance(unix_s))
     }
 
     pub(crate) fn is_making_checkpoint(&self) -> bool {

@@ -16,6 +16,14 @@ pub(super) const ROLE_STAYS: &str =
     "already a member, in a lower role than the link's; only an admin can raise it";
 pub(super) const OVERTAKEN: &str =
     "another device revoked this one, or replaced or used the recovery key, first";
+pub(super) const KEY_UNSEATED: &str =
+    "this admin's recovery key has no seat, so a recovery would wait for another member";
+pub(super) const LINK_IS_OLDER: &str =
+    "this user has gone from the group since the invite link was made, and needs a new one";
+pub(super) const LEAVE_LAPSED: &str =
+    "a device asked to leave a group and was revoked before that took effect; leave again if that was meant";
+/// This follows a device's id.
+pub(super) const NOT_KEPT: &str = "could not be kept, since another revocation covers it; link it anew";
 /// These two follow a user's id.
 pub(super) const HAS_PUBLISHED: &str = "has published keys";
 pub(super) const REVOKED_SINCE: &str = "has been revoked since the group was made";
@@ -32,6 +40,10 @@ impl Refused {
             (OUTCOME_UNKNOWN, Code::OutcomeUnknown),
             (NOT_COMMITTED, Code::Superseded),
             (OVERTAKEN, Code::Superseded),
+            (LINK_IS_OLDER, Code::Superseded),
+            (LEAVE_LAPSED, Code::Superseded),
+            (NOT_KEPT, Code::Superseded),
+            (KEY_UNSEATED, Code::AwaitsMember),
             (HAS_PUBLISHED, Code::NotFound),
             (REVOKED_SINCE, Code::Revoked),
             ("is larger than the limit of", Code::TooLarge),

@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Identity, Mail, Revocation};
-use tessellate_wire::GroupId;
+use tessellate_group::{Identity, MAX_SPARED, Mail, Revocation};
 use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, GroupId};
 
 use super::account::Account;
 use super::changes::Part;
@@ -144,15 +144,25 @@ impl Membership {
     }
 }
 
-/// Names only the eldest devices, since those that they linked stay with them.
+/// Names only the eldest devices, since those that they linked stay with them. While there is room it also names those
+/// that only a device has revoked, which may have been a thief. That revocation keeps them out until they are pardoned.
 fn handover(account: &Account, old: &Identity, new: &Identity) -> Result<Revocation, Error> {
-    let trusted = trusted(account);
+    let directory = &account.directory;
+    let mut kept = eldest(&trusted(account));
+    let needed = directory.replacement(old, new, kept.clone()).spared;
+    check_spared(&needed)?;
+    let holders = directory.holders().map(|held| held.credential.clone());
+    let mut revoked = eldest(&Vec::from_iter(holders.filter(|held| directory.may_pardon(held))));
+    revoked.retain(|device| !kept.contains(device));
+    kept.extend(revoked.into_iter().take(MAX_SPARED - needed.len()));
+    Ok(directory.replacement(old, new, kept))
+}
+
+fn eldest(devices: &[Credential]) -> Vec<DeviceId> {
     let is_linked_by =
         |held: &Credential, other: &Credential| held != other && held.links.starts_with(&other.links);
-    let eldest = trusted.iter().filter(|held| !trusted.iter().any(|other| is_linked_by(held, other)));
-    let kept = eldest.filter_map(Credential::claimed_device).collect();
-    let handover = account.directory.replacement(old, new, kept);
-    check_spared(&handover.spared).map(|()| handover)
+    let eldest = devices.iter().filter(|held| !devices.iter().any(|other| is_linked_by(held, other)));
+    eldest.filter_map(Credential::claimed_device).collect()
 }
 
 fn trusted(account: &Account) -> Vec<Credential> {

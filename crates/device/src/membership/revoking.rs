@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Action, Revocation};
+use tessellate_group::{Action, Identity, Revocation};
 use tessellate_wire::DeviceId;
 use tessellate_wire::identity::{Credential, LinkKind};
+use tessellate_wire::ids::MAJORITY;
 
 use super::account::Account;
 use super::changes::Part;
@@ -66,6 +67,7 @@ impl Membership {
             is_lookup_refused: false,
         };
         let change = self.shared.changes.start(host, None, Asked::RevokeDevice { device });
+        self.shared.changes.note_kept(change, &how.keep);
         self.shared.changes.add_part(host, change);
         host.rows_mut().put(Table::Unsent.of(&change), &unsent);
         self.unsent.insert(change, unsent);
@@ -96,7 +98,10 @@ impl Membership {
                     self.send_revocation(host, change, unsent);
                     Part::Done
                 }
-                Some(Err(error)) => Part::Refused(Refused(error.to_string())),
+                Some(Err(error)) => {
+                    self.groups.touch_where(Group::has_changes).for_each(drop);
+                    Part::Refused(Refused(error.to_string()))
+                }
                 None => {
                     self.unsent.insert(change, unsent);
                     continue;
@@ -126,6 +131,12 @@ impl Membership {
                 return Some(Err(error));
             }
         }
+        // Whom it must name depends on earlier revocations of the device. It does not wait for a majority to return.
+        let may_read_more = host.relay().is_none()
+            || host.reachable().len() >= MAJORITY && self.shared.stale.contains(&account.keys_topic());
+        if unsent.named.len() > 1 && may_read_more {
+            return None;
+        }
         let listed = account.known_holders().into_iter().filter_map(|(held, _)| held.claimed_device());
         // A new device counts itself in before every relay has heard that its code was accepted.
         let known: Vec<_> = listed.chain(account.directory.code_users()).collect();
@@ -139,12 +150,18 @@ impl Membership {
 
     fn send_revocation(&mut self, host: &mut dyn Host, change: ChangeId, unsent: Unsent) {
         let (Unsent { revocation, named, .. }, context) = (unsent, &mut self.shared.with(host));
+        let spelled_out = match context.account.signer_of(&revocation) {
+            Some(signer) => context.account.directory.spell_out(&revocation, signer),
+            None => vec![revocation],
+        };
         for group in self.groups.touch_where(Group::is_seated) {
-            group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
+            for revocation in &spelled_out {
+                group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
+            }
         }
         let account = &mut *context.account;
-        let mut revocations = restatements(account, &revocation, named);
-        revocations.push(revocation);
+        let mut revocations = restatements(account, &spelled_out, named);
+        revocations.extend(spelled_out);
         // The restated ones go first, so that no device is trusted in between. But a device that has lost the key
         // signs those itself, and may need its pardon for that.
         revocations.sort_by_key(|revocation| !revocation.is_by_user());
@@ -198,19 +215,22 @@ impl Membership {
 }
 
 /// Once it is confirmed, a revocation voids some of those that were signed by whom it disowns. They may be genuine.
-fn restatements(account: &Account, revocation: &Revocation, named: Vec<DeviceId>) -> Vec<Revocation> {
-    let (own, directory) = (account.identity(), &account.directory);
-    if revocation.is_by_user() {
-        let signer = account.held_keys().find(|key| key.credential == revocation.signer).unwrap_or(own);
-        let kept = named.into_iter().filter(|device| *device != revocation.device);
-        return directory.restatements(
-            revocation,
-            &Vec::from_iter([own.device()].into_iter().chain(kept)),
-            signer,
-        );
+fn restatements(account: &Account, revocations: &[Revocation], named: Vec<DeviceId>) -> Vec<Revocation> {
+    let (own, directory, asked) = (account.identity(), &account.directory, &revocations[0]);
+    if asked.is_by_user() {
+        let kept = named.into_iter().filter(|device| *device != asked.device);
+        let kept = Vec::from_iter([own.device()].into_iter().chain(kept));
+        return directory.restatements(revocations, &kept, account.signer_of(asked).unwrap_or(own));
     }
-    let at_risk = directory
-        .in_force()
-        .filter(|(earlier, is_confirmed)| !is_confirmed && revocation.disowns(&earlier.signer));
+    let at_risk = directory.in_force().filter(|(earlier, is_confirmed)| {
+        !is_confirmed && revocations.iter().any(|revocation| revocation.disowns(&earlier.signer))
+    });
     at_risk.map(|(earlier, _)| earlier.clone().restated_by(own)).collect()
+}
+
+impl Account {
+    /// `None` if that is a recovery key which the device no longer holds.
+    fn signer_of(&self, revocation: &Revocation) -> Option<&Identity> {
+        self.held_keys().chain([self.identity()]).find(|key| key.credential == revocation.signer)
+    }
 }

@@ -7,12 +7,9 @@ use tessellate_wire::{DeviceId, UserId};
 use super::{Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{
-    Action, Intent, IntentId, KeyPackage, LinkTerms, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise,
-    Reason, Revocation, Role,
+    Action, Intent, IntentId, KeyPackage, LinkTerms, MAX_SEATS, PackageKind, Premise, Reason, Revocation,
+    Role,
 };
-
-/// The last seats are for admins to give, so that a link's holder cannot leave them none by making up users.
-const ADMINS_SEATS: usize = 500;
 
 impl Draft<'_> {
     pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
@@ -75,6 +72,9 @@ impl Draft<'_> {
                 Err(reason) => left_out.extend(package.device().map(|device| (device, reason))),
             }
         }
+        if is_new && !has_seated {
+            self.note_member_in(user, self.before.epochs);
+        }
         if is_new || has_seated {
             Ok(left_out)
         } else {
@@ -89,6 +89,10 @@ impl Draft<'_> {
         self.roster.role(package.credential.user).ok_or(Reason::NotMember)?;
         let code = self.code_spent_on(package)?;
         self.seat_member(package)?.invited_by = code;
+        // The link's holder may have asked for its seat before it asked to join.
+        if package.device() == Some(author) {
+            self.note_use_of_link(self.committer, author);
+        }
         Ok(())
     }
 
@@ -135,6 +139,7 @@ impl Draft<'_> {
     pub(super) fn join(
         &mut self,
         author: DeviceId,
+        known_epoch: u64,
         pass: &LeafProof,
         package: &KeyPackage,
         pardon: Option<&Revocation>,
@@ -142,7 +147,8 @@ impl Draft<'_> {
         let link = self.before.invites.get(&pass.leaf).zip(self.before.seat(pass.leaf));
         let (invite, link) =
             link.filter(|_| pass.is_valid(self.before.group, author)).ok_or(Reason::BadInvite)?;
-        let seat = |draft: &mut Self| draft.seat_guest(author, (pass.leaf, invite, link), package);
+        let seat =
+            |draft: &mut Self| draft.seat_guest(author, known_epoch, (pass.leaf, invite, link), package);
         let joined = match pardon {
             Some(pardon) => self.with_pardon(author, package, pardon, seat),
             None => seat(self),
@@ -150,12 +156,15 @@ impl Draft<'_> {
         if joined.is_err() && self.before.seat(author).is_none() {
             self.charge_refused_join(link.user);
         }
+        // Even a device that had its seat already has shown that it holds the link.
+        self.note_use_of_link(pass.leaf, author);
         joined
     }
 
     fn seat_guest(
         &mut self,
         author: DeviceId,
+        known_epoch: u64,
         (id, invite, link): (DeviceId, &Invite, &Seat),
         package: &KeyPackage,
     ) -> Result<(), Reason> {
@@ -173,8 +182,13 @@ impl Draft<'_> {
             if self.roster.is_used_up(id) {
                 return Err(Reason::UsedUpInvite);
             }
-            // The link's maker knew the epoch before the one that created it, at best.
-            self.check_newcomer(user, link.joined.saturating_sub(1))?;
+            // The link's maker knew the epoch before the one that created it, at best. A leaver may undo its own wish.
+            let has_left = self.roster.fifth().is_some_and(|fifth| fifth.leavers.contains(&user));
+            let known_to_maker = link.joined.saturating_sub(1);
+            self.check_newcomer(
+                user,
+                if has_left { known_epoch.max(known_to_maker) } else { known_to_maker },
+            )?;
         }
         self.check_room_for_device(package)?;
         self.seat_member(package)?.invited_by = Some(id);
@@ -208,23 +222,6 @@ impl Draft<'_> {
         }
         self.note_change(Subject::Link(link));
         Ok(())
-    }
-
-    /// No member can fill the group with devices of its own, or the roster with ones that it has revoked.
-    pub(super) fn check_room_for_device(&self, package: &KeyPackage) -> Result<(), Reason> {
-        let others =
-            self.roster.seats_of(package.credential.user).filter(|(seat, _)| Some(*seat) != package.device());
-        // An admin's recovery key must get it back in, whatever a thief has revoked.
-        let user = package.credential.user;
-        let has_churned = self.roster.role(user) != Some(Role::Admin)
-            && self.roster.revoked_devices(user).len() > super::removal::MAX_REVOKED_PER_USER;
-        let is_crowded = self.roster.role(user) != Some(Role::Admin)
-            && self.roster.seats.len() >= MAX_SEATS - ADMINS_SEATS;
-        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER && !has_churned && !is_crowded {
-            Ok(())
-        } else {
-            Err(Reason::TooLarge)
-        }
     }
 
     /// Whoever did not know of a user's removal cannot undo it.

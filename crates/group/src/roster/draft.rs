@@ -124,6 +124,9 @@ impl<'a> Draft<'a> {
             let first = || Box::new(Fourth { since: before.epochs, ..Fourth::default() });
             draft.roster.standing.fourth.get_or_insert_with(first);
         }
+        if rules >= 5 && before.fifth().is_none() {
+            draft.take_up_fifth();
+        }
         if rules >= 3 && before.oldest_rules() < 3 {
             draft.mark_lacking(previous);
         }
@@ -205,7 +208,8 @@ impl<'a> Draft<'a> {
         self.roster.decided.insert(key, outcome.clone());
         self.outcomes.push((intent.id(), outcome));
         let changed = std::mem::take(&mut self.changed);
-        self.effects.push(Effect { author: intent.author(), request: intent.request(), changed });
+        let is_leave = matches!(intent.action(), Action::Leave);
+        self.effects.push(Effect { author: intent.author(), request: intent.request(), changed, is_leave });
         Ok(())
     }
 
@@ -285,9 +289,9 @@ impl<'a> Draft<'a> {
                 self.add_device(author, package)?
             }
             Action::Readmit { package, pardon } => self.readmit(author, package, pardon)?,
-            Action::Join { pass, package } => self.join(author, pass, package, None)?,
+            Action::Join { pass, package } => self.join(author, known_epoch, pass, package, None)?,
             Action::JoinPardoned { pass, package, pardon } => {
-                self.join(author, pass, package, Some(pardon))?
+                self.join(author, known_epoch, pass, package, Some(pardon))?
             }
             Action::CreateInvite { package, role, expires_unix_s } => {
                 self.create_invite(author, package, *role, *expires_unix_s, LinkTerms::default())?
@@ -433,6 +437,10 @@ impl Roster {
         let links = self.invites.keys().filter_map(|link| self.seats.get(link));
         let oldest_threat = links.map(|seat| seat.joined).fold(oldest_open, u64::min);
         self.removed_in.retain(|_, removed_in| *removed_in >= oldest_threat);
+        if let Some(fifth) = &mut self.standing.fifth {
+            fifth.leavers.retain(|user| self.removed_in.contains_key(user));
+            fifth.link_users.retain(|link, _| self.invites.contains_key(link));
+        }
         if let Some(extension) = &mut self.standing.extension {
             extension.changed_in.retain(|_, changed_in| *changed_in >= oldest_open);
         }

@@ -3,7 +3,7 @@
 //! Earlier epochs name their rosters by hash, so those must encode as they always did. The extension therefore
 //! shares a place with `is_deleted`, whose byte has values to spare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,18 @@ pub(crate) struct Standing {
     pub extension: Option<Extension>,
     /// `None` until its first under version 4.
     pub fourth: Option<Box<Fourth>>,
+    pub fifth: Option<Box<Fifth>>,
+}
+
+/// What version 5 has added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fifth {
+    /// An epoch by which each member had joined, if its seats may not show that.
+    pub admitted_by: BTreeMap<UserId, u64>,
+    /// The users who have used each open link.
+    pub link_users: BTreeMap<DeviceId, BTreeSet<UserId>>,
+    /// Those whose remembered removal was their own wish.
+    pub leavers: BTreeSet<UserId>,
 }
 
 /// What version 4 has added.
@@ -65,15 +77,19 @@ enum Encoded {
     Deleted,
     Extended { is_deleted: bool, extension: Extension },
     Fourth { is_deleted: bool, extension: Extension, fourth: Box<Fourth> },
+    Fifth { is_deleted: bool, extension: Extension, fourth: Box<Fourth>, fifth: Box<Fifth> },
 }
 
 impl From<Standing> for Encoded {
-    fn from(Standing { is_deleted, extension, fourth }: Standing) -> Encoded {
-        match (extension, fourth) {
-            (Some(extension), Some(fourth)) => Encoded::Fourth { is_deleted, extension, fourth },
-            (Some(extension), None) => Encoded::Extended { is_deleted, extension },
-            (None, _) if is_deleted => Encoded::Deleted,
-            (None, _) => Encoded::Live,
+    fn from(Standing { is_deleted, extension, fourth, fifth }: Standing) -> Encoded {
+        match (extension, fourth, fifth) {
+            (Some(extension), Some(fourth), Some(fifth)) => {
+                Encoded::Fifth { is_deleted, extension, fourth, fifth }
+            }
+            (Some(extension), Some(fourth), None) => Encoded::Fourth { is_deleted, extension, fourth },
+            (Some(extension), None, _) => Encoded::Extended { is_deleted, extension },
+            (None, ..) if is_deleted => Encoded::Deleted,
+            (None, ..) => Encoded::Live,
         }
     }
 }
@@ -84,10 +100,13 @@ impl From<Encoded> for Standing {
             Encoded::Live => Standing::default(),
             Encoded::Deleted => Standing { is_deleted: true, ..Standing::default() },
             Encoded::Extended { is_deleted, extension } => {
-                Standing { is_deleted, extension: Some(extension), fourth: None }
+                Standing { is_deleted, extension: Some(extension), ..Standing::default() }
             }
             Encoded::Fourth { is_deleted, extension, fourth } => {
-                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth) }
+                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth), fifth: None }
+            }
+            Encoded::Fifth { is_deleted, extension, fourth, fifth } => {
+                Standing { is_deleted, extension: Some(extension), fourth: Some(fourth), fifth: Some(fifth) }
             }
         }
     }

@@ -5,12 +5,15 @@ mod allowance;
 mod checkpoint;
 mod draft;
 mod extension;
+mod link_users;
 mod pardon;
 mod past;
 mod precedence;
 mod rekeying;
 mod removal;
+mod room;
 mod sorted;
+mod tenure;
 mod unseen;
 mod versions;
 
@@ -19,15 +22,17 @@ use std::collections::BTreeMap;
 pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
-use extension::{Extension, Fourth, Standing};
+use extension::{Extension, Fifth, Fourth, Standing};
 pub(crate) use past::Past;
 pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
-use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash, Map, StreamId, UserId};
+use tessellate_wire::identity::Credential;
+use tessellate_wire::{BoardKey, DeviceId, GroupId, Hash, Set, StreamId, UserId};
 
 pub use unseen::Unseen;
+pub use versions::rules_in_use;
 
 use crate::chapter::Bookmark;
 use crate::history::HistoryDigest;
@@ -73,7 +78,8 @@ pub struct Seat {
     writes_since: Option<u64>,
     /// The names of the keys between the user's first recovery key and this one.
     linked_by: Vec<DeviceId>,
-    invited_by: Option<DeviceId>,
+    /// The invite link or link code that it came by.
+    pub invited_by: Option<DeviceId>,
     pub(crate) spare: Spare,
 }
 
@@ -155,6 +161,8 @@ pub struct Effect {
     /// See [`Intent::sign_as`].
     pub request: StreamId,
     pub changed: Vec<Subject>,
+    /// Whether it asked for its user to leave.
+    pub is_leave: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -168,6 +176,11 @@ pub struct AccessChange {
 }
 
 impl Transition {
+    /// Whether an intent made somebody a member.
+    pub fn adds_a_user(&self) -> bool {
+        self.effects.iter().any(|effect| effect.changed.contains(&Subject::AnyAdmission))
+    }
+
     /// Whether any device lost the right to read or to write.
     pub fn revokes(&self) -> bool {
         self.access.iter().any(|change| change.after < change.before && change.before >= Access::Read)
@@ -217,7 +230,20 @@ impl Roster {
     }
 
     pub fn trusts_signer(&self, revocation: &Revocation) -> bool {
-        self.trusts(revocation.user(), &chain(&revocation.signer))
+        self.trusts_holder(&revocation.signer)
+    }
+
+    pub fn trusts_holder(&self, credential: &Credential) -> bool {
+        self.trusts(credential.user, &chain(credential))
+    }
+
+    /// The admins whose recovery key has no seat.
+    pub fn admins_without_recovery(&self) -> impl Iterator<Item = UserId> {
+        let keys = self.seats.values().filter(|seat| seat.kind == SeatKind::Recovery);
+        let seated: Set<UserId> = keys.map(|seat| seat.user).collect();
+        self.users()
+            .filter(move |(user, role)| *role == Role::Admin && !seated.contains(user))
+            .map(|(user, _)| user)
     }
 
     pub fn users(&self) -> impl Iterator<Item = (UserId, Role)> {
@@ -230,22 +256,6 @@ impl Roster {
 
     pub fn seats(&self) -> impl Iterator<Item = (DeviceId, &Seat)> {
         self.seats.iter().map(|(device, seat)| (*device, seat))
-    }
-
-    /// The epoch of each user's oldest seat.
-    pub fn first_seatings(&self) -> Map<UserId, u64> {
-        let mut joined: Map<UserId, u64> = Map::default();
-        for (_, seat) in self.seats().filter(|(_, seat)| seat.kind != SeatKind::Invite) {
-            joined
-                .entry(seat.user)
-                .and_modify(|first| *first = seat.joined.min(*first))
-                .or_insert(seat.joined);
-        }
-        joined
-    }
-
-    pub fn joined(&self, user: UserId) -> Option<u64> {
-        self.first_seatings().get(&user).copied()
     }
 
     pub fn seat(&self, device: DeviceId) -> Option<&Seat> {
@@ -405,6 +415,10 @@ impl Roster {
 
     fn fourth(&self) -> Option<&Fourth> {
         self.standing.fourth.as_deref()
+    }
+
+    fn fifth(&self) -> Option<&Fifth> {
+        self.standing.fifth.as_deref()
     }
 
     fn oldest_open_epoch(&self) -> u64 {

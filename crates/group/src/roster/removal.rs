@@ -6,9 +6,6 @@ use super::{Draft, Roster, Seat, SeatKind, Subject};
 use crate::revocation::{Revoked, recovery_name};
 use crate::{Action, Intent, MAX_SPARED, Reason, Revocation, Role};
 
-/// Revocations stay in the roster for good, so a user cannot pile them up without end.
-pub(super) const MAX_REVOKED_PER_USER: usize = 256;
-
 /// What an intent would take away. Worked out before it is applied, since the committer must not be in it.
 #[derive(Default)]
 pub(super) struct Removal {
@@ -112,7 +109,7 @@ impl Roster {
         revoked.insert(device, spared);
         let seats = self.seats_disowned(user, &revoked);
         // A thief who fills the list must not be safe from it.
-        if seats.is_empty() && revoked.len() > MAX_REVOKED_PER_USER {
+        if seats.is_empty() && self.is_overfull(&revoked) {
             return Err(Reason::TooLarge);
         }
         // A link code is dropped whenever it has been used, and is shown no invite link.
@@ -164,6 +161,10 @@ impl Draft<'_> {
             self.roster.standing.extension.iter_mut().for_each(|extension| _ = extension.names.remove(&user));
             self.roster.removed_in.insert(user, self.before.epochs);
             self.note_change(Subject::Removal(user));
+            if let Some(fifth) = self.fifth() {
+                fifth.admitted_by.remove(&user);
+                _ = if removal.is_leaving { fifth.leavers.insert(user) } else { fifth.leavers.remove(&user) };
+            }
         }
         if let Some((user, revoked)) = removal.revoked {
             *self.revoked_mut(user) = revoked;
@@ -171,6 +172,8 @@ impl Draft<'_> {
         let (lasting, others): (Vec<_>, Vec<_>) = (self.roster.invites().map(|(link, _)| link))
             .partition(|link| removal.is_leaving && self.roster.terms_of(*link).outlasts_leavers);
         self.pass_on_links(&removal.seats, &lasting);
+        let used = removal.user.into_iter().flat_map(|user| self.roster.links_used_by(user));
+        removal.seats.extend(used.filter(|link| !lasting.contains(link)));
         if removal.ends_links {
             self.note_change(Subject::EndOfLinks);
             removal.seats.extend(others.into_iter().filter(|_| self.rules >= 3));
@@ -217,6 +220,9 @@ impl Draft<'_> {
             self.added.remove(&device);
             self.updated.remove(&device);
             self.dropped.insert(device);
+            if seat.kind != SeatKind::Invite {
+                self.note_member_in(seat.user, seat.joined);
+            }
             devices.extend(seat.invited_by);
             devices.extend(
                 self.roster.invites().filter(|(_, invite)| invite.created_by == device).map(|(link, _)| link),

@@ -1,14 +1,21 @@
 //! When a group takes up newer rules: once all its devices can follow them, or an admin accepts leaving some behind.
 
-use tessellate_wire::DeviceId;
+use tessellate_wire::{DeviceId, Features};
 
-use super::{Draft, Roster, SeatKind};
-use crate::{BASE_RULES, Reason, Role};
+use super::{Draft, Fifth, Roster, SeatKind};
+use crate::{BASE_RULES, RULES_VERSION, Reason, Role};
+
+/// The newest rules, up to a release's `own`, that new epochs may name in a federation with these features.
+pub fn rules_in_use(own: u16, features: Features) -> u16 {
+    if features.contains(Features::SAFEGUARDS) { own } else { own.min(BASE_RULES) }
+}
 
 impl Roster {
     /// The newest version that the next epoch may name.
     pub fn newest_rules(&self) -> u16 {
-        let Some(fourth) = self.fourth() else { return BASE_RULES };
+        let Some(fourth) = self.fourth() else {
+            return if self.epochs == 0 { RULES_VERSION } else { BASE_RULES };
+        };
         // Nobody has named any in most groups, which spares a pass over the seats.
         let least = || self.devices().map(|device| self.rules_of(device)).min();
         let common = (!fourth.follows.is_empty()).then(least);
@@ -36,6 +43,16 @@ impl Roster {
 }
 
 impl Draft<'_> {
+    pub(super) fn fifth(&mut self) -> Option<&mut Fifth> {
+        self.roster.standing.fifth.as_deref_mut()
+    }
+
+    pub(super) fn take_up_fifth(&mut self) {
+        self.roster.standing.fifth = Some(Box::default());
+        self.take_over_joinings();
+        self.take_over_link_users();
+    }
+
     pub(super) fn follow_rules(&mut self, author: DeviceId, rules: u16) -> Result<(), Reason> {
         self.roster.authorise(author, Role::Viewer)?;
         let rules = rules.max(self.roster.rules_of(author));

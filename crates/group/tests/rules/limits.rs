@@ -160,3 +160,25 @@ fn a_member_who_takes_the_key_of_a_published_package_keeps_no_device_out() {
     let package = KeyPackage::unpublished(&victim, &mut world.rng);
     assert_eq!(world.decide(newcomer, Action::AddDevice(package)), COMMITTED);
 }
+
+#[test]
+fn used_link_codes_do_not_count_as_revoked_devices_and_a_full_list_keeps_no_recovery_out() {
+    for are_codes in [true, false] {
+        let mut world = World { epoch_length_s: 600, ..World::with(&[Viewer]) };
+        let [lost, late] = [(); 2].map(|()| world.link(VIEWER));
+        world.decide(lost, Action::AddDevice(world.package(lost)));
+        let (signer, spared) =
+            (world.devices[lost].identity.clone(), Vec::from_iter(are_codes.then(|| world.id(lost))));
+        for batch in Vec::from_iter(0..=u8::MAX).chunks(ALLOWANCE - 10) {
+            let revocations =
+                batch.iter().map(|byte| Revocation::sign(&signer, DeviceId([*byte; 32]), spared.clone()));
+            let intents: Vec<_> = revocations.map(|it| world.ask(lost, Action::Revoke(it))).collect();
+            world.commit(FOUNDER, &intents);
+        }
+        assert_eq!(world.decide(VIEWER, revoking(&world, VIEWER, world.id(lost))), COMMITTED);
+        assert_eq!(world.decide(late, Action::AddDevice(world.package(late))) == COMMITTED, are_codes);
+        let recovered = Device::of_user(&world.user_keys[&world.user(VIEWER)], &mut world.rng);
+        let recovered = world.adopt(recovered);
+        assert_eq!(world.decide(recovered, Action::AddDevice(world.package(recovered))), COMMITTED);
+    }
+}

@@ -43,10 +43,15 @@ impl Device {
 
 impl World {
     pub fn new(seed: u64) -> World {
+        World::under(RULES_VERSION, seed)
+    }
+
+    pub fn under(rules: u16, seed: u64) -> World {
         let (mut rng, unix_s) = (Rng::seed_from_u64(seed), 1_800_000_000);
         let user_key = SecretKey::generate(&mut rng);
         let mut founder = Device::of_user(&user_key, &mut rng);
-        let (member, value) = Member::create(&founder.identity, Vec::new(), unix_s, &mut rng).unwrap();
+        let (member, value) =
+            Member::create_under(rules, &founder.identity, Vec::new(), unix_s, &mut rng).unwrap();
         founder.member = Some(member);
         let (relay, _) = Observer::genesis(&value).unwrap();
         let user_keys = [(founder.identity.user(), user_key)].into();

@@ -30,7 +30,7 @@ pub trait Host {
     fn limits(&self) -> &Limits;
     /// The newest version of the group rules that all five relays can check.
     fn newest_rules(&self) -> u16 {
-        self.limits().newest_rules
+        tessellate_group::rules_in_use(self.limits().newest_rules, self.federation().features)
     }
     fn signer(&self) -> &RelaySigner;
     fn store(&mut self) -> &mut dyn Store;

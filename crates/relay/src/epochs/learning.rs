@@ -328,9 +328,7 @@ impl<H: Host> Group<'_, H> {
             acceptor.advance();
             self.note_learned(&transition);
             let revoked_in = transition.revokes().then_some(choice.slot);
-            let adds_user = choice.slot > 0
-                && transition.access.iter().any(|change| change.before == Access::None)
-                && advance.state.roster.first_seatings().values().any(|first| *first == choice.slot);
+            let adds_user = transition.adds_a_user();
             let added_in = adds_user.then_some(choice.slot);
             self.learned.push_back(Learned { group: id, standing, revoked_in, added_in, lacks_welcome });
         }

@@ -300,7 +300,9 @@ impl<H: Host> Group<'_, H> {
             if is_valid && std::mem::take(&mut self.voter.owes_creation) {
                 self.tell_peers(&EpochPeerMessage::Create(value.clone()));
             }
-            if is_valid && self.is_recovered() && self.is_cleared(&choice, from) {
+            let is_too_new =
+                EpochValue::header_of(&value).is_ok_and(|it| it.rules > self.host.newest_rules());
+            if is_valid && !is_too_new && self.is_recovered() && self.is_cleared(&choice, from) {
                 self.cast(choice);
             } else {
                 self.voter.creation = Some((from, value));

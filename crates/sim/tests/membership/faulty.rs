@@ -320,7 +320,7 @@ fn acceptors_object_to_a_new_epoch_under_older_rules() {
     let (mut world, group, [ann, .., eve]) = group_of_four(1);
     spoil_commits(&mut world, eve, |value, identity| {
         let mut older = value.clone();
-        older.header.rules -= 1;
+        older.header.rules = tessellate_group::BASE_RULES - 1;
         Ok(older.signed_again(identity))
     });
     let has_objected = Rc::new(Cell::new(false));

@@ -195,7 +195,8 @@ fn a_link_does_not_bring_back_a_removed_user() {
             world.run_until("it hears of its removal", |world| !world.is_member(bob, group));
         }
         let change = accept(&mut world, bob, &link);
-        assert_eq!(world.await_outcome(bob, change), refused(Reason::Superseded));
+        let why = world.await_outcome(bob, change).unwrap_err();
+        assert!(why.code() == Reason::Superseded.into() && why.0.contains("needs a new one"), "{why}");
         world.assert_members(group, &[ann]);
     }
 }

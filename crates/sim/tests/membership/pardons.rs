@@ -9,11 +9,11 @@ use crate::revoking::{is_seated, linked, lose};
 use crate::revoking_limits::use_up_quota;
 use crate::support::{Membership, seconds};
 
-fn by_key(key: RecoveryKey) -> Revoking {
+pub fn by_key(key: RecoveryKey) -> Revoking {
     Revoking { keep: Vec::new(), recovery_key: Some(key) }
 }
 
-fn revoked(world: &mut World, revoker: Dev, device: Dev) {
+pub fn revoked(world: &mut World, revoker: Dev, device: Dev) {
     let change = revoke(world, revoker, device);
     world.await_outcome(revoker, change).unwrap();
 }

@@ -184,7 +184,11 @@ impl RecoveryKeyCommand {
             if replaced.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
                 output::note("note: keep both keys until `changes --all` lists the replacement as committed");
             }
-            replaced.map(drop)
+            // The command must not fail, or the user might discard the new key.
+            for (_, reason) in replaced?.left_out {
+                output::note(format!("note: the key is replaced, but in one group {reason}"));
+            }
+            Ok(())
         };
         Session::resume(home, arguments, replace).await
     }

@@ -87,9 +87,7 @@ impl Command {
             }
             Command::Add { group, users, role } => add(session, group, &users, role.into()).await,
             Command::Remove { group, user, keep_invites } => remove(session, group, user, keep_invites).await,
-            Command::Role { group, user, role } => {
-                session.commit(group, |group| group.set_role(user, role.into())).await
-            }
+            Command::Role { group, user, role } => set_role(session, group, user, role.into()).await,
             Command::Rename { group, title } => session.commit(group, |group| group.set_title(&title)).await,
             Command::Name { group, name } => session.commit(group, |group| group.set_name(&name)).await,
             Command::Rotate { group } => session.commit(group, Group::rotate).await,
@@ -163,6 +161,14 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
         bail!("{not_added} of {} users were not added", users.len());
     }
     Ok(())
+}
+
+async fn set_role(session: &Session, group: GroupId, user: UserId, role: Role) -> anyhow::Result<()> {
+    let committed = session.confirm(session.prepare(group).await?.set_role(user, role)?).await?;
+    match committed.left_out.first() {
+        Some((_, reason)) => bail!("the role is given, but {}", output::printable(reason)),
+        None => Ok(()),
+    }
 }
 
 async fn remove(session: &Session, group: GroupId, user: UserId, keep_invites: bool) -> anyhow::Result<()> {

@@ -295,7 +295,8 @@ impl Replica {
 
     /// Commits the prompted intents.
     pub fn commit(&mut self, context: &mut Context, style: Style) -> Option<Time> {
-        self.member.use_rules_up_to(context.settings.newest_rules);
+        // The device's charter may be older than the group's rules.
+        self.member.use_rules_up_to(context.rules_in_use().max(self.member.roster().oldest_rules()));
         self.committer.excuse_the_link(context.host);
         let (host, roster, seat) = (&mut *context.host, self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;

@@ -135,6 +135,7 @@ impl Group {
         self.announce(context, transition.revokes());
         let outcomes = self.weigh_epoch(context, transition);
         self.settle_wishes(context, outcomes);
+        self.report_lapsed_leave(context, transition);
         self.review();
         if !transition.access.is_empty() || transition.mends_keys {
             self.plan_filling(context);
@@ -146,6 +147,7 @@ impl Group {
 
     pub(super) fn handle_unseated(&mut self, context: &mut Context, epoch: u64) {
         self.summary_mut().removed_unix_s = Some(context.host.date().unwrap_or(u64::MAX));
+        self.reclaimed_at = None;
         let is_awaited = self.nudge.is_some() || self.was_asked_to_sync;
         self.abandon_wishes(context);
         self.mail_skipped_keys(context);

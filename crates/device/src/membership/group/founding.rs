@@ -63,14 +63,9 @@ impl Group {
                 actions.push(add);
             }
         }
-        let (member, value) = Member::create_under(
-            context.settings.newest_rules,
-            identity,
-            actions,
-            unix_s,
-            context.host.rng(),
-        )
-        .map_err(|error| Error::Invalid(error.to_string()))?;
+        let (member, value) =
+            Member::create_under(context.rules_in_use(), identity, actions, unix_s, context.host.rng())
+                .map_err(|error| Error::Invalid(error.to_string()))?;
         let is_seated = |user| offered.get(&user).is_some_and(|add| is_whole(add, member.roster()));
         let unseated = members.iter().filter(|(lookup, _)| !is_seated(lookup.user));
         let unseated = unseated.map(|(lookup, role)| Goal::Add { user: lookup.user, role: *role }).collect();

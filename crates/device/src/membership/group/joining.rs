@@ -15,9 +15,10 @@ use super::kept_epochs::keep_epoch;
 use super::replica::Replica;
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
+use crate::membership::refused::LINK_IS_OLDER;
 use crate::membership::retry::Retry;
 use crate::membership::timers::{KNOCK_INTERVAL, LONGEST_WELCOME_WAIT, MOVE_INTERVAL, WELCOME_WITHIN};
-use crate::membership::{Host, Status};
+use crate::membership::{Asked, Host, Refused, Status};
 
 /// After this long, an invitation is dropped if the relay still has no seat for the device.
 const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
@@ -59,6 +60,11 @@ impl Seeking {
     /// Forgets what relays have said so far.
     fn start_over(&mut self) {
         *self = Seeking { is_urgent: self.is_urgent, ..Seeking::default() };
+    }
+
+    /// The request so far may have lacked a pardon, or have been judged by an older directory.
+    pub fn forget_knock(&mut self) {
+        self.knock.take_if(|knock| knock.is_admitted.is_some());
     }
 
     pub fn is_settled(&self) -> bool {
@@ -311,6 +317,7 @@ impl Group {
     }
 
     pub(super) fn advance_joining(&mut self, context: &mut Context) -> Option<Time> {
+        self.reclaim_seat(context);
         let (group, link, date) = (self.id(), self.invite_link(), context.host.date());
         date.into_iter().for_each(|unix_s| self.fill_in_dates(unix_s));
         let is_within = |since: Option<u64>, limit| {
@@ -356,8 +363,19 @@ impl Group {
         seeking.is_urgent &= !matches!(reason, Reason::Revoked | Reason::TooLarge | Reason::Deleted);
         seeking.withdraw_knock(context.host, group);
         seeking.start_over();
-        if let Way::Link(wish) = way {
-            self.end_wish(context, wish, Part::Refused(reason.into()));
+        match (way, reason) {
+            (Way::Link(wish), Reason::Superseded) => {
+                self.end_wish(context, wish, Part::Refused(Refused(LINK_IS_OLDER.into())))
+            }
+            (Way::Link(wish), _) => self.end_wish(context, wish, Part::Refused(reason.into())),
+            // No call waits for this seat, and a sync would pass over the group in silence.
+            (Way::Own(_), Reason::TooLarge) => context.events.extend(context.changes.report_refused(
+                context.host,
+                group,
+                Asked::Join,
+                reason.into(),
+            )),
+            (Way::Own(_), _) => {}
         }
         self.advance_joining(context)
     }

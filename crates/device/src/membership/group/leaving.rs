@@ -5,10 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_group::Action;
+use tessellate_group::{Action, Outcome, Reason, Transition};
 
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
+use crate::membership::refused::LEAVE_LAPSED;
+use crate::membership::{Asked, Change, Refused};
 
 impl Group {
     /// Call whenever the wishes or the roster may have changed.
@@ -34,6 +36,31 @@ impl Group {
 
     pub(super) fn has_urgent_intents(&self) -> bool {
         self.wishes.iter().any(|(id, wish)| wish.intent.is_some() && !self.is_lodged(*id))
+    }
+
+    /// The later requests to leave that this one meets, since no join comes between.
+    pub(super) fn repeated_leaves(&self, id: u64) -> impl Iterator<Item = u64> {
+        let later = self.wishes.range(id + 1..).take_while(|(_, wish)| !matches!(wish.goal, Goal::Join(_)));
+        later.filter(|(_, wish)| wish.is_leave()).map(|(later, _)| *later)
+    }
+
+    /// A revoked device's leave may be a thief's, and so lapses. That device cannot tell its user, so the others do.
+    pub(super) fn report_lapsed_leave(&self, context: &mut Context, epoch: &Transition) {
+        let is_revoked_sibling = |device| {
+            let directory = &context.account.directory;
+            directory
+                .holders()
+                .any(|held| held.device() == Some(device) && directory.is_disowned(&held.credential))
+        };
+        let has_lapsed = epoch.effects.iter().zip(&epoch.outcomes).any(|(effect, (_, outcome))| {
+            effect.is_leave
+                && *outcome == Outcome::Refused(Reason::NotMember)
+                && is_revoked_sibling(effect.author)
+        });
+        if has_lapsed && self.is_seated() && !self.info().is_leaving {
+            let (asked, why) = (Asked::Change(Change::Leave), Refused(LEAVE_LAPSED.into()));
+            context.events.extend(context.changes.report_refused(context.host, self.id(), asked, why));
+        }
     }
 
     pub(super) fn follows_a_leave(&self, id: u64) -> bool {

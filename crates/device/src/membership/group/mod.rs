@@ -18,6 +18,7 @@ mod nudge;
 mod own_devices;
 mod parting_keys;
 mod precedence;
+mod reclaiming;
 mod replica;
 mod resuming;
 mod rumours;
@@ -67,6 +68,8 @@ pub(super) struct Group {
     old_epochs: Option<Box<kept_epochs::OldEpochs>>,
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
+    /// The account's count of changes to its trust when the device last weighed asking for its lost seat.
+    reclaimed_at: Option<u64>,
     guests: Guests,
     key_search: KeySearch,
     wishes: BTreeMap<u64, Wish>,
@@ -104,6 +107,9 @@ pub(super) struct Summary {
     /// From former members, and not yet opened.
     #[serde(deserialize_with = "crate::rows::or_default")]
     mailed_links: Vec<KeyLink>,
+    /// The user was still a member when the group was cleared, so a pardon may bring it back.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    was_cleared_with_user: bool,
 }
 
 /// The rest of the device, as a group sees it.
@@ -118,6 +124,7 @@ pub(super) struct Context<'a> {
     pub next_move_for_welcome: &'a mut Time,
     pub is_mail_read: bool,
     pub is_mail_fresh: bool,
+    pub first_unsent: Option<ChangeId>,
 }
 
 impl Group {
@@ -132,6 +139,7 @@ impl Group {
             lead_in: None,
             old_epochs: None,
             seeking: None,
+            reclaimed_at: None,
             guests: Guests::default(),
             key_search: KeySearch::default(),
             wishes: BTreeMap::new(),
@@ -170,6 +178,7 @@ impl Group {
             cleared_roots: None,
             is_title_stale: false,
             mailed_links: Vec::new(),
+            was_cleared_with_user: false,
         };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
@@ -235,6 +244,7 @@ impl Group {
     pub fn clear(&mut self, host: &dyn Host, account: &Account) {
         let GroupInfo { group, status, epoch, .. } = *self.info();
         let roots = (status == Status::Removed).then(|| Box::new(self.roots(host, account)));
+        self.summary.was_cleared_with_user = self.has_kept_user(host, account);
         let summary = self.summary_mut();
         (summary.cleared_roots, summary.is_title_stale) = (roots, false);
         (summary.info, summary.key) =
@@ -459,6 +469,10 @@ impl Group {
 }
 
 impl Context<'_> {
+    fn rules_in_use(&self) -> u16 {
+        tessellate_group::rules_in_use(self.settings.newest_rules, self.host.federation().features)
+    }
+
     /// Tells the user's devices to look at the group, but for those known to be `revoked`.
     pub fn invite(&mut self, user: UserId, revoked: Vec<DeviceId>, group: GroupId, change: Option<ChangeId>) {
         let topic = Topic::Inbox(user);

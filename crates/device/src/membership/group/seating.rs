@@ -3,7 +3,9 @@
 //! These wishes are parts of another change, which stands whatever comes of them. A device that is left out can still
 //! ask for its seat.
 
-use tessellate_group::{Action, KeyPackage, PackageKind, Role, Roster, SeatKind};
+use std::collections::BTreeSet;
+
+use tessellate_group::{Action, KeyPackage, PackageKind, Role, Roster};
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::{DeviceId, UserId, encode};
 
@@ -36,6 +38,22 @@ impl Goal {
 }
 
 impl Group {
+    /// Whoever has made an admin, or replaced its key, may be gone before the key has a seat. So the epoch's committer
+    /// sees to that too.
+    pub(super) fn seat_admins_keys(&mut self, context: &mut Context) {
+        let (own, Some(replica)) = (context.account.identity(), &self.replica) else { return };
+        if self.info().committer != Some(own.device()) {
+            return;
+        }
+        let mut lacking: BTreeSet<UserId> = replica.member.roster().admins_without_recovery().collect();
+        lacking.remove(&own.user());
+        let mut tried = std::mem::replace(&mut self.upkeep.unseated_keys, lacking.clone());
+        tried.extend(self.wishes.values().filter_map(|wish| wish.goal.looks_up()));
+        for admin in lacking.difference(&tried).copied() {
+            self.wish(context, Goal::SeatRecoveryKey(admin), None);
+        }
+    }
+
     pub fn is_seating_devices(&self) -> bool {
         self.wishes.values().any(|wish| matches!(wish.goal, Goal::SeatDevices { .. }))
     }
@@ -52,11 +70,7 @@ impl Group {
                 let is_unseated = |device: &DeviceId| roster.seat(*device).is_none();
                 context.is_mail_fresh.then(|| context.account.directory.devices().iter().any(is_unseated))
             }
-            Goal::SeatRecoveryKey(user) => {
-                let has_seat =
-                    roster.seats().any(|(_, seat)| seat.user == user && seat.kind == SeatKind::Recovery);
-                Some(roster.role(user) == Some(Role::Admin) && !has_seat)
-            }
+            Goal::SeatRecoveryKey(user) => Some(roster.admins_without_recovery().any(|admin| admin == user)),
             ref goal => Some(goal.looks_up().is_some_and(|user| roster.role(user).is_some())),
         }
     }
@@ -68,6 +82,10 @@ impl Group {
         let mut action = self.directories.get(&user)?.0.add(roster.role(user)?, unix_s, context.host.rng());
         let Action::Add { packages, .. } = &mut action else { return None };
         packages.retain(|package| wish.goal.wants(package, roster));
+        // Only an admin may add, but any member may seat a key that vouches for itself.
+        if matches!(wish.goal, Goal::SeatRecoveryKey(_)) && self.info().role != Some(Role::Admin) {
+            return packages.pop().map(Action::AddDevice);
+        }
         (!packages.is_empty()).then(|| self.fit_to_record(context, action, self.wishes[&id].change))
     }
 

@@ -6,9 +6,9 @@ use tessellate_wire::{Set, Time, UserId};
 use super::nudge::Nudge;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
-use crate::membership::Refused;
 use crate::membership::changes::Part;
 use crate::membership::refused::HAS_PUBLISHED;
+use crate::membership::{ChangeId, Refused};
 use crate::rows::Table;
 
 /// Wishes in the same lane go out one at a time, since relays keep no order between intents.
@@ -38,6 +38,9 @@ impl Group {
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
         let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
+        let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
+        let first_shutting_out =
+            shutting_out.map(|(id, wish)| wish.asked_as(*id)).chain(context.first_unsent).min();
         for (id, wish) in &self.wishes {
             let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
                 let follows =
@@ -46,6 +49,10 @@ impl Group {
             });
             // Signed any sooner, a new link would be ended by the removal that was asked before it.
             let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
+            // And a text would be sealed with a key that the removed reader has.
+            let awaits_removal = awaits_removal
+                || matches!(wish.goal, Goal::SetTitle(_) | Goal::SetName(_))
+                    && first_shutting_out.is_some_and(|first| first < wish.asked_as(*id));
             follows_removal |= wish.goal.is_removal();
             // The device's earlier work would be refused, and it could not send that again.
             let awaits_outbox = wish.intent.is_none()
@@ -224,6 +231,13 @@ impl Group {
     }
 }
 
+impl Wish {
+    /// Its place in the order of the app's calls. Wishes and changes draw their ids from one counter.
+    fn asked_as(&self, id: u64) -> ChangeId {
+        self.change.unwrap_or(ChangeId(id))
+    }
+}
+
 impl Goal {
     /// Whether it changes the user's devices, as like wishes do in all its other groups.
     pub(super) fn is_in_every_group(&self) -> bool {
@@ -254,6 +268,11 @@ impl Goal {
 
     fn is_removal(&self) -> bool {
         matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
+    }
+
+    fn shuts_out_a_reader(&self) -> bool {
+        self.is_removal()
+            || matches!(self, Goal::Act(Action::RemoveUserKeepingLinks(_) | Action::RevokeInvite(_)))
     }
 
     /// Whether an add or a link stops waiting for its snapshot, since this later removal would otherwise overtake it

@@ -1,11 +1,12 @@
 //! What a member does for a group without being asked: rotating its keys, carrying its user's
 //! revocations, and sharing old keys after a reset.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessellate_group::{Action, Member, PackageKind};
-use tessellate_wire::Time;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
+use tessellate_wire::{Time, UserId};
 
 use super::own_devices::user_chores;
 use super::{Context, Goal, Group};
@@ -25,6 +26,8 @@ pub(super) struct Upkeep {
     pub checkpoints_resume_at: Time,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     asked: Vec<Action>,
+    /// The same for the admins whose recovery keys had no seat at the last look.
+    pub unseated_keys: BTreeSet<UserId>,
 }
 
 impl Group {
@@ -35,7 +38,10 @@ impl Group {
 
     /// Whether it has begun anything but the renewal of its own keys.
     pub fn has_chores_for_others(&self) -> bool {
-        self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(action) if !action.is_rejoin() && !matches!(action, Action::FollowRules(_))))
+        self.wishes.values().any(|wish| match &wish.goal {
+            Goal::Act(action) => !action.is_rejoin() && !matches!(action, Action::FollowRules(_)),
+            goal => matches!(goal, Goal::SeatRecoveryKey(_)),
+        })
     }
 
     /// Whether it is seating a link code, or a device that has used one.
@@ -90,6 +96,7 @@ impl Group {
         let is_sure = !context.account.confirming.is_in_doubt(&context.account.directory);
         if self.is_current() && is_sure && std::mem::take(&mut self.upkeep.needs_review) {
             self.find_chores(context);
+            self.seat_admins_keys(context);
             self.plan_key_search(context);
             return self.advance_key_search(context).into_iter().chain(self.upkeep.fill_at).min();
         }
@@ -103,8 +110,8 @@ impl Group {
         let mut chores =
             if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster(), unix_s) };
         chores.extend(member.missing_links());
-        let rules = context.settings.newest_rules;
-        let is_news = member.roster().rules_of(context.account.identity().device()) < rules;
+        let (rules, roster) = (context.rules_in_use(), member.roster());
+        let is_news = roster.rules_of(context.account.identity().device()).max(roster.oldest_rules()) < rules;
         chores.extend(is_news.then_some(Action::FollowRules(rules)));
 
         for action in chores {

@@ -16,7 +16,6 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Top
 use super::own_devices::unseated_secrets;
 use super::{Context, Group};
 use crate::membership::changes::Part;
-use crate::membership::refused::ROLE_STAYS;
 use crate::membership::{ChangeId, Error, Host, Refused, Status};
 use crate::rows::Table;
 
@@ -141,28 +140,31 @@ impl Group {
         self.advance_nudge(context)
     }
 
-    /// Ends the wishes that asked only for a seat.
+    /// Ends the wishes that have got the device its seat. Other joins wait until it has caught up.
     pub(super) fn handle_seated(&mut self, context: &mut Context) {
+        let mut ids = self.seat_wishes();
+        ids.retain(|id| self.has_led_to_seat(*id, context.account.identity().device()));
+        self.end_seat_wishes(context, ids);
+    }
+
+    fn end_seat_wishes(&mut self, context: &mut Context, ids: Vec<u64>) {
         let (group, epoch) = (self.id(), self.info().epoch);
-        for id in self.seat_wishes() {
+        for id in ids {
             let change = self.wishes[&id].change;
             match self.wishes[&id].goal {
                 Goal::Create => self.invite_founders(context, change),
                 _ => context.invite_own_user(group, change),
             }
             self.seat_secrets(context, change);
-            let part = self.shortfall_of_join(context, id).map_or(Part::Committed { epoch }, Part::Refused);
-            self.end_wish(context, id, part);
+            self.end_wish(context, id, Part::Committed { epoch });
         }
     }
 
-    /// A link changes no member's role, or a user could undo its demotion with the link that it joined by.
-    fn shortfall_of_join(&mut self, context: &Context, id: u64) -> Option<Refused> {
-        let Goal::Join(link) = &self.wishes[&id].goal else { return None };
-        let (link, held) = (link.id(), self.info().role?);
-        let roster = self.member(context.host, context.account)?.roster();
-        let is_short = roster.invites().any(|(open, invite)| open == link && invite.role > held);
-        is_short.then(|| Refused(ROLE_STAYS.into()))
+    /// Whether the wish has led to the device's seat. Another seat's Welcome may be older than the link.
+    fn has_led_to_seat(&self, id: u64, device: DeviceId) -> bool {
+        let Goal::Join(link) = &self.wishes[&id].goal else { return true };
+        let seat = self.replica.as_ref().and_then(|replica| replica.member.roster().seat(device));
+        seat.is_some_and(|seat| seat.invited_by == Some(link.id()))
     }
 
     /// A join that follows a leave would be undone by it, and so waits.
@@ -203,7 +205,7 @@ impl Group {
         if !std::mem::replace(&mut wish.is_posted, true) {
             self.sync();
         } else if self.is_caught_up() {
-            self.handle_seated(context);
+            self.end_seat_wishes(context, self.seat_wishes());
         }
     }
 
@@ -216,7 +218,7 @@ impl Group {
             let own_progress = || wish.intent.as_ref().map(|intent| roster.progress(intent));
             let is_superseded = |intent: &Intent| wish.goal.is_superseded(own_user, roster, intent.epoch());
             // A copy's intent for the same wish may have been signed too early for them.
-            let served = match own_progress() {
+            let mut served = match own_progress() {
                 Some(Progress::Decided(Outcome::Committed { .. })) => wish.also_serves.clone(),
                 _ => Vec::new(),
             };
@@ -233,8 +235,7 @@ impl Group {
                 (Some(Progress::Decided(Outcome::Refused(Reason::BadKeyUpdate))), Goal::Rotate)
                     if wish.remakes < MAX_REMAKES =>
                 {
-                    wish.remakes += 1;
-                    wish.unsign(context.host, group, id);
+                    wish.remake(context.host, group, id);
                     continue;
                 }
                 (Some(Progress::Decided(_)), Goal::Act(Action::Revoke(revocation)))
@@ -247,8 +248,7 @@ impl Group {
                     Some(Progress::Decided(Outcome::Refused(Reason::Revoked))),
                     Goal::Act(Action::Revoke(_)),
                 ) if wish.remakes < MAX_REMAKES && context.account.is_trusted() => {
-                    wish.remakes += 1;
-                    wish.unsign(context.host, group, id);
+                    wish.remake(context.host, group, id);
                     continue;
                 }
                 // The code has been used or cancelled. If it was used, its device is owed the seat.
@@ -258,6 +258,16 @@ impl Group {
                 ) if code.kind == PackageKind::Code && context.account.directory.trusts(&code.credential) => {
                     context.lookups.want(own_user, group);
                     Part::Done
+                }
+                // The key has been replaced since the lookup, or this user is no admin any more.
+                (
+                    Some(Progress::Decided(Outcome::Refused(
+                        Reason::Revoked | Reason::NotAllowed | Reason::Superseded,
+                    ))),
+                    Goal::SeatRecoveryKey(_),
+                ) if wish.remakes < MAX_REMAKES => {
+                    wish.remake(context.host, group, id);
+                    continue;
                 }
                 (Some(Progress::Decided(_)), Goal::SeatRecoveryKey(_) | Goal::Act(Action::AddDevice(_))) => {
                     Part::Done
@@ -285,6 +295,16 @@ impl Group {
                     }
                 }
             };
+            match (&wish.goal, &part, wish.change) {
+                (Goal::Act(Action::Leave), Part::Committed { .. }, _) => {
+                    served.extend(self.repeated_leaves(id))
+                }
+                // The package that was left out may be that of a key which has just been replaced.
+                (&Goal::Add { user, role: Role::Admin }, Part::PartlyAdded { .. }, change) => {
+                    self.wish(context, Goal::SeatRecoveryKey(user), change)
+                }
+                _ => {}
+            }
             self.end_wish(context, id, part);
             served.into_iter().for_each(|id| self.end_wish(context, id, Part::Committed { epoch }));
         }
@@ -297,14 +317,10 @@ impl Group {
     pub(super) fn abandon_wishes(&mut self, context: &mut Context) {
         let status = self.info().status;
         for id in self.wish_ids(|wish| status != Status::Removed || !matches!(wish.goal, Goal::Join(_))) {
-            let own_user = context.account.identity().user();
-            let is_user_gone =
-                self.replica.as_ref().is_some_and(|held| held.member.roster().role(own_user).is_none());
             let part = match (&self.wishes[&id].goal, status) {
                 // The directory decides it, and relays bring it to the groups that this device is not in.
                 (Goal::Act(Action::Revoke(_)), _) => Part::Done,
                 (goal, Status::Forked) => goal.refused(Refused(Error::Forked.to_string())),
-                (Goal::Act(Action::Leave), _) if is_user_gone => Part::Committed { epoch: self.info().epoch },
                 (goal, Status::Deleted) => goal.refused(Reason::Deleted.into()),
                 (goal, _) => goal.refused(Reason::NotMember.into()),
             };
@@ -338,6 +354,18 @@ impl Group {
         }
     }
 
+    /// Whether the app waits for any of its wishes.
+    pub fn has_changes(&self) -> bool {
+        self.wishes.values().any(|wish| wish.change.is_some())
+    }
+
+    /// Whether an intent waits for the user's allowance at this date.
+    pub fn awaits_allowance(&self, unix_s: u64) -> bool {
+        let Some(roster) = self.replica.as_ref().map(|replica| replica.member.roster()) else { return false };
+        let mut intents = self.wishes.values().filter_map(|wish| wish.intent.as_ref());
+        intents.any(|intent| roster.wait_s(roster.payer(intent), intent, unix_s) > 0)
+    }
+
     pub fn is_revoking(&self) -> bool {
         self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Revoke(_))))
     }
@@ -352,6 +380,10 @@ impl Group {
 
     pub(super) fn end_wish(&mut self, context: &mut Context, id: u64, part: Part) {
         let Some(wish) = self.wishes.remove(&id) else { return };
+        let passed = self.replica.as_ref().filter(|_| matches!(part, Part::Done | Part::Committed { .. }));
+        let part = passed
+            .and_then(|held| wish.goal.shortfall(held.member.roster(), context.account))
+            .unwrap_or(part);
         if wish.is_leave() {
             self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
         }
@@ -395,6 +427,11 @@ impl Wish {
     pub(super) fn ask_anew(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
         let hash = Hash::of("tessellate next request", &self.request);
         self.request = Some(StreamId(std::array::from_fn(|index| hash.0[index])));
+        self.unsign(host, group, id);
+    }
+
+    fn remake(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
+        self.remakes += 1;
         self.unsign(host, group, id);
     }
 

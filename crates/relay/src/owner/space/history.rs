@@ -80,7 +80,7 @@ impl History {
 
     fn note_members(&mut self, roster: &Roster) {
         let oldest = self.curtains.iter().map(|curtain| curtain.epoch).min().unwrap_or(u64::MAX);
-        let first = roster.first_seatings();
+        let first = roster.joinings();
         self.joined =
             roster.seats().filter_map(|(device, seat)| Some((device, *first.get(&seat.user)?))).collect();
         self.joined.retain(|_, joined| *joined > oldest);

@@ -7,6 +7,7 @@ mod holding;
 mod late_removals;
 mod named;
 mod restoring;
+mod replaced_devices;
 mod seeded;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,53 @@
+//! Naming the devices that a revocation spares, so that they stay when the same device is revoked twice.
+//!
+//! A name spares a device with all that it has linked. But of two lists for one device only the common names count, so
+//! a device that they spare under different names would fall.
+
+use std::collections::BTreeSet;
+
+use tessellate_wire::DeviceId;
+use tessellate_wire::identity::Credential;
+
+use crate::revocation::chain;
+use crate::{Directory, Identity, MAX_SPARED, Revocation};
+
+impl Directory {
+    /// What `signer` must publish so that the revocation spares whom it says, beside those that stand.
+    pub fn spell_out(&self, revocation: &Revocation, signer: &Identity) -> Vec<Revocation> {
+        let holders = self.holders().map(|held| &held.credential).filter(|held| !revocation.disowns(held));
+        let chains: Vec<_> = holders.map(|held| (chain(held), self.trusts(held))).collect();
+        let (mut due, mut signed) = (BTreeSet::from([revocation.device]), Vec::<Revocation>::new());
+        while let Some(device) = due.pop_first() {
+            let (mut spared, mut linked) = (revocation.spared.clone(), Vec::<DeviceId>::new());
+            for (chain, is_trusted) in &chains {
+                let Some(place) = chain.iter().position(|name| *name == device) else { continue };
+                let later = &chain[place + 1..];
+                let Some(named) = later.iter().position(|name| revocation.spared.contains(name)) else {
+                    continue;
+                };
+                let is_standing = |name: &DeviceId| self.trust.revoked.spares(device, *name);
+                if let Some(standing) = later.iter().rposition(is_standing)
+                    && !later.iter().any(|name| is_standing(name) && spared.contains(name))
+                    && spared.len() < MAX_SPARED
+                {
+                    spared.push(later[standing]);
+                    // It only leads to a device that is kept, and so gets a revocation of its own.
+                    due.extend((standing < named).then_some(later[standing]));
+                }
+                linked.extend(later.last().filter(|_| *is_trusted));
+            }
+            // For a revocation that another device makes without knowing of this one.
+            linked.retain(|name| !spared.contains(name));
+            spared.extend(linked.into_iter().take(MAX_SPARED.saturating_sub(spared.len())));
+            signed.push(Revocation::sign(signer, device, spared));
+            due.retain(|next| signed.iter().all(|done| done.device != *next));
+        }
+        signed
+    }
+
+    /// Whether no recovery key has disowned the device, so that it is trusted or a pardon could bring it back.
+    pub fn may_pardon(&self, credential: &Credential) -> bool {
+        self.is_admitted(credential)
+            && self.disowners(credential).all(|known| !known.is_by_user() && !known.is_handover())
+    }
+}

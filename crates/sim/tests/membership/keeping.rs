@@ -1,0 +1,142 @@
+//! A device that its user keeps stays, or gets its seats back, in any order of events.
+
+use tessellate_device::membership::{Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking};
+use tessellate_sim::{Dev, World};
+
+use crate::devices::revoke_with;
+use crate::pardons::revoked;
+use crate::recovery_keys::replaced;
+use crate::revoking::{is_seated, linked};
+use crate::support::{Membership, seconds};
+
+pub fn keeping(world: &World, kept: &[Dev], key: Option<&RecoveryKey>) -> Revoking {
+    Revoking { keep: kept.iter().map(|kept| world.device_id(*kept)).collect(), recovery_key: key.cloned() }
+}
+
+pub fn revoke_keeping(
+    world: &mut World,
+    [revoker, lost]: [Dev; 2],
+    kept: &[Dev],
+    key: Option<&RecoveryKey>,
+) -> Result<Committed, Refused> {
+    let change = revoke_with(world, revoker, lost, &keeping(world, kept, key));
+    world.await_outcome(revoker, change)
+}
+
+#[test]
+fn a_device_that_each_of_two_revocations_spares_stays() {
+    for (is_linked_between, is_second_offline) in [(false, false), (false, true), (true, false)] {
+        let mut world = World::new(1);
+        let [laptop] = world.add_users();
+        let group = world.group_of(laptop, &[]);
+        let [phone, desktop] = [(); 2].map(|()| linked(&mut world, laptop));
+        let early = (!is_linked_between).then(|| linked(&mut world, phone));
+        world.destroy(laptop);
+        if is_second_offline {
+            world.isolate(desktop);
+        }
+        revoke_keeping(&mut world, [phone, laptop], &[desktop], None).unwrap();
+        let tablet = early.unwrap_or_else(|| linked(&mut world, phone));
+        let how = keeping(&world, &[tablet], None);
+        let second = revoke_with(&mut world, desktop, laptop, &how);
+        world.heal();
+        world.await_outcome(desktop, second).unwrap();
+        world.run_for(seconds(5));
+        let seated = [laptop, phone, tablet].map(|device| is_seated(&mut world, desktop, group, device));
+        assert_eq!(seated, [false, false, true], "only the tablet was kept");
+        assert_eq!(world.device(tablet).membership().standing(), DeviceStanding::Active);
+        assert_eq!(world.device(phone).membership().standing(), DeviceStanding::Revoked);
+    }
+}
+
+#[test]
+fn a_revocation_that_cannot_keep_a_named_device_says_so_and_still_revokes() {
+    let mut world = World::new(1);
+    let (desktop, key) = world.add_user();
+    let group = world.group_of(desktop, &[]);
+    let [laptop, phone] = [(); 2].map(|()| linked(&mut world, desktop));
+    revoked(&mut world, desktop, laptop);
+    let outcome = revoke_keeping(&mut world, [desktop, phone], &[laptop], Some(&key));
+    assert!(outcome.is_err_and(|why| why.0.contains("could not be kept")), "it passed for done");
+    assert!(!is_seated(&mut world, desktop, group, phone));
+}
+
+#[test]
+fn a_pardon_works_after_the_recovery_key_was_replaced() {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    let group = world.group_of(laptop, &[]);
+    let stolen = linked(&mut world, laptop);
+    revoked(&mut world, stolen, laptop);
+    world.destroy(stolen);
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_accounts(&[found]);
+    let key = replaced(&mut world, found, &key);
+    assert!(world.device(laptop).membership().is_revoked());
+    revoke_keeping(&mut world, [found, stolen], &[laptop], Some(&key)).unwrap();
+    world.run_for(seconds(20));
+    assert!(world.is_member(laptop, group), "the laptop stays out");
+}
+
+#[test]
+fn a_pardoned_device_gets_its_seats_back_though_it_was_off_or_had_cleared_the_group() {
+    for is_off in [true, false] {
+        let mut world = World::new(1);
+        let (desktop, key) = world.add_user();
+        let groups = world.closed_groups(desktop, 3);
+        let [laptop, stolen] = [(); 2].map(|()| linked(&mut world, desktop));
+        if is_off {
+            world.kill(laptop);
+        }
+        revoked(&mut world, stolen, laptop);
+        world.destroy(stolen);
+        world.run_for(seconds(3));
+        if !is_off {
+            groups.iter().for_each(|group| world.act(laptop, |core| core.clear_group(*group)).unwrap());
+            world.run_for(seconds(1));
+            world.kill(laptop);
+        }
+        revoke_keeping(&mut world, [desktop, stolen], &[laptop], Some(&key)).unwrap();
+        world.start(laptop);
+        world.run_for(seconds(20));
+        assert!(groups.iter().all(|group| world.is_member(laptop, *group)), "the laptop stays out");
+    }
+}
+
+#[test]
+fn a_device_gets_its_seats_back_at_each_pardon() {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    let [bob] = world.add_users();
+    let group = world.group_of(bob, &[laptop]);
+    world.close(laptop, group);
+    for _ in 0..5 {
+        let stolen = linked(&mut world, laptop);
+        revoked(&mut world, stolen, laptop);
+        world.destroy(stolen);
+        world.run_for(seconds(60));
+        revoke_keeping(&mut world, [laptop, stolen], &[], Some(&key)).unwrap();
+        world.run_for(seconds(20));
+        assert!(world.is_member(laptop, group), "the laptop stays out");
+    }
+}
+
+#[test]
+fn a_thiefs_link_codes_do_not_keep_the_recovery_key_out() {
+    let mut world = World::new(1);
+    let (stolen, key) = world.add_user();
+    let group = world.group_of(stolen, &[]);
+    world.save(stolen, group, "diary");
+    for _ in 0..tessellate_group::MAX_SEATS_PER_USER {
+        world.act(stolen, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+    }
+    world.run_for(seconds(10));
+    world.destroy(stolen);
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.run_for(seconds(20));
+    assert!(world.is_member(found, group), "the recovery key is locked out");
+    let key = replaced(&mut world, found, &key);
+    world.destroy(found);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "diary");
+}
