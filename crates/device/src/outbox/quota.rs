@@ -23,6 +23,8 @@ pub(super) struct Room {
     awaits_board: bool,
     /// The queue's next row when the board last looked for what need not be sent.
     reviewed_at: u64,
+    /// Whether it has done so for a deletion that came after a refusal.
+    has_reviewed_deletion: bool,
 }
 
 impl Queue {
@@ -33,10 +35,6 @@ impl Queue {
 
     fn freeing(&self) -> Option<Freeing> {
         let backlog = || self.entries.iter().filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo);
-        let deletes = |cargo: &Cargo| {
-            // An empty one is what condensing has left of a deletion.
-            cargo.edits().is_some_and(|(_, update)| update.is_empty() || outline::deletes(update))
-        };
         let removes_attachment = backlog().any(|cargo| removal_in(cargo).is_some());
         (removes_attachment || backlog().any(deletes)).then(|| Freeing {
             backlog_bytes: backlog().map(bytes_of).sum::<usize>() as u64,
@@ -78,11 +76,20 @@ impl Outbox {
     }
 
     pub fn take_review(&mut self, board: BoardId) -> bool {
-        let is_due = self.awaits_review(board);
-        if let Some(queue) = self.queues.get_mut(&Topic::Board(board)).filter(|_| is_due) {
-            queue.room.reviewed_at = queue.next_row;
+        let is_refused = self.awaits_review(board);
+        let Some(Queue { room, entries, next_row, .. }) = self.queues.get_mut(&Topic::Board(board)) else {
+            return false;
+        };
+        // A deletion gets the backlog more room, which must not go to what it has deleted.
+        let is_first_deletion = room.refused.is_some()
+            && !room.has_reviewed_deletion
+            && room.reviewed_at != *next_row
+            && entries.back().is_some_and(|entry| deletes(&entry.cargo));
+        room.has_reviewed_deletion |= is_first_deletion;
+        if is_refused || is_first_deletion {
+            room.reviewed_at = *next_row;
         }
-        is_due
+        is_refused || is_first_deletion
     }
 
     pub fn has_edits_behind_quota(&self, board: BoardId) -> bool {
@@ -110,6 +117,11 @@ impl Outbox {
         let entries = self.queues.get(&topic).into_iter().flat_map(|queue| &queue.entries);
         entries.filter(|entry| !entry.has_receipts).map(|entry| &entry.cargo)
     }
+}
+
+fn deletes(cargo: &Cargo) -> bool {
+    // An empty one is what condensing has left of a deletion.
+    cargo.edits().is_some_and(|(_, update)| update.is_empty() || outline::deletes(update))
 }
 
 /// The blob of a large edit from release 0.5 or earlier.

@@ -409,6 +409,12 @@ impl Witnesses {
         if unmatched.len() > 1 && context.relay().is_some_and(|own| tally.read().contains(own)) {
             context.link.visit(unmatched[self.failures as usize % unmatched.len()], context.clock.now);
         }
+        // Relays take a made-up graft for the story itself, so only one that has its start can supply that.
+        let has_a_start =
+            context.holdings.relays(feed.topic, round.question, |holds| feed.lacks_a_start_of(holds));
+        if let Some(relay) = has_a_start.iter().next().filter(|_| !gains_a_start) {
+            context.link.visit(relay, context.clock.now);
+        }
         let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
         context.report(match round.asked.len() {
             _ if gains_a_start && self.failures == 0 => Trouble::Slow,

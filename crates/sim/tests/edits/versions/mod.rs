@@ -6,8 +6,8 @@ mod drafts;
 mod holding;
 mod late_removals;
 mod named;
-mod restoring;
 mod replaced_devices;
+mod restoring;
 mod seeded;
 
 use std::collections::BTreeMap;
