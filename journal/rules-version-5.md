@@ -13,6 +13,8 @@ They share one version, behind the feature `safeguards`. The options below were 
 | Only when a group first needs it | The need is a theft, and the thief would not consent. |
 | **New groups start under it, and older ones by the consent that version 4 prepared** | Chosen. A device of release 0.6 that is added to a new group must upgrade. An old group with a device that never comes back stays under version 4 until that device is revoked. |
 
+A device first consented whenever it looked at a group, so that merely reading one made an epoch. The test of old stores caught that. The first device now waits for a change of its own, and the others follow.
+
 Relays used to check no version on a first epoch. They now withhold their vote until the feature is on, since a node of release 0.6 could not read the group.
 
 ## A user's joining

@@ -27,6 +27,10 @@ impl Roster {
         self.fourth().and_then(|fourth| fourth.follows.get(&device)).map_or(BASE_RULES, |rules| *rules)
     }
 
+    pub fn can_any_follow(&self, rules: u16) -> bool {
+        self.fourth().is_some_and(|fourth| fourth.follows.values().any(|followed| *followed >= rules))
+    }
+
     /// The devices that have not said that they can follow these rules.
     pub fn devices_behind(&self, rules: u16) -> impl Iterator<Item = DeviceId> {
         self.devices().filter(move |device| self.rules_of(*device) < rules)

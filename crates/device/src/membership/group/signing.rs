@@ -26,7 +26,7 @@ enum Lane {
 impl Group {
     /// Goes on while the device is locked out, so that locking an admin out does not put off a removal.
     pub(super) fn sign_wishes(&mut self, context: &mut Context) {
-        while !self.catch_up.is_behind() && self.sign_ready(context) {}
+        while !self.catch_up.is_behind() && (self.sign_ready(context) || self.announce_rules(context)) {}
     }
 
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.

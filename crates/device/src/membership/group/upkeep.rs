@@ -9,6 +9,7 @@ use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{Time, UserId};
 
 use super::own_devices::user_chores;
+use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::agenda::up_to;
 use crate::membership::Status;
@@ -110,18 +111,28 @@ impl Group {
         let mut chores =
             if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster(), unix_s) };
         chores.extend(member.missing_links());
-        let (rules, roster) = (context.rules_in_use(), member.roster());
-        let is_news = roster.rules_of(context.account.identity().device()).max(roster.oldest_rules()) < rules;
-        chores.extend(is_news.then_some(Action::FollowRules(rules)));
+        chores.into_iter().for_each(|chore| _ = self.ask_once(context, chore));
+    }
 
-        for action in chores {
-            let is_wished =
-                self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
-            if !is_wished && !self.upkeep.asked.contains(&action) {
-                self.upkeep.asked.push(action.clone());
-                self.wish(context, Goal::Act(action), None);
-            }
+    /// The first device to say so waits until it has another intent, so that an upgrade alone makes no epochs.
+    /// Returns whether it has made a wish.
+    pub(super) fn announce_rules(&mut self, context: &mut Context) -> bool {
+        let (rules, device) = (context.rules_in_use(), context.account.identity().device());
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        let has_intent = || self.wishes.values().any(|wish| wish.intent.is_some() && !wish.is_leave());
+        (roster.filter(|roster| roster.rules_of(device).max(roster.oldest_rules()) < rules))
+            .is_some_and(|roster| roster.can_any_follow(rules) || has_intent())
+            && self.ask_once(context, Action::FollowRules(rules))
+    }
+
+    fn ask_once(&mut self, context: &mut Context, action: Action) -> bool {
+        let is_wished = |wish: &Wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action);
+        let is_new = !self.upkeep.asked.contains(&action) && !self.wishes.values().any(is_wished);
+        if is_new {
+            self.upkeep.asked.push(action.clone());
+            self.wish(context, Goal::Act(action), None);
         }
+        is_new
     }
 }
 
