@@ -6,7 +6,7 @@
 
 **Cause.** Sixteen uploads shared the link, and each had 30 s in all.
 
-**Fix.** A node begins with one upload at a time. Each quick success allows one more, up to 16, and each upload that takes 10 s halves the number. Refills share that limit. A download fails only after 30 s without progress, or 300 s in all.
+**Fix.** A node begins with one upload at a time. Each quick success allows one more, up to 16, and each upload that takes 10 s halves the number. Refills share that limit. A download fails only after 30 s without progress, or 300 s in all. In the same case all 32 MB then arrived, the link carried 46 MB, and 6 calls failed where 65 to 75 had.
 
 **Test.** `uploads_over_a_narrow_link_do_not_run_out_of_time_together`.
 

@@ -21,7 +21,7 @@ use crate::mailbox::{DiskSpace, Input};
 use crate::orders::Orders;
 use crate::report::Effort;
 use crate::share::ShareGauge;
-use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, PROBE_DISK_EVERY};
+use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN, PROBE_EVERY};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::{CERTIFICATE_EXPIRY, CLOCK_AHEAD_S, UNFLUSHED_BYTES};
 use crate::{Home, Report, files};
@@ -67,7 +67,7 @@ pub struct Driver {
     syncs: u64,
     busy: Duration,
     charter_checked_at: Instant,
-    disk_probed_at: Instant,
+    probed_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -123,7 +123,7 @@ impl Driver {
             syncs: 0,
             busy: Duration::ZERO,
             charter_checked_at: started,
-            disk_probed_at: started,
+            probed_at: started,
         }
     }
 
@@ -213,9 +213,10 @@ impl Driver {
         if let Some(step) = self.core.poll_charter() {
             self.learn(now, &step);
         }
-        if now >= self.disk_probed_at + PROBE_DISK_EVERY {
-            self.disk_probed_at = now;
+        if now >= self.probed_at + PROBE_EVERY {
+            self.probed_at = now;
             self.core.probe_disk();
+            self.parts.trunks.call_anyone_if_alone(now);
         }
         self.core.end_turn();
         self.carry_out(now);
@@ -370,6 +371,8 @@ impl Driver {
             uptime: now - self.started,
             is_draining: self.leaving.is_some() || home.info.is_none() || home.has_new_shards(),
             is_spare: home.is_spare,
+            is_closed_to_devices: home.config.listen.devices.is_none(),
+            is_closed_to_browsers: home.config.browsers.is_none(),
             unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
             lacks_majority: lacks_majority(home, &core),
             stored_bytes: self.core.store_mut().table_bytes(),

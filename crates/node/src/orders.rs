@@ -1,8 +1,10 @@
 //! What an operator can ask of its nodes from afar, and how a node carries that out.
 
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -16,8 +18,8 @@ use tessellate_wire::{Charter, Hash};
 
 use crate::blocklist::{Blocklist, Keeper};
 use crate::mailbox::{Input, Mailbox};
-use crate::trunk::{CallId, Caller};
-use crate::{Report, process};
+use crate::trunk::{CallId, Caller, LONGEST_CALL};
+use crate::{NodeFile, Report, process};
 
 /// It travels as JSON, as does its answer, since the two ends may be of different releases. Each is safe to repeat.
 #[derive(Serialize, Deserialize)]
@@ -137,17 +139,45 @@ impl Orders {
         if self.mailbox.ask(Input::Report)?.run != run {
             return Ok(());
         }
+        let began = Instant::now();
+        // The installed program may know settings that this one does not, and has the last word on them.
+        if let Ok(next) = NodeFile::load(&self.config) {
+            try_listeners(&next, &self.mailbox.ask(Input::Home)?.config)?;
+        }
         let mut check = process::installed_program();
         let check = check.args(["node", "--check", "--config"]).arg(&self.config).output();
         let check = check.context("cannot run the installed program")?;
         let cause = String::from_utf8_lossy(&check.stderr);
         ensure!(check.status.success(), "the installed program would not start: {}", cause.trim());
+        ensure!(began.elapsed() < LONGEST_CALL, "the check took so long that the caller has given up");
         if !self.wants_restart.swap(true, Ordering::SeqCst) {
             tracing::info!("restarting at the operator's order");
             self.mailbox.post(Input::Stop);
         }
         Ok(())
     }
+}
+
+/// A port that the node has now will be free, so only the address is tried then.
+fn try_listeners(next: &NodeFile, present: &NodeFile) -> anyhow::Result<()> {
+    let of_tcp = |NodeFile { listen, browsers, .. }: &NodeFile| {
+        [listen.devices, Some(listen.admin), listen.metrics, browsers.as_ref().map(|it| it.listen)]
+            .into_iter()
+            .flatten()
+    };
+    let unless_own =
+        |address: SocketAddr, is_own| SocketAddr::new(address.ip(), if is_own { 0 } else { address.port() });
+    for address in of_tcp(next).filter(|address| of_tcp(present).all(|own| own != *address)) {
+        TcpListener::bind(unless_own(address, of_tcp(present).any(|own| own.port() == address.port())))
+            .with_context(|| format!("cannot listen on {address}"))?;
+    }
+    let address = next.listen.trunks;
+    if address == present.listen.trunks {
+        return Ok(());
+    }
+    UdpSocket::bind(unless_own(address, address.port() == present.listen.trunks.port()))
+        .map(drop)
+        .with_context(|| format!("cannot listen on UDP {address}"))
 }
 
 fn text_of(charter: &Charter) -> String {

@@ -33,6 +33,11 @@ pub struct Report {
     pub is_draining: bool,
     #[serde(default)]
     pub is_spare: bool,
+    /// Its settings have no listener for them.
+    #[serde(default)]
+    pub is_closed_to_devices: bool,
+    #[serde(default)]
+    pub is_closed_to_browsers: bool,
     /// Other relays' owners of this node's shards that are down, cannot vote, or are still repairing.
     /// With none, it is safe to restart this node.
     pub unready_peers: Vec<String>,

@@ -33,8 +33,8 @@ pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
 pub const HELP_OVERDUE: Duration = Duration::from_millis(2);
 /// A turn has taken this long: half as many writes are worth a helper.
 pub const LONG_TURN: Duration = Duration::from_micros(2500);
-/// An idle node writes to its disk, to see that it still syncs.
-pub const PROBE_DISK_EVERY: Duration = Duration::from_secs(2);
+/// An idle node writes to its disk, to see that it still syncs. One without any trunk calls another node.
+pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// A request to the bucket fails, if it has no connection by then, gets nothing back for so long, or has not ended.
 pub const BUCKET_CONNECTS: Duration = Duration::from_secs(5);
 pub const BUCKET_CALL: Duration = Duration::from_secs(30);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rand::SeedableRng;
+use tessellate_device::membership::Host;
 use tessellate_device::membership::{self, ChangeId, Membership, Status};
 use tessellate_device::{Context, Device};
 use tessellate_wire::Rng;
@@ -78,6 +79,11 @@ impl Client {
         self.shared.act(|_| Ok(()))?;
         let sync = |state: &mut State| Ok((!state.is_turn_due).then(|| state.device.store().0.sync()));
         Ok(self.shared.wait_for(sync).await?.await?)
+    }
+
+    /// The five operators' names, by the newest federation that the device has learned.
+    pub fn relay_names(&self) -> Result<[String; tessellate_wire::ids::RELAYS]> {
+        self.with_membership(|_, host| Ok(host.federation().relays.each_ref().map(|it| it.name.clone())))
     }
 
     pub fn user(&self) -> UserId {

@@ -35,6 +35,10 @@ pub struct Caller {
     pub routes: BTreeMap<String, SocketAddr>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it has a newer key than your federation file names; `operator merge` a newer file first")]
+pub struct NewerKey;
+
 struct Call {
     poll: Poll,
     endpoint: Endpoint,
@@ -87,10 +91,7 @@ impl Caller {
             let Some(LinkMessage::Hello { from, .. }) = call.hear() else { continue };
             let other = node_name(&self.charter.federation, from);
             ensure!(from == self.id(node), "{other} answers at {address} instead");
-            ensure!(
-                call.link.identify(from, self.signer.secret.public()),
-                "it has a newer key than your federation file names; `operator merge` a newer file first"
-            );
+            ensure!(call.link.identify(from, self.signer.secret.public()), NewerKey);
             call.link.say(&LinkMessage::Order(order));
             let Some(LinkMessage::Answer(answer)) = call.hear() else { bail!("it did not finish the call") };
             return Ok(answer);

@@ -31,10 +31,11 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, Release, SecretKey};
 
+pub(crate) use self::timers::LONGEST_CALL;
 use self::timers::LONGEST_READING;
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
-pub use calls::{CallId, Caller};
+pub use calls::{CallId, Caller, NewerKey};
 use dial::Dial;
 use link::{Heard, Link, LinkMessage, STOPPING};
 use socket::{Inbox, Socket};
@@ -173,6 +174,16 @@ impl Trunks {
             if !self.chosen.contains_key(&sibling) {
                 self.dials.entry(sibling).or_insert_with(|| Dial::new(now)).call(now);
             }
+        }
+    }
+
+    /// Nobody dials a node without shards, and all the siblings that it knows of may be gone.
+    pub fn call_anyone_if_alone(&mut self, now: Instant) {
+        let (id, federation) = (self.config.id, &self.config.charter.federation);
+        if self.chosen.is_empty() && federation.node(id).is_some_and(|node| node.shards.is_empty()) {
+            let others = Vec::from_iter(federation.nodes().map(|(node, _)| node).filter(|node| *node != id));
+            let other = others[usize::from_le_bytes(crate::files::random()) % others.len()];
+            self.dials.entry(other).or_insert_with(|| Dial::new(now)).call(now);
         }
     }
 

@@ -389,3 +389,53 @@ fn uploads_over_a_narrow_link_do_not_run_out_of_time_together() {
     assert!(world.run_within(Duration::from_secs(150), |world| world.bucket(relay(1)).puts == 40));
     assert!(world.bucket(relay(1)).longest_call < Duration::from_secs(30));
 }
+
+/// What `operator status --all --wait` asks of a relay's nodes.
+fn is_at_rest(world: &mut World, relay: RelayId) -> bool {
+    let is_safe = |status: Status| {
+        status.is_level && status.peers.iter().all(|peer| peer.is_up && peer.can_vote && peer.is_level)
+    };
+    let mut nodes = world.nodes().into_iter().filter(|node| node.relay == relay);
+    world.has_handed_over(relay) && nodes.all(|node| world.status(node).is_some_and(is_safe))
+}
+
+/// Each operator in turn follows the procedure, with a fault of its own, and believes its status at once.
+fn follow_everywhere(procedure: fn(&mut World, RelayId), fault_after: Duration) {
+    let faults: [fn(&mut World, RelayId); 5] = [
+        World::kill,
+        World::power_off,
+        World::pause,
+        |world, relay| world.bucket(relay).failing_share = 1.0,
+        |world, relay| world.kill(relay.others().next().unwrap()),
+    ];
+    let (mut world, ann, group, blob) = stored(19);
+    for (relay, fault) in RelayId::ALL.into_iter().zip(faults) {
+        procedure(&mut world, relay);
+        world.nodes().into_iter().for_each(|node| world.tell_map(node));
+        world.run_for(fault_after);
+        fault(&mut world, relay);
+        world.run_within(Duration::from_secs(15), |world| is_at_rest(world, relay));
+        world.end_faults();
+        world.run_until("its status says so", |world| is_at_rest(world, relay));
+        assert!(world.bucket(relay).is_repaired(), "{relay:?} is at rest without its objects");
+    }
+    world.commit(ann, group, Change::Rotate);
+    read_at(&mut world, 4, ann, group, blob);
+}
+
+#[test]
+fn no_procedure_loses_an_attachment_to_a_fault_at_any_stage() {
+    let procedures: [fn(&mut World, RelayId); 5] = [
+        World::restart,
+        World::wipe,
+        World::change_key,
+        |world, relay| world.move_shards(relay, &[1]),
+        |world, relay| {
+            world.bucket(relay).lose_all();
+            world.restart(relay);
+        },
+    ];
+    for procedure in procedures {
+        [10, 700, 6_000].into_iter().for_each(|after| follow_everywhere(procedure, ms(after)));
+    }
+}

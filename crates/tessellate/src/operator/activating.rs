@@ -12,6 +12,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::release::FEATURES;
 use tessellate_wire::{Charter, Features, Federation, NodeId, Release};
 
+use super::amending::OTHER_GENERATION;
 use super::description::VERSION;
 use super::seat::Seat;
 use crate::output;
@@ -29,9 +30,9 @@ pub struct Evidence {
     /// is connected to. Repeat it until all your nodes are among them
     #[arg(long, value_name = "NODE_TOML")]
     ask: Vec<PathBuf>,
-    /// For features: ask no node. Make sure yourself that all your nodes have them
+    /// Ask no node. Make sure yourself that your federation file is current, and that your nodes have any features
     #[arg(long, conflicts_with = "ask")]
-    unchecked: bool,
+    pub unchecked: bool,
 }
 
 /// With no names, all of this release's that are off.
@@ -55,10 +56,7 @@ impl Proposal {
     pub fn endorse(mut self, seat: &Seat, evidence: &Evidence, path: &Path) -> anyhow::Result<()> {
         let (federation, own) = (&seat.file.charter.federation, seat.signer.relay);
         let EndorsedActivation { activation, endorsements } = &mut self.turn_on;
-        ensure!(
-            activation.follows == federation.keys_hash(),
-            "the proposal is for another federation or generation"
-        );
+        ensure!(activation.follows == federation.keys_hash(), OTHER_GENERATION);
         let features = activation.features;
         ensure_has("this program", Release::own(), features)?;
         if !evidence.unchecked {

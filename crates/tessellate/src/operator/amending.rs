@@ -5,17 +5,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use serde::{Deserialize, Serialize};
-use tessellate_node::files;
+use tessellate_node::trunk::NewerKey;
+use tessellate_node::{Report, files};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Charter, Federation, PublicKey, RelayId};
+use tessellate_wire::{Charter, Federation, PublicKey, RelayId, RelaySet};
 
 use super::description::{Description, VERSION};
+use super::fleet::{Answer, Fleet};
 use super::seat::{Seat, SeatFiles, save_federation};
 use super::{activating, token_keys};
 use crate::output;
+
+pub const OTHER_GENERATION: &str = "the proposal is for another federation or generation; `operator merge` the newest file, and propose from that";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -81,6 +85,9 @@ pub enum Command {
 #[serde(deny_unknown_fields)]
 struct Proposal {
     version: u32,
+    /// An operator takes its own seat anew, as after the loss of its key, so its map is no outdated one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    starts_afresh: bool,
     change: Endorsed,
     /// The seat as it will be.
     description: Description,
@@ -118,13 +125,20 @@ impl Command {
                     key.public() != operator.current_key(),
                     "make the new key first, with `keygen --add`"
                 );
-                propose(&seat.file.charter.federation, seat.signer.relay, Description::sign(operator, key)?)
+                propose(
+                    &seat.file.charter.federation,
+                    seat.signer.relay,
+                    Description::sign(operator, key)?,
+                    false,
+                )
             }
             Command::ProposeOperator { federation, replace, description } => {
                 let federation = FederationFile::load_signed(&federation)?.charter.federation;
                 let seat = RelayId::ALL.into_iter().find(|seat| federation.operator(*seat).name == replace);
                 let seat = seat.with_context(|| format!("no relay is called {replace:?}"))?;
-                propose(&federation, seat, Description::load(&description)?)
+                let description = Description::load(&description)?;
+                let starts_afresh = description.name == replace;
+                propose(&federation, seat, description, starts_afresh)
             }
             Command::ProposeFeatures { federation, features } => {
                 activating::propose(&FederationFile::load_signed(&federation)?.charter.federation, &features)
@@ -134,8 +148,11 @@ impl Command {
             }
             Command::Endorse { seat, evidence, proposal: path } => match Proposed::load(&path)? {
                 Proposed::Features(features) => features.endorse(&Seat::open(seat)?, &evidence, &path),
-                Proposed::TokenKeys(keys) => keys.endorse(&Seat::open(seat)?, &path),
-                Proposed::SeatKey => endorse(&Seat::open(seat)?, &path),
+                Proposed::TokenKeys(keys) => keys.endorse(&consult_nodes(seat, &evidence)?.0, &path),
+                Proposed::SeatKey => {
+                    let (seat, reports) = consult_nodes(seat, &evidence)?;
+                    endorse(&seat, &reports, &path)
+                }
             },
             Command::Amend { federation, proposal: path } => {
                 update(&federation, |charter| match Proposed::load(&path)? {
@@ -154,10 +171,20 @@ impl Command {
 impl Proposal {
     fn load(path: &Path, federation: &Federation) -> anyhow::Result<Proposal> {
         let proposal: Proposal = toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION))?;
-        let Amendment { follows, key, .. } = proposal.change.amendment;
-        ensure!(follows == federation.keys_hash(), "the proposal is for another federation or generation");
+        let Amendment { follows, key, seat } = proposal.change.amendment;
+        ensure!(follows == federation.keys_hash(), OTHER_GENERATION);
         ensure!(key == proposal.description.clone().checked()?.key, "the proposal names two keys");
+        let (proposed, present) = (proposal.description.operator(), federation.operator(seat).after_plan());
+        ensure!(
+            !proposal.is_rotation(federation) || proposed.map_version >= present.map_version,
+            "{} has changed its nodes since it proposed this key, and has to make a new proposal",
+            present.name
+        );
         Ok(proposal)
+    }
+
+    fn is_rotation(&self, federation: &Federation) -> bool {
+        !self.starts_afresh && self.description.name == federation.operator(self.change.amendment.seat).name
     }
 
     fn apply(self, charter: &Charter) -> anyhow::Result<Charter> {
@@ -170,18 +197,55 @@ impl Proposal {
     }
 }
 
-fn propose(federation: &Federation, seat: RelayId, description: Description) -> anyhow::Result<()> {
+fn propose(
+    federation: &Federation,
+    seat: RelayId,
+    description: Description,
+    starts_afresh: bool,
+) -> anyhow::Result<()> {
     let is_used = federation.relays.iter().any(|operator| operator.keys.contains(&description.key));
     ensure!(!is_used, "that key has been in the federation before");
     let amendment = Amendment { follows: federation.keys_hash(), seat, key: description.key };
     let change = Endorsed { amendment, endorsements: Vec::new() };
-    output::bytes(toml::to_string(&Proposal { version: VERSION, change, description })?.as_bytes(), None)?;
+    output::bytes(
+        toml::to_string(&Proposal { version: VERSION, starts_afresh, change, description })?.as_bytes(),
+        None,
+    )?;
     Ok(())
 }
 
-fn endorse(seat: &Seat, path: &Path) -> anyhow::Result<()> {
+/// Nodes never write the operator's file, and would ignore what is signed for keys that they have left behind.
+fn consult_nodes(files: SeatFiles, evidence: &activating::Evidence) -> anyhow::Result<(Seat, Vec<Report>)> {
+    let (mut fleet, mut reports) = (Fleet::from(Seat::open(files)?), Vec::new());
+    for Answer { name, outcome, .. } in if evidence.unchecked { Vec::new() } else { fleet.survey() } {
+        match outcome {
+            Ok(report) => reports.push(report),
+            Err(error) if error.is::<NewerKey>() => return Err(error.context(name)),
+            Err(_) => {}
+        }
+    }
+    if reports.is_empty() && !evidence.unchecked {
+        output::note("note: none of your nodes answers, so this goes by your federation file alone");
+    }
+    Ok((fleet.seat, reports))
+}
+
+/// A new operator starts with empty disks, which it fills from three other relays.
+fn could_refill(seat: RelayId, report: &Report) -> bool {
+    let unfit = report.core.peers.iter().filter(|peer| !(peer.is_up && peer.can_vote && peer.is_repaired));
+    let own = (!report.core.is_repaired).then_some(report.id.relay);
+    let unfit: RelaySet = unfit.map(|peer| peer.node.relay).chain(own).chain([seat]).collect();
+    RelayId::ALL.len() - unfit.len() >= MAJORITY
+}
+
+fn endorse(seat: &Seat, reports: &[Report], path: &Path) -> anyhow::Result<()> {
     let federation = &seat.file.charter.federation;
     let mut proposal = Proposal::load(path, federation)?;
+    ensure!(
+        proposal.is_rotation(federation)
+            || reports.iter().all(|it| could_refill(proposal.change.amendment.seat, it)),
+        "fewer than three of the other relays could fill the newcomer; wait for them, or pass --unchecked"
+    );
     let change = &mut proposal.change;
     change.endorsements.retain(|(relay, _)| *relay != seat.signer.relay);
     change.endorsements.push((seat.signer.relay, seat.endorse(&change.amendment)?));

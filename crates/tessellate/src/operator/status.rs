@@ -148,7 +148,10 @@ pub fn obstacle_to_move(report: &Report) -> Option<String> {
     let mut short: BTreeSet<&str> = BTreeSet::new();
     for name in &report.unready_peers {
         let peer = report.peer_names.iter().zip(&report.core.peers).find(|(known, _)| *known == name);
-        if !peer.is_some_and(|(_, peer)| peer.is_up && peer.can_vote && peer.is_repaired) {
+        // Relays fill up together, and could not each wait for the others to make room first.
+        if !peer.is_some_and(|(_, peer)| {
+            peer.is_up && peer.can_vote && (peer.is_repaired || report.is_disk_nearly_full)
+        }) {
             short.extend(name.rsplit_once('-').map(|(relay, _)| relay));
         }
     }

@@ -10,6 +10,7 @@ use tessellate_wire::admission::{EndorsedTokenKeys, TokenKeys};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Charter, Federation, PublicKey};
 
+use super::amending::OTHER_GENERATION;
 use super::description::VERSION;
 use super::seat::Seat;
 use crate::output;
@@ -45,10 +46,7 @@ impl Proposal {
         self.token_keys.check_shape()?;
         self.ensure_not_overtaken(federation)?;
         let EndorsedTokenKeys { list, endorsements } = &mut self.token_keys;
-        ensure!(
-            list.follows == federation.keys_hash(),
-            "the proposal is for another federation or generation"
-        );
+        ensure!(list.follows == federation.keys_hash(), OTHER_GENERATION);
         ensure!(list.proposed_unix_ms <= unix_ms(MOST_AHEAD)?, "the proposal is dated over a day ahead");
         endorsements.retain(|(relay, _)| *relay != own);
         endorsements.push((own, seat.signer.secret.sign(list)));

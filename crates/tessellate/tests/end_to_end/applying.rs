@@ -214,3 +214,14 @@ fn a_move_to_a_node_whose_disk_fills_ends_with_the_way_out() {
     write_list(&relays, "washington", "", &[0]);
     apply(&relays, "washington", "--gone 1").expect(0);
 }
+
+#[test]
+fn a_node_is_not_advertised_for_what_it_does_not_listen_to() {
+    let relays = Relays::start();
+    write_list(&relays, "washington", "", &[0]);
+    let list = relays.cluster.dir.join("washington.toml");
+    std::fs::write(&list, std::fs::read_to_string(&list).unwrap() + "browser_url = 'wss://a.example'")
+        .unwrap();
+    assert!(apply(&relays, "washington", "").stderr.contains("`browsers.listen`"));
+    assert_eq!(relays.node(0).report().unwrap().edition.map_versions, [1; 5]);
+}

@@ -157,3 +157,30 @@ fn a_block_passes_to_the_node_that_replaces_a_relays_only_one() {
     assert_eq!(relays.exit_code(0), Some(0));
     assert_eq!(order(&relays, "blocked").expect(0), user);
 }
+
+#[test]
+fn a_node_refuses_a_restart_at_a_port_that_is_taken() {
+    let (relays, taken) = (Relays::start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut config = relays.node(0).config.clone();
+    config.listen.metrics = Some(taken.local_addr().unwrap());
+    config.save(&relays.node(0).config_path()).unwrap();
+    operator(&relays.node(0).dir, "rolling-restart --config node.toml --wait 30")
+        .expect_failure("cannot listen");
+}
+
+#[test]
+fn a_user_whom_three_operators_block_is_served_by_the_other_two() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    for name in &tessellate_node::cluster::REGIONS[..3] {
+        operator(&relays.cluster.dir, &format!("block {} --user {}", seat(name), alice.user)).expect(0);
+    }
+    relays.kill([3, 4]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| alice.set(&group, "a", "1"));
+        let refusals = "refusals_by_reason_total{reason=\"user_blocked\"}";
+        eventually(|| (0..3).all(|node| metric(&relays, node, refusals).is_some()));
+        relays.restart([3, 4]);
+    });
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tessellate_node::cluster::REGIONS;
 
-use crate::federation::{free_address, seat};
+use crate::federation::{free_address, seat, start_new_node};
 use crate::harness::{Home, Relays, eventually, operator, status_once_safe};
 
 /// Amends the cluster's own file, which all its nodes watch unless they are given another.
@@ -89,16 +89,30 @@ fn a_rotation_reaches_the_owners_of_other_shards_in_a_quiet_federation() {
     relays.wait_until(|report| report.edition.generation == 1);
 }
 
+fn propose_oslo(dir: &Path) -> String {
+    operator(dir, "keygen --keys oslo.keys").expect(0);
+    let line = format!("describe --keys oslo.keys --name oslo --node {}", free_address());
+    fs::write(dir.join("oslo.toml"), operator(dir, &line).expect(0)).unwrap();
+    operator(dir, "propose-operator --federation federation.toml --replace sydney oslo.toml").expect(0)
+}
+
 #[test]
 fn a_replaced_relays_node_fails_even_if_the_newcomer_has_none_of_its_number() {
     let mut relays = Relays::start_with(2, |_| {});
-    let dir = relays.cluster.dir.clone();
-    operator(&dir, "keygen --keys oslo.keys").expect(0);
-    let line = format!("describe --keys oslo.keys --name oslo --node {}", free_address());
-    fs::write(dir.join("oslo.toml"), operator(&dir, &line).expect(0)).unwrap();
-    let line = "propose-operator --federation federation.toml --replace sydney oslo.toml";
-    pass(&dir, operator(&dir, line).expect(0));
+    pass(&relays.cluster.dir, propose_oslo(&relays.cluster.dir));
     assert_eq!(relays.exit_code(9), Some(1));
+}
+
+#[test]
+fn a_device_knows_a_new_operator_by_its_own_name() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    pass(&relays.cluster.dir, propose_oslo(&relays.cluster.dir));
+    eventually(|| {
+        alice.ok(&["sync"]);
+        !alice.run(&["sync", "--relay", "oslo"]).stderr.contains("no relay is called")
+    });
+    alice.refused(&["sync", "--relay", "sydney"], "oslo");
 }
 
 #[test]
@@ -131,4 +145,58 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
     add("old.toml", "--ask nodes/tokyo-0/node.toml").expect_failure("newer keys");
     add("old.toml", "--unchecked").expect(0);
     add("federation.toml", "--unchecked").expect(0);
+}
+
+#[test]
+fn a_rotation_that_would_take_the_map_back_is_refused() {
+    let relays = Relays::start();
+    let run = |line: &str| operator(&relays.cluster.dir, line);
+    let endorse = |name| run(&format!("endorse {} proposal.toml", seat(name)));
+    run("keygen --add --keys nodes/tokyo-0/operator.keys").expect(0);
+    let proposal = run(&format!("propose-key {}", seat("tokyo"))).expect(0);
+    fs::write(relays.cluster.dir.join("proposal.toml"), proposal).unwrap();
+    REGIONS[..3].iter().for_each(|name| _ = endorse(name).expect(0));
+    run(&format!("add-node {} --gateway-only --node {}", seat("tokyo"), free_address())).expect(0);
+    endorse("sydney").expect_failure("a new proposal");
+    run("amend --federation federation.toml proposal.toml").expect_failure("a new proposal");
+}
+
+#[test]
+fn token_keys_that_are_proposed_from_an_old_file_are_not_endorsed_in_vain() {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..0);
+    rotate(&relays, "tokyo");
+    relays.wait_until(|report| report.edition.generation == 1 && report.is_voting());
+    let run = |line: &str| operator(&relays.cluster.dir, line);
+    let key = run("keygen --add --keys maker.keys").expect(0);
+    let proposal = run(&format!("propose-token-keys --federation old.toml {key}")).expect(0);
+    fs::write(relays.cluster.dir.join("proposal.toml"), proposal).unwrap();
+    for name in ["sydney", "tokyo"] {
+        run(&format!("endorse --federation old.toml --keys nodes/{name}-0/operator.keys proposal.toml"))
+            .expect_failure("`operator merge`");
+    }
+}
+
+#[test]
+fn no_operator_is_replaced_while_too_few_others_could_refill_its_seat() {
+    let mut relays = Relays::start();
+    relays.kill([2, 3]);
+    eventually(|| relays.node(0).report().unwrap().core.peers.iter().filter(|peer| !peer.is_up).count() >= 2);
+    let dir = &relays.cluster.dir;
+    fs::write(dir.join("proposal.toml"), propose_oslo(dir)).unwrap();
+    operator(dir, &format!("endorse {} proposal.toml", seat("washington")))
+        .expect_failure("fewer than three");
+}
+
+#[test]
+fn a_gateway_whose_siblings_are_gone_learns_of_a_rotation_from_other_relays() {
+    let mut relays = Relays::start();
+    let line = format!("add-node {} --gateway-only --node {}", seat("sydney"), free_address());
+    operator(&relays.cluster.dir, &line).expect(0);
+    let gateway = start_new_node(&mut relays, &seat("sydney"), 1, "gateway");
+    detach(&mut relays, gateway..gateway + 1);
+    relays.kill([4]);
+    rotate(&relays, "tokyo");
+    relays.restart([gateway]);
+    eventually(|| relays.node(gateway).report().is_ok_and(|report| report.edition.generation == 1));
 }

@@ -97,3 +97,18 @@ fn two_tokens_with_the_same_limit_have_an_allowance_each() {
     let [first, second] = [issue(), issue()];
     assert_ne!(first, second, "they are one token");
 }
+
+#[test]
+fn a_home_whose_token_has_expired_still_shows_its_board() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    alice.set(&group, "goal", "ship");
+    let path = relays.path("alice").join("federation.toml");
+    let mut file: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    file["token"] = operator(&relays.cluster.dir, "token --keys maker.keys --valid-for 1").expect(0).into();
+    std::fs::write(path, file.to_string()).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    alice.unconfirmed(&["sync"]);
+    assert!(alice.unconfirmed(&["board", "show", &group]).contains("ship"));
+}

@@ -49,8 +49,15 @@ impl Session {
             bail!("{} holds no device; run `tessellate init` first", home.display());
         }
         let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
-        let relays = relay_names(&options);
+        let preferred = options.config.preferred_relay;
         let client = Client::open(open_storage(home, deadline).await?, options)?;
+        // The device may have learned of operators that the file does not have.
+        let relays = client.relay_names()?;
+        if let relay = find_relay(&relays, &arguments)?
+            && relay != preferred
+        {
+            client.prefer_relay(relay)?;
+        }
         Session::start(client, relays, deadline, notices)?.run(home, work).await
     }
 
@@ -65,12 +72,13 @@ impl Session {
         let deadline = Instant::now() + arguments.timeout;
         let text = federation.to_toml();
         let (options, notices) = options(federation, &arguments)?;
+        let relays = names_in_file(&options);
+        find_relay(&relays, &arguments)?;
         let storage = open_storage(home, deadline).await?;
         if !storage.keys(&[])?.is_empty() {
             bail!("{} already holds a device", home.display());
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
-        let relays = relay_names(&options);
         let client = Client::create(storage, options, enrolment()?)?;
         let result = Session::start(client, relays, deadline, notices)?.run(home, work).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
@@ -167,7 +175,13 @@ async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, E
     }
 }
 
-fn relay_names(options: &Options) -> [String; RELAYS] {
+fn find_relay(names: &[String; RELAYS], arguments: &SessionArguments) -> anyhow::Result<Option<RelayId>> {
+    let Some(wanted) = &arguments.relay else { return Ok(None) };
+    let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == *wanted);
+    relay.map(Some).with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))
+}
+
+fn names_in_file(options: &Options) -> [String; RELAYS] {
     options.config.federation.relays.each_ref().map(|operator| operator.name.clone())
 }
 
@@ -177,13 +191,7 @@ fn options(
 ) -> anyhow::Result<(Options, watch::Receiver<Notices>)> {
     let mut options = Options::from(file);
     options.config.watch_closed_boards = false;
-    if let Some(wanted) = &arguments.relay {
-        let names = relay_names(&options);
-        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == *wanted);
-        let relay =
-            relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
-        options.config.preferred_relay = Some(relay);
-    }
+    options.config.preferred_relay = find_relay(&names_in_file(&options), arguments).unwrap_or_default();
     let (sender, notices) = watch::channel(Notices::default());
     Ok((options.on_event(move |event| _ = sender.send_if_modified(|notices| notices.note(event))), notices))
 }

@@ -94,7 +94,7 @@ impl Session {
 
     /// [`Session::read_board`] for a command that changes nothing.
     pub async fn prepare_to_read(&self, id: BoardId) -> anyhow::Result<Board> {
-        match self.read_board(id).await? {
+        match self.read_board(id).await.map_err(as_unconfirmed)? {
             Some((board, _)) => Ok(board),
             None => Err(self.not_confirmed()?.into()),
         }
@@ -180,7 +180,7 @@ impl Session {
 
     /// Other commands do not wait for earlier attachments, which may be large or over a quota.
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
-        self.sync_everything().await?;
+        self.sync_everything().await.map_err(as_unconfirmed)?;
         for info in self.client.groups()? {
             let awaiting = self.client.group(info.group).boards_awaiting_history()?;
             for id in awaiting.into_iter().filter(|_| info.status == Status::Member) {
@@ -324,6 +324,7 @@ pub fn print_unless_failed(
     synced: anyhow::Result<()>,
     print: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let synced = synced.map_err(as_unconfirmed);
     if synced.as_ref().err().is_none_or(|error| error.is::<NotConfirmed>()) {
         print()?;
     }

@@ -1,7 +1,7 @@
 //! What a device hears in passing that its user should know.
 
 use tessellate_sdk::{Event, MembershipEvent};
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{Refusal, RelaySet};
 
 use crate::output::{self, printable};
@@ -12,6 +12,8 @@ pub struct Notices {
     pub latest_refusal: Option<Refusal>,
     /// Relays that will not have this device at all.
     closed_doors: RelaySet,
+    /// Those of them whose operators have blocked the user, which says nothing of the others.
+    blocks: RelaySet,
     /// Reasons why changes were refused, those of earlier commands included.
     refused_changes: Vec<String>,
 }
@@ -30,6 +32,9 @@ impl Notices {
                         | Refusal::UserBlocked
                 ) {
                     self.closed_doors.insert(node.relay);
+                }
+                if *refusal == Refusal::UserBlocked {
+                    self.blocks.insert(node.relay);
                 }
                 self.latest_refusal = Some(refusal.clone());
             }
@@ -63,7 +68,8 @@ impl Notices {
 
     /// It takes a majority, since one relay may be lying.
     pub fn reason_shut_out(&self) -> Option<&Refusal> {
-        self.latest_refusal.as_ref().filter(|_| self.closed_doors.len() >= MAJORITY)
+        let closed = self.closed_doors.len();
+        self.latest_refusal.as_ref().filter(|_| closed - self.blocks.len() >= MAJORITY || closed == RELAYS)
     }
 
     /// A command that exited with 3 is no longer there to report its refusal, so this one does.

@@ -142,8 +142,10 @@ impl Run {
             let is_overtaken =
                 answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > last);
             ensure!(!is_overtaken, "another command has changed your map meanwhile");
+            let reports = Vec::from_iter(answers.iter().flat_map(|answer| &answer.outcome));
+            reports.iter().try_for_each(|report| self.ensure_listens(report))?;
             if awaits_moves {
-                self.ensure_heirs_have_room(&Vec::from_iter(answers.iter().flat_map(|it| &it.outcome)))?;
+                self.ensure_heirs_have_room(&reports)?;
             }
             let causes = answers.iter().filter_map(|Answer { node, name, outcome }| match outcome {
                 Ok(report) => Some(format!("{name}: {}", obstacle(report)?)),
@@ -163,6 +165,15 @@ impl Run {
             }
             std::thread::sleep(POLL);
         }
+    }
+
+    fn ensure_listens(&self, report: &Report) -> anyhow::Result<()> {
+        let lacking = match self.list.entry(report.id.number).map(|entry| entry.node()) {
+            Some(node) if node.device_address.is_some() && report.is_closed_to_devices => "listen.devices",
+            Some(node) if node.browser_url.is_some() && report.is_closed_to_browsers => "browsers.listen",
+            _ => return Ok(()),
+        };
+        bail!("{} needs `{lacking}` in its node.toml, and a restart, to serve as the list says", report.name)
     }
 
     fn ensure_heirs_have_room(&self, reports: &[&Report]) -> anyhow::Result<()> {

@@ -1,0 +1,13 @@
+# An expired token made `sync` exit with 1
+
+**Found by** a model tester of 230106d0.
+
+**How it showed.** `board show` did too, and printed nothing, where the manual gives 3 and the device's copy.
+
+**Cause.** A refusal counted as passing only if that very command had left work waiting.
+
+**Fix.** It also does for `sync` and for commands that read.
+
+**Test.** `a_home_whose_token_has_expired_still_shows_its_board`.
+
+**Cost.** None.

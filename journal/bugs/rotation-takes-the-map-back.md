@@ -1,0 +1,13 @@
+# A key rotation took a relay back to a machine that was gone
+
+**Found by** a model tester of 230106d0.
+
+**How it showed.** A machine was replaced while a proposal went round. Applying that dropped the healthy node, and the whole relay was out.
+
+**Cause.** A proposal carries a map, a new key's map always wins, and no command compared the versions.
+
+**Fix.** `endorse` and `amend` refuse a rotation with an older map. A proposal that gives a seat to the same name anew says so, since its map is rightly the first. `endorse` also refuses a replacement that fewer than three relays could fill. A map that is signed after the last endorsement is noticed only if the file for `amend` has it.
+
+**Test.** `a_rotation_that_would_take_the_map_back_is_refused` and `no_operator_is_replaced_while_too_few_others_could_refill_its_seat`.
+
+**Cost.** A replacement under the same name needs release 0.7 for all three commands.
