@@ -18,7 +18,7 @@ Only the last was built.
 | Follow the tenures back to a disk that was whole, and merge every disk since. | It needs no knowledge of who voted. Any node's sight of a map or a plan names the owners. |
 
 It runs only after a recovery has stalled, so ordinary moves are as before. The shards count as filled only once the records of all those keepers are here too.
-An empty disk speaks only for tenures after the first map that it learns, since it may have been started with an old file.
+An empty disk speaks only for tenures after the first map that it learns, since it may have been started with an old file. It speaks for all once three relays know of no earlier life of its node.
 
 ## A wrong guess
 

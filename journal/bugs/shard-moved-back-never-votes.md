@@ -10,4 +10,4 @@
 
 **Test.** `no_short_sequence_of_maps_makes_relays_forget_their_votes` plays 48 sequences with a killed or paused node, over a change that only the first owners know to be chosen.
 
-**Cost.** One more row, and two messages within a relay. If a node in between is gone for good, or first ran when it already had the shards, the relay still counts as having lost a disk.
+**Cost.** One more row, and two messages within a relay. If a node in between is gone for good, or first ran after the shards had left it, the relay still counts as having lost a disk. `shards_keep_their_votes_on_a_way_through_nodes_that_had_never_run` is expected to fail.

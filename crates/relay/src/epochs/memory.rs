@@ -311,6 +311,14 @@ impl Memory {
     pub fn trusts(&mut self, host: &mut impl Host, peer: NodeId, report: &Report) -> bool {
         self.absorb(host, &report.known);
         self.heard.insert(peer.relay);
+        // Had this node voted for a gained shard on another disk, three relays would have recorded that life.
+        if self.custody.trail.past.speaks_after.is_none()
+            && self.heard.len() >= MAJORITY
+            && self.custody.may_inherit(Incarnation::default())
+        {
+            self.custody.trail.past.speaks_after = Some(0);
+            self.save(host);
+        }
         let ends = match &report.findings {
             Findings::Group { group, .. } => [group, group],
             Findings::Page { from, through, .. } => [from, through],

@@ -549,3 +549,34 @@ fn a_vouch_for_an_emptied_disk_counts_for_nothing() {
     world.run_for(seconds(20));
     assert!(!world.status(node(1, 0)).unwrap().can_vote, "it has recovered without the vote");
 }
+
+/// Three relays give their shards to new nodes and take them back, while the first nodes are down.
+fn pass_through_new_nodes(do_they_run: bool) {
+    let mut world = World::new(6);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    choose_unseen(&mut world, [ann, bob], group);
+    (3..5).for_each(|seat| world.start(relay(seat)));
+    for owner in [1, 0] {
+        (0..3).for_each(|seat| world.move_shards(relay(seat), &[owner]));
+        (0..3).filter(|_| !do_they_run).for_each(|seat| world.kill(node(seat, 1)));
+        tell_all(&mut world);
+        world.run_for(seconds(3));
+    }
+    world.end_faults();
+    world.run_until("the votes are back", |world| world.has_handed_over(relay(0)));
+    world.settle();
+    world.commit(bob, group, Change::Rotate);
+}
+
+#[test]
+fn shards_keep_their_votes_on_a_way_through_new_nodes() {
+    pass_through_new_nodes(true);
+}
+
+/// An open bug. Such a node cannot tell that it is new, and has not lost a disk with votes. Operators have to vouch.
+#[test]
+#[should_panic(expected = "until the votes are back")]
+fn shards_keep_their_votes_on_a_way_through_nodes_that_had_never_run() {
+    pass_through_new_nodes(false);
+}

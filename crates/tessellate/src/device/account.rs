@@ -14,8 +14,8 @@ use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use super::session::{
-    NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_unless_failed,
-    update_federation, vacate, write_private,
+    NotConfirmed, REVOKED, Session, SessionArguments, as_unconfirmed, holds_device, print_own_copy,
+    print_unless_failed, update_federation, vacate, write_private,
 };
 use crate::output::{self, Format};
 
@@ -304,7 +304,7 @@ async fn link(session: &Session) -> anyhow::Result<()> {
 }
 
 async fn list(session: &Session, format: Format, is_long: bool) -> anyhow::Result<()> {
-    print_unless_failed(session.confirm(session.client.sync()).await, || {
+    print_own_copy(session.confirm(session.client.sync()).await, || {
         let columns = ["device", "state", "date", "name"];
         format.table(&columns[..if is_long { 4 } else { 2 }], session.client.devices()?.iter().map(describe))
     })

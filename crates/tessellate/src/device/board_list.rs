@@ -3,7 +3,7 @@
 use serde_json::json;
 use tessellate_sdk::{BoardId, Error, Group, GroupId};
 
-use super::session::{Session, drain, print_unless_failed};
+use super::session::{Session, drain, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
 
 pub async fn create(session: &Session, group: GroupId, title: &str) -> anyhow::Result<()> {
@@ -30,7 +30,7 @@ pub async fn print(session: &Session, group: GroupId, format: Format) -> anyhow:
         session.confirm(group.sync_boards()).await?;
         session.confirm(drain(&group)).await
     };
-    print_unless_failed(synced.await, || {
+    print_own_copy(synced.await, || {
         let rows = group.boards()?.into_iter().map(|info| {
             json!({ "id": info.id, "title": info.title, "updated": info.updated_unix_s, "unread": info.is_unread })
         });

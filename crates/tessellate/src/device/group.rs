@@ -8,7 +8,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::json;
 use tessellate_sdk::{Asked, BoardKey, Change, Group, GroupId, Role, Status, UserId};
 
-use super::session::{NotConfirmed, Session, print_unless_failed};
+use super::session::{NotConfirmed, Session, print_own_copy, print_unless_failed};
 use crate::output::{self, Format};
 
 #[derive(Subcommand)]
@@ -99,7 +99,7 @@ impl Command {
                     session.sync_board(&board).await?;
                     read_titles(session, |id| id == group).await
                 };
-                print_unless_failed(synced.await, || print_status(board.group(), format))
+                print_own_copy(synced.await, || print_status(board.group(), format))
             }
             Command::List { former, format } => {
                 let print = if former { print_former } else { print_list };
@@ -107,7 +107,7 @@ impl Command {
                     session.sync_everything().await?;
                     read_titles(session, |_| !former).await
                 };
-                print_unless_failed(synced.await, || print(session, format))
+                print_own_copy(synced.await, || print(session, format))
             }
             Command::Clear { group } => clear(session, group).await,
         }

@@ -9,7 +9,7 @@ use tessellate_sdk::yrs::Update;
 use tessellate_sdk::{BoardId, MAX_IMPORT_BYTES, check_import};
 
 use super::board::confirm_saved;
-use super::session::{Session, as_unconfirmed, is_outside, print_unless_failed};
+use super::session::{Session, as_unconfirmed, is_outside, print_own_copy};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -67,7 +67,7 @@ pub async fn export(
     }
     // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.
     let omits_refused = !with_refused && board.status()?.is_synced;
-    print_unless_failed(synced, || {
+    print_own_copy(synced, || {
         output::bytes(&if omits_refused { board.export_without_refused()? } else { board.export()? }, file)
     })
 }

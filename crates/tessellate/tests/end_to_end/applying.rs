@@ -217,7 +217,7 @@ fn a_move_to_a_node_whose_disk_fills_ends_with_the_way_out() {
 
 #[test]
 fn a_node_is_not_advertised_for_what_it_does_not_listen_to() {
-    let relays = Relays::start();
+    let relays = Relays::start_with(1, |config| config.browsers = None);
     write_list(&relays, "washington", "", &[0]);
     let list = relays.cluster.dir.join("washington.toml");
     std::fs::write(&list, std::fs::read_to_string(&list).unwrap() + "browser_url = 'wss://a.example'")

@@ -94,7 +94,7 @@ impl Session {
 
     /// [`Session::read_board`] for a command that changes nothing.
     pub async fn prepare_to_read(&self, id: BoardId) -> anyhow::Result<Board> {
-        match self.read_board(id).await.map_err(as_unconfirmed)? {
+        match self.read_board(id).await? {
             Some((board, _)) => Ok(board),
             None => Err(self.not_confirmed()?.into()),
         }
@@ -146,7 +146,7 @@ impl Session {
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let board = self.open_board(id)?;
-        print_unless_failed(self.sync_board(&board).await, || print(&board))
+        print_own_copy(self.sync_board(&board).await, || print(&board))
     }
 
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
@@ -319,12 +319,19 @@ pub fn is_outside(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::NotMember | Error::TurnedDown(_)))
 }
 
+/// [`print_unless_failed`] for a command that only reads, which a new token would let finish.
+pub fn print_own_copy(
+    synced: anyhow::Result<()>,
+    print: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    print_unless_failed(synced.map_err(as_unconfirmed), print)
+}
+
 /// What the device has is worth printing after [`NotConfirmed`], but not after a failure.
 pub fn print_unless_failed(
     synced: anyhow::Result<()>,
     print: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let synced = synced.map_err(as_unconfirmed);
     if synced.as_ref().err().is_none_or(|error| error.is::<NotConfirmed>()) {
         print()?;
     }
