@@ -25,3 +25,8 @@ What an edit builds on is no kind of its own. It holds that edit back, behind th
 Edits that lie only in a tab's document cannot be stored, by their nature. The host knows which views have some, and both a sign-out and a leave [reject](bugs/leave-overtakes-disconnected-edits.md) for them.
 
 A subdocument is an ordinary board to the device. Counting all of a group's subdocuments for each outer document would have needed no new row, but one refused page would have made every document in the space `refused`.
+
+## The table
+
+`crates/sim/tests/edits/unsafe_work/table.rs` crosses eight kinds of work with three kinds of board, three states and five calls. It destroys the author as soon as the call says that all is saved, and a member that was away must then get the work.
+It found one more gap, which is open: a version that is unsaved when its author loses the right to write is dropped, and not kept as refused.

@@ -499,3 +499,39 @@ test('another tab does not sign out or leave while a document holds edits that c
   assert.equal(await bo.page.evaluate(leave, board), undefined);
   await shows(ada.page, { first: 'saved', last: 'notes' });
 });
+
+test('whenSaved() and flush() end while later edits keep coming', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await save(ada.page, 'first', 'saved');
+  ada.line.delayMs = 150;
+  const outcome = await ada.page.evaluate(async (board) => {
+    const type = () => provider.doc.getText().insert(0, '.');
+    type();
+    const typing = setInterval(type, 100);
+    const waits = Promise.all([provider.whenSaved(), client.space(board).flush()]).then(() => 'ended');
+    const outcome = await Promise.race([waits, new Promise((resolve) => setTimeout(resolve, 30_000))]);
+    clearInterval(typing);
+    return outcome;
+  }, board);
+  assert.equal(outcome, 'ended');
+});
+
+test('a call just after connect() comes after the edits that waited for that', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  await save(ada.page, 'secret', 'the password');
+  const bo = await newUser(world, root);
+  await bo.page.evaluate(() => client.published());
+  const board = await ada.page.evaluate(async (user) => {
+    provider.disconnect();
+    map.delete('secret');
+    provider.connect();
+    await provider.board.add([user], 'viewer');
+    return provider.board.id;
+  }, bo.id);
+  await bo.page.evaluate((board) => lib.open(board, new lib.Y.Doc({ gc: false })), board);
+  await becomes(bo.page, () => provider.synced, true);
+  const state = await bo.page.evaluate(() => String.fromCharCode(...lib.Y.encodeStateAsUpdate(provider.doc)));
+  assert.doesNotMatch(state, /password/);
+});

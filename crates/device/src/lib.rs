@@ -48,6 +48,7 @@ pub use device::Device;
 pub use device::attachments::Piece;
 pub use device::diagnosis::Finding;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
+pub use device::ledger::WorkSoFar;
 #[cfg(feature = "yrs")]
 pub use device::postponed::{KeyEdit, Postponed};
 pub use device::spaces::{BoardInfo, subdocument_board};

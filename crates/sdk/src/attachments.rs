@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::options::fresh_random;
 use crate::shared::{Core, State};
-use crate::{BlobId, Board, EditId, Error, Pending, Piece, Result};
+use crate::{BlobId, Board, BoardId, EditId, Error, Pending, Piece, Result};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -18,7 +18,7 @@ impl Board {
     pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
         self.shared().act(|state| {
             let blob = state.device.add_attachment(self.id(), content)?;
-            Ok(await_upload(state, blob))
+            Ok(await_upload(state, self.id(), blob))
         })
     }
 
@@ -59,7 +59,7 @@ impl Board {
         }
         shared.act(|state| {
             let blob = state.device.finish_attachment(id, draft)?;
-            Ok(await_upload(state, blob))
+            Ok(await_upload(state, self.id(), blob))
         })
     }
 
@@ -111,9 +111,9 @@ impl<F: FnMut(&mut Core)> Drop for OnDrop<'_, F> {
     }
 }
 
-fn await_upload(state: &mut State, blob: BlobId) -> (BlobId, Pending<()>) {
+fn await_upload(state: &mut State, board: BoardId, blob: BlobId) -> (BlobId, Pending<()>) {
     let (waiter, saved) = oneshot::channel();
-    state.uploads.insert(blob, waiter);
+    state.uploads.insert(blob, (board, waiter));
     (blob, Pending(saved))
 }
 

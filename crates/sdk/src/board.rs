@@ -90,8 +90,7 @@ impl Board {
 
     /// Like [`Board::export`], but only what the board has, as other members see it once it is synced.
     pub fn export_without_refused(&self) -> Result<Vec<u8>> {
-        self.shared()
-            .read(|state| Ok(state.device.board_state(self.id).ok_or(Error::Closed)?.encode_with(&[])))
+        self.shared().read(|state| state.device.export_without_refused(self.id)?.ok_or(Error::Closed))
     }
 
     /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.

@@ -1,5 +1,7 @@
 //! A group's boards: making, listing and opening them, and waiting for their unsaved work.
 
+use tessellate_device::WorkSoFar;
+
 use crate::shared::Core;
 use crate::view::View;
 use crate::{Board, BoardId, BoardInfo, BoardKey, BoardStatus, Client, Error, Group, Result};
@@ -116,10 +118,8 @@ impl Group {
     pub async fn flush(&self) -> Result<()> {
         let mut outcome = Ok(());
         for id in self.boards_with_work()? {
-            self.client
-                .shared
-                .wait_for(|state| Ok((state.device.board_status(id).unsaved == 0).then_some(())))
-                .await?;
+            let mut wait = WorkSoFar::edits_on(id);
+            self.client.shared.wait_for(|state| Ok(state.device.has_ended(&mut wait).then_some(()))).await?;
             if self.client.board_status(id)?.refused > 0 {
                 self.client.change(|device| device.review_refused(id))?;
             }

@@ -163,6 +163,7 @@ impl Driver {
             tell_listeners(state, &event);
             self.events.push(event);
         }
+        state.end_dropped_uploads();
         self.set_alarm(state.device.deadline());
         if state.is_closing {
             self.closing = Some(state.device.store().0.sync());

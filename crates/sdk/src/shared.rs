@@ -41,7 +41,7 @@ pub(crate) struct State {
     /// How many handles each open board has.
     pub open_boards: HashMap<BoardId, usize>,
     pub outcomes: HashMap<ChangeId, oneshot::Sender<Result<Committed>>>,
-    pub uploads: HashMap<BlobId, oneshot::Sender<Result<()>>>,
+    pub uploads: HashMap<BlobId, (BoardId, oneshot::Sender<Result<()>>)>,
     /// Made on first use, since its buffer is the largest part of an idle client.
     pub events: Option<broadcast::Sender<Event>>,
 }
@@ -65,7 +65,16 @@ impl State {
 
     pub fn end_upload(&mut self, blob: BlobId, outcome: Result<()>) {
         // A send fails if the app has stopped waiting, which it may.
-        self.uploads.remove(&blob).into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
+        self.uploads.remove(&blob).into_iter().for_each(|(_, waiter)| _ = waiter.send(outcome.clone()));
+    }
+
+    /// No event tells of those.
+    pub fn end_dropped_uploads(&mut self) {
+        let dropped =
+            self.uploads.extract_if(|blob, (board, _)| self.device.has_dropped_attachment(*board, *blob));
+        dropped.for_each(|(_, (_, waiter))| {
+            _ = waiter.send(Err(tessellate_device::Error::NoSuchAttachment.into()))
+        });
     }
 }
 
@@ -197,7 +206,7 @@ impl std::ops::Deref for Handle {
 fn halt(state: &mut Result<State>, reason: Error) {
     let Ok(running) = state else { return };
     running.outcomes.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
-    running.uploads.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
+    running.uploads.drain().for_each(|(_, (_, waiter))| drop(waiter.send(Err(reason.clone()))));
     *state = Err(reason);
 }
 

@@ -182,9 +182,20 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return new Promise((resolve, reject) => {
       if (this.courier.hasMissedEdits) throw new TessellateError('unsaved', UNSENT);
       if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
+      let [isAsked, isSaved] = [false, false];
+      const end = () => {
+        isSaved = true;
+        this.endWaits();
+      };
       this.waits.add(() => {
         const [state, { closedBy }] = [this.saveState, this.client.tab];
-        if (state === 'saved') resolve();
+        if (state === 'local' && !isAsked) {
+          isAsked = true;
+          // The device has every edit so far, and later ones may keep the state from ever being `saved`.
+          // The state also tells of any failure.
+          this.client.tab.call('flushBoard', this.board.id, !!this.inner).then(end, () => undefined);
+        }
+        if (state === 'saved' || isSaved) resolve();
         else if (state === 'refused') reject(new TessellateError('refused-work', 'some edits were refused'));
         else if (closedBy) reject(closedBy);
         else if (this.hasGivenUp) reject(new TessellateError('unsaved', UNSENT));

@@ -12,6 +12,7 @@ mod spaces;
 mod store;
 mod versions;
 mod views;
+mod waits;
 
 use std::sync::Arc;
 

@@ -14,7 +14,7 @@ use crate::context::{Core, Standing};
 use crate::document::add_all;
 use crate::document::shedding::Footprint;
 use crate::membership::Host;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, RefusedEdit};
 use crate::rows::{Rows, Table};
 use crate::sealing::parse_authored;
 use crate::{BoardState, Document, Store, merge_updates};
@@ -55,6 +55,22 @@ pub(crate) fn mark_to_shed<'a, S: Store>(
         shed.add(updates);
         rows.put(Table::Tainted.of_board(board), &shed);
     }
+}
+
+/// The board without its refused edits, if it may hold any.
+pub(crate) fn without_shed<S: Store>(
+    rows: &Rows<S>,
+    board: BoardId,
+    state: &BoardState,
+) -> Option<BoardState> {
+    is_marked(rows, board).then(|| {
+        let shed = marked_to_shed(rows, board).unwrap_or_else(|| {
+            let mut shed = Footprint::default();
+            shed.add(RefusedEdit::all(rows, board).iter().map(|refused| &refused.update[..]));
+            shed
+        });
+        state.without(&shed).0
+    })
 }
 
 /// `None` if release 0.5 or earlier has marked the board, and so not said what to shed.

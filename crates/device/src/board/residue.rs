@@ -145,14 +145,17 @@ impl Residue {
             schedule
         });
         let is_unplaced = schedule.since_s.is_some();
-        let own =
+        let mut own =
             outbox.own_edits(board).filter(|(_, update, _)| is_unplaced && leaves_residue(update, false));
         Residue {
             board,
             schedule,
             through: if is_unplaced { Places::of(&cursor.heads()) } else { Places::default() },
             coverage: context.rows.get(&Table::Coverage.of_board(board)).unwrap_or_default(),
-            unechoed: own.last().map(|(edits, ..)| edits.first).filter(|edit| !echoes.has_come_back(*edit)),
+            unechoed: own
+                .next_back()
+                .map(|(edits, ..)| edits.first)
+                .filter(|edit| !echoes.has_come_back(*edit)),
             is_unplaced,
             has_loser: false,
             has_ended: false,

@@ -70,6 +70,12 @@ impl<S: Store, D: Document> Device<S, D> {
             .then(|| self.outbox.saved_share(Topic::Blob(id, blob)))
     }
 
+    /// Whether an attachment has left the device and its outbox, as when any member removes it.
+    pub fn has_dropped_attachment(&self, id: BoardId, blob: BlobId) -> bool {
+        !self.outbox.is_uploading(id, blob)
+            && !blob::is_stored(&self.core.context.rows, Topic::Blob(id, blob))
+    }
+
     /// The first bytes of the range, or `None` while they are fetched or loaded. Ask again after each turn.
     /// `reader` is any number that no other reader of the attachment has. End with [`Device::stop_reading`].
     pub fn read_attachment(

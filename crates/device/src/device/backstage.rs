@@ -64,6 +64,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         if self.outbox.held_back(id).is_some()
             || self.outbox.awaits_review(id)
+            || self.owes_titles(id)
             || self.doubtful_uploads.contains_key(&id)
         {
             self.open_backstage_or_retry(id);
@@ -173,6 +174,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let is_needed = is_busy
             || self.outbox.held_back(id).is_some()
             || self.outbox.has_edits_behind_quota(id)
+            || self.owes_titles(id)
             || self.doubtful_uploads.contains_key(&id)
             || self.needs_reading(id);
         let linger = if self.awaiting_backstage.is_empty() { LINGER } else { Duration::ZERO };

@@ -225,7 +225,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
     pub fn edit_state(&self, id: BoardId, edit: EditId) -> Result<EditState, Error> {
-        if let Some((_, _, is_saved)) = self.outbox.own_edits(id).find(|(edits, ..)| edits.contains(edit)) {
+        if let Some((_, _, is_saved)) = self.outbox.own_edits(id).rfind(|(edits, ..)| edits.contains(edit)) {
             return Ok(match is_saved {
                 true => EditState::Saved,
                 false if self.is_uninvited(id) => EditState::Refused,

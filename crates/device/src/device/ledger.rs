@@ -13,6 +13,24 @@ use crate::membership::Status;
 use crate::rows::Table;
 use crate::{BoardStatus, Document, EditId, Store};
 
+/// A wait for a board's work, which later edits do not draw out.
+pub struct WorkSoFar {
+    board: BoardId,
+    /// Those may end in an edit, so they come first.
+    awaits_uploads: bool,
+    last_edit: Option<EditId>,
+}
+
+impl WorkSoFar {
+    pub fn on(board: BoardId) -> WorkSoFar {
+        WorkSoFar { board, awaits_uploads: true, last_edit: None }
+    }
+
+    pub fn edits_on(board: BoardId) -> WorkSoFar {
+        WorkSoFar { awaits_uploads: false, ..WorkSoFar::on(board) }
+    }
+}
+
 impl<S: Store, D: Document> Device<S, D> {
     /// The board's page of the ledger. It fills in only the counts of work.
     pub(super) fn work_on(&self, id: BoardId) -> BoardStatus {
@@ -30,6 +48,9 @@ impl<S: Store, D: Document> Device<S, D> {
         for (edits, update) in self.outbox.unsaved_edits(id) {
             let is_part_of_upload = work.unsaved_attachments > 0 && Catalogue::is_only_adding(update);
             work.unsaved += if is_part_of_upload { 0 } else { edits.count as usize };
+        }
+        if self.owes_titles(id) {
+            work.unsaved += std::mem::take(&mut work.refused);
         }
         if work.unsaved_work() > 0 && self.is_uninvited(id) {
             work.refused_attachments += std::mem::take(&mut work.unsaved_attachments);
@@ -62,6 +83,19 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn is_saving(&self, id: BoardId, status: &BoardStatus) -> bool {
         status.unsaved_work() > 0
             || self.core.membership.group(id.group).is_some_and(|info| info.status == Status::Creating)
+    }
+
+    /// Whether that work is saved or refused. Ask again after each turn.
+    pub fn has_ended(&self, wait: &mut WorkSoFar) -> bool {
+        let (id, work) = (wait.board, self.work_on(wait.board));
+        wait.awaits_uploads &= self.is_saving(id, &BoardStatus { unsaved: 0, ..work });
+        if wait.awaits_uploads {
+            return false;
+        }
+        wait.last_edit =
+            wait.last_edit.or_else(|| self.last_unsaved_edit(id).filter(|_| !self.owes_titles(id)));
+        let is_past = |last| self.outbox.unsaved_edits(id).all(|(edits, _)| !edits.contains(last));
+        work.unsaved == 0 || wait.last_edit.is_some_and(is_past)
     }
 
     /// It is saved only once all earlier ones are.

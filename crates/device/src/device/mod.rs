@@ -9,7 +9,7 @@ mod contests;
 pub(crate) mod diagnosis;
 pub(crate) mod import;
 mod inbound;
-mod ledger;
+pub(crate) mod ledger;
 mod lost_attachments;
 #[cfg(feature = "yrs")]
 pub(crate) mod postponed;

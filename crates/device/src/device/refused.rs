@@ -11,7 +11,7 @@ use crate::context::Standing;
 use crate::membership::Status;
 use crate::outbox::RefusedEdit;
 use crate::rows::Table;
-use crate::{Connectivity, Document, EditId, Edits, Error, Store};
+use crate::{Connectivity, Document, EditId, Edits, Error, Store, board};
 
 impl<S: Store, D: Document> Device<S, D> {
     /// An open board as one update, with the own edits that were refused and all that they build on.
@@ -19,6 +19,16 @@ impl<S: Store, D: Document> Device<S, D> {
         let updates = self.refused_with_base(id);
         self.core.context.rows.check()?;
         Ok(self.board_state(id).map(|state| state.encode_with(&slices(&updates))))
+    }
+
+    /// The same without them. A former member cannot read the board afresh, so its copy still has them.
+    pub fn export_without_refused(&self, id: BoardId) -> Result<Option<Vec<u8>>, Error> {
+        let rows = &self.core.context.rows;
+        let export = self
+            .board_state(id)
+            .map(|state| board::without_shed(rows, id, state).as_ref().unwrap_or(state).encode_with(&[]));
+        rows.check()?;
+        Ok(export)
     }
 
     /// The updates of own edits that were refused. Edits that shared a record share an update.

@@ -321,6 +321,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.review_versions(id);
         }
         self.rebuild_if_tainted(id);
+        self.give_refused_titles(id);
         self.note_unwatched_news(id);
         self.advance_backstage(id);
     }

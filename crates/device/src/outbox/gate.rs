@@ -44,7 +44,7 @@ impl Outbox {
 
     pub fn held_back(&self, board: BoardId) -> Option<EditId> {
         let gate = self.queues.get(&Topic::Board(board))?.gate?;
-        self.own_edits(board).any(|(edits, ..)| edits.contains(gate)).then_some(gate)
+        self.own_edits(board).rev().any(|(edits, ..)| edits.contains(gate)).then_some(gate)
     }
 
     pub(super) fn load_gates<S: Store>(&mut self, context: &Context<S>) {

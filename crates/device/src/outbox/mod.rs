@@ -257,7 +257,7 @@ impl Outbox {
     }
 
     /// Each unsettled own edit with its update, and whether it is saved.
-    pub fn own_edits(&self, board: BoardId) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
+    pub fn own_edits(&self, board: BoardId) -> impl DoubleEndedIterator<Item = (Edits, &Bytes, bool)> {
         self.queues.get(&Topic::Board(board)).into_iter().flat_map(Queue::own_edits)
     }
 

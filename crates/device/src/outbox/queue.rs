@@ -505,7 +505,7 @@ impl Queue {
         self.ask_for_receipts(&mut core.context, &mut stubs);
     }
 
-    pub fn own_edits(&self) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
+    pub fn own_edits(&self) -> impl DoubleEndedIterator<Item = (Edits, &Bytes, bool)> {
         let edits =
             self.entries.iter().enumerate().filter_map(|(index, it)| Some((index, it.cargo.edits()?)));
         edits.map(|(index, (edits, update))| (edits, update, index < self.saved))

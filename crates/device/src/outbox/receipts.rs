@@ -11,7 +11,7 @@ use tessellate_wire::receipt::{Receipt, SavedProof};
 use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
 use super::Outbox;
-use super::entry::Entry;
+use super::queue::Queue;
 use crate::Store;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
@@ -75,20 +75,15 @@ impl Outbox {
     /// Marks the edits that were saved before the device last stopped.
     pub(super) fn load_proofs<S: Store>(&mut self, context: &mut Context<S>) {
         for (topic, _, (proof, rows)) in context.rows.scan::<ProofRow>(&Table::Proof.key()) {
-            let (Some(queue), proof) = (self.queues.get_mut(&topic), Arc::new(proof)) else { continue };
-            let is_proved = |entry: &&mut Entry| rows.iter().any(|rows| rows.contains(&entry.rows.start));
-            let whole = proof.receipts.iter().filter(|receipt| receipt.statement.except.is_empty());
-            let holders: RelaySet = whole.map(|receipt| receipt.relay).collect();
-            for entry in queue.entries.iter_mut().filter(is_proved) {
-                (entry.has_receipts, entry.holders, entry.proof) = (true, holders, Some(proof.clone()));
+            if let Some(queue) = self.queues.get_mut(&topic) {
+                queue.load_proof(proof, &rows);
             }
+        }
+        for queue in self.queues.values_mut() {
             // Only edits have their receipts stored. A notice or a proof ahead of one must not make that unsaved again.
             let proved = queue.entries.iter().rposition(|entry| entry.proof.is_some()).unwrap_or(0);
-            queue
-                .entries
-                .range_mut(..proved)
-                .filter(|entry| entry.is_verbatim())
-                .for_each(|entry| entry.has_receipts = true);
+            let earlier = queue.entries.range_mut(..proved).filter(|entry| entry.is_verbatim());
+            earlier.for_each(|entry| entry.has_receipts = true);
             queue.report_saved(context);
         }
     }
@@ -162,5 +157,45 @@ impl Outbox {
             core.context.rows.put(Table::Proof.numbered(topic, last), &(proof, rows));
             core.context.rows.ticket();
         }
+    }
+}
+
+impl Queue {
+    fn load_proof(&mut self, proof: SavedProof, rows: &[Range<u64>]) {
+        let whole = proof.receipts.iter().filter(|receipt| receipt.statement.except.is_empty());
+        let holders: RelaySet = whole.map(|receipt| receipt.relay).collect();
+        let proof = Arc::new(proof);
+        for rows in rows {
+            let first = self.entries.partition_point(|entry| entry.rows.start < rows.start);
+            for entry in self.entries.range_mut(first..).take_while(|entry| entry.rows.start < rows.end) {
+                (entry.has_receipts, entry.holders, entry.proof) = (true, holders, Some(proof.clone()));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use tessellate_wire::GroupId;
+    use tessellate_wire::merkle::Tree;
+
+    use super::*;
+    use crate::outbox::Cargo;
+
+    /// This takes a tenth of a second. With a walk over the queue for each proof it takes many minutes.
+    #[test]
+    fn loading_a_proof_for_each_of_many_edits_is_quick() {
+        const EDITS: u64 = 200_000;
+        let mut queue = Queue::new(Topic::of_group(GroupId([0; 32])));
+        (0..EDITS).for_each(|row| queue.push(row, Cargo::Record(Bytes::new()), 0));
+        let proof = SavedProof { records: Tree::new(vec![Hash::ZERO]).prove(&[0]), receipts: Vec::new() };
+        let began = Instant::now();
+        for row in (0..EDITS).step_by(2) {
+            queue.load_proof(proof.clone(), std::slice::from_ref(&(row..row + 1)));
+            assert!(began.elapsed() < Duration::from_secs(30));
+        }
+        assert!(queue.entries.iter().all(|entry| entry.has_receipts == (entry.rows.start % 2 == 0)));
     }
 }

@@ -1,5 +1,6 @@
 //! Where a client keeps its keys, boards and outbox.
 
+mod long_values;
 mod sqlite;
 mod stray_log;
 

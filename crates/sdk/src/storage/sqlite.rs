@@ -20,6 +20,7 @@ use rusqlite::{Connection, OptionalExtension};
 use tessellate_device::{Batch, Store, StoreError};
 
 use super::Storage;
+use super::long_values::LongValues;
 use super::stray_log::syncs_behind_log;
 use crate::{Error, Result};
 
@@ -30,6 +31,7 @@ const SYNC_COUNT: &str = "synced";
 
 pub struct SqliteStorage {
     database: Connection,
+    long_values: LongValues,
     log: Arc<File>,
     syncs: Cell<i32>,
     has_written: bool,
@@ -131,6 +133,7 @@ impl SqliteStorage {
         _ = empty_log(&database);
         File::open(directory)?.sync_all()?;
         Ok(SqliteStorage {
+            long_values: LongValues::load(&database)?,
             database,
             log: Arc::new(log),
             syncs: Cell::new(syncs),
@@ -175,8 +178,10 @@ impl SqliteStorage {
             )?;
             let mut delete = transaction.prepare_cached("DELETE FROM pairs WHERE key = ?")?;
             for (key, value) in batch {
+                let first =
+                    self.long_values.split(&transaction, &key, value.as_deref().unwrap_or_default())?;
                 match value {
-                    Some(value) => put.execute([key, value])?,
+                    Some(_) => put.execute([&key, first])?,
                     None => delete.execute([key])?,
                 };
             }
@@ -189,11 +194,18 @@ impl Store for SqliteStorage {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let mut select =
             self.database.prepare_cached("SELECT value FROM pairs WHERE key = ?").map_err(failed)?;
-        select.query_row([key], |row| row.get(0)).optional().map_err(failed)
+        select
+            .query_row([key], |row| self.long_values.join(&self.database, key, row.get(0)?))
+            .optional()
+            .map_err(failed)
     }
 
     fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
-        self.try_scan("SELECT key, value FROM pairs WHERE key >= ? ORDER BY key", prefix).map_err(failed)
+        let pairs = self.try_scan("SELECT key, value FROM pairs WHERE key >= ? ORDER BY key", prefix);
+        let join = |(key, first): (Vec<u8>, _)| {
+            self.long_values.join(&self.database, &key, first).map(|value| (key, value))
+        };
+        pairs.and_then(|pairs| pairs.into_iter().map(join).collect()).map_err(failed)
     }
 
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
@@ -245,6 +257,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::storage::long_values::PIECE_BYTES;
 
     fn batch(pairs: &[(&[u8], Option<&[u8]>)]) -> Batch {
         pairs.iter().map(|(key, value)| (key.to_vec(), value.map(<[u8]>::to_vec))).collect()
@@ -349,6 +362,25 @@ mod tests {
         assert!(has_trace());
         let _open = SqliteStorage::open(&killed).unwrap();
         assert!(!has_trace());
+    }
+
+    #[test]
+    fn values_that_are_too_long_for_a_row_are_kept_replaced_and_deleted_whole() {
+        let home = tempfile::tempdir().unwrap();
+        for length in [Some(2 * PIECE_BYTES + 1), Some(PIECE_BYTES + 7), None, Some(PIECE_BYTES)] {
+            let value = length.map(|length| Vec::from_iter((0..length).map(|index| (index % 251) as u8)));
+            let mut store = SqliteStorage::open(&home).unwrap();
+            store.write(batch(&[(b"a", value.as_deref()), (b"b", Some(b""))])).unwrap();
+            let longest = store
+                .database
+                .query_row("SELECT max(length(value)) FROM pairs", [], |row| row.get::<_, u32>(0));
+            assert!(longest.unwrap() as usize <= PIECE_BYTES && store.get(b"a").unwrap() == value);
+            drop(store);
+            assert!(
+                SqliteStorage::open(&home).unwrap().scan(b"a").unwrap().pop().map(|(_, value)| value)
+                    == value
+            );
+        }
     }
 
     #[test]

@@ -65,10 +65,8 @@ pub async fn export(
         output::note("note: this device is not a member, so this is its last copy");
         synced = Ok(());
     }
-    // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.
-    let omits_refused = !with_refused && board.status()?.is_synced;
     print_own_copy(synced, || {
-        output::bytes(&if omits_refused { board.export_without_refused()? } else { board.export()? }, file)
+        output::bytes(&if with_refused { board.export()? } else { board.export_without_refused()? }, file)
     })
 }
 

@@ -40,6 +40,7 @@ mod storage_key;
 mod tokens;
 mod trimming;
 mod unsaved_work;
+mod unsent_edits;
 mod upgrades;
 mod upkeep;
 mod users;

@@ -36,6 +36,23 @@ async fn every_wait_fails_for_refused_work_until_it_is_discarded() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_wait_for_an_upload_ends_when_another_member_removes_it() {
+    let relays = Relays::start();
+    let [(_ann, hers), (bob, his)] = team([relays.options(0), relays.options(1)]).await;
+    bob.set_online(false).unwrap();
+    let (blob, upload) = his.add_attachment(&vec![7; 40 << 20]).unwrap();
+    soon(hers.saved(hers.remove_attachment(blob).unwrap())).await.unwrap();
+    bob.set_online(true).unwrap();
+    // On a busy machine the upload may end first.
+    assert!(
+        soon(upload)
+            .await
+            .err()
+            .is_none_or(|error| error == tessellate_device::Error::NoSuchAttachment.into())
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_edit_from_before_a_restart_is_refused_like_any_other() {
     let relays = Relays::start();
     let storage = || SqliteStorage::open(relays.path("bob")).unwrap();

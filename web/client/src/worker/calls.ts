@@ -144,7 +144,9 @@ export function makeCalls(
       lists.tell(space);
     },
     syncList: (space: SpaceId) => lists.sync(space),
-    flushSpace: (space: SpaceId) => lists.flush(space),
+    flushSpace: (space: SpaceId) => lists.flush(driver.core.boardsWithWork(space)),
+    flushBoard: (board: BoardId, withSubdocuments: boolean) =>
+      lists.flush([board, ...(withSubdocuments ? driver.core.subdocumentsWithWork(board) : [])]),
     createBoards: (space: SpaceId, titles: string[]) =>
       withTitles(space, once, (core) =>
         titles.map((title) => {

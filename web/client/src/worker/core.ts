@@ -4,7 +4,7 @@ import type { KeyRange, Write } from '../../wasm/core.js';
 import type { ErrorCode, Failure } from '../errors.js';
 import type { BoardId, Role, SpaceId, UserId } from '../types.js';
 
-export { Core, Rows, default as loadCore } from '../../wasm/core.js';
+export { Core, Rows, Wait, default as loadCore } from '../../wasm/core.js';
 export type { KeyRange, Write };
 
 export interface Turn {

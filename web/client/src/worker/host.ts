@@ -4,7 +4,7 @@ import { TessellateError, failureOf, hasDevice, messageOf, storageCleared, wrong
 import { OTHER_RELEASE, PROTOCOL_VERSION, digestOf, names } from '../protocol.js';
 import type { FromHost, FromView, Hello, News, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
-import { makeCalls } from './calls.js';
+import { type Calls, makeCalls } from './calls.js';
 import { Core, type CoreEvent, type Rows, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
@@ -18,6 +18,16 @@ import { StartedCalls } from './started-calls.js';
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
 const FEW_BOARDS = 32;
+/** These rest on a board's content, so they wait for edits that a provider which is connecting has yet to send. */
+const AFTER_EDITS = new Set<keyof Calls>([
+  'change',
+  'stopWriting',
+  'createInvite',
+  'exportBoard',
+  'saveVersion',
+  'prepareRestore',
+  'restoreVersion',
+]);
 
 /** What the host needs of the worker that it runs in. */
 export interface Surroundings {
@@ -37,6 +47,8 @@ interface Guest {
   views: Map<string, OpenBoard>;
   /** Aborted once the tab has gone. */
   life: AbortController;
+  /** Its calls that wait for its edits. Later ones keep their place behind them. */
+  callsAfterEdits: number;
 }
 
 export class Host {
@@ -141,7 +153,7 @@ export class Host {
   }
 
   private handle(tab: Guest, message: Exclude<ToHost, Hello>): void {
-    if (message.type === 'call') return void this.answer(tab, message);
+    if (message.type === 'call') return void this.answerInOrder(tab, message);
     if (message.type === 'answered') return this.started.forget(message.tab, message.id);
     try {
       this.receiveFromView(tab, message);
@@ -199,6 +211,7 @@ export class Host {
       tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post,
       views: new Map(),
       life: new AbortController(),
+      callsAfterEdits: 0,
     };
     this.tabs.set(id, tab);
     const forget = () => {
@@ -227,6 +240,22 @@ export class Host {
         post(message);
       });
     };
+  }
+
+  private async answerInOrder(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {
+    const areEditsComing = () => [...tab.views].some(([view, board]) => board.expectsEditsOf(view));
+    if (AFTER_EDITS.has(call.method) && (tab.callsAfterEdits > 0 || areEditsComing())) {
+      tab.callsAfterEdits++;
+      await this.driver.until(() => !areEditsComing() || undefined);
+      // The store may have to load the call's board again.
+      const handle = () => {
+        tab.callsAfterEdits--;
+        void this.answer(tab, call);
+      };
+      this.inbox.add({ request: call, handle });
+    } else {
+      await this.answer(tab, call);
+    }
   }
 
   private async answer(tab: Guest, call: ToHost & { type: 'call' }): Promise<void> {

@@ -2,8 +2,8 @@
 
 import { TessellateError } from '../errors.js';
 import type { News } from '../protocol.js';
-import type { ListedBoard, SpaceId } from '../types.js';
-import type { BoardStatus, Core } from './core.js';
+import type { BoardId, ListedBoard, SpaceId } from '../types.js';
+import { type BoardStatus, type Core, Wait } from './core.js';
 import type { Driver } from './driver.js';
 
 /** A list that keeps changing is sent again after this long, or after so many times as long as it took to make. */
@@ -57,13 +57,11 @@ export class Lists {
     } while (!this.driver.core.isListSynced(space));
   }
 
-  async flush(space: SpaceId): Promise<void> {
-    const boards = this.driver.core.boardsWithWork(space);
-    const unsaved = [...boards];
-    await this.driver.until((core) => {
-      for (let last; (last = unsaved.at(-1)) && !statusOf(core, last).saving;) unsaved.pop();
-      return unsaved.length === 0 || undefined;
-    });
+  /** Resolves once the boards' work so far is saved. */
+  async flush(boards: BoardId[]): Promise<void> {
+    const wait = new Wait(boards);
+    await this.driver.until((core) => wait.hasEnded(core) || undefined);
+    wait.free();
     if (boards.some((board) => statusOf(this.driver.core, board).refused))
       throw new TessellateError('refused-work', 'some edits were refused');
   }

@@ -84,6 +84,12 @@ export class OpenBoard {
     return [...this.views.values()].some((view) => view.hasUnsent || view.hasUnsendable || view.holdsCopy);
   }
 
+  /** Whether the view is about to send edits with its catch-up. */
+  expectsEditsOf(id: string): boolean {
+    const view = this.views.get(id);
+    return !!view?.owesCatchUp && !!view.hasUnsent && !view.held && !view.hasUnsendable;
+  }
+
   get isBusy(): boolean {
     return this.storing + this.reads > 0;
   }

@@ -7,9 +7,11 @@ use tessellate_wire::limits::MAX_BOARDS;
 use tessellate_wire::{BoardId, BoardKey, GroupId, Hash};
 
 use super::Device;
+use crate::context::Standing;
 use crate::document::{Title, TitleWriter};
 use crate::membership::{self, check_title};
-use crate::{Document, EditId, Error, Store};
+use crate::outbox::RefusedEdit;
+use crate::{BoardState, Document, EditId, Error, Store};
 
 /// The first byte of the keys that no list shows: the index's, and those of subdocuments.
 const UNLISTED: u8 = BoardKey::INDEX.0[0];
@@ -75,6 +77,44 @@ impl<S: Store, D: Document> Device<S, D> {
         let update = writer.write(state, context.rng.random(), entry, title, context.calendar.best_guess());
         self.spaces.relisted.insert(group);
         Ok(self.take_edit(group.index(), update.into(), false))
+    }
+
+    /// No app has a document from which to make those again.
+    pub(in crate::device) fn owes_titles(&self, id: BoardId) -> bool {
+        id.key == BoardKey::INDEX
+            && self.outbox.refused_edits(id) > 0
+            && self.core.standing(id.group) == Standing::Writer
+    }
+
+    /// Gives each refused title again under its own date, unless the synced index has a later one.
+    pub(in crate::device) fn give_refused_titles(&mut self, id: BoardId) {
+        let index = self.boards.get(&id).filter(|index| self.owes_titles(id) && index.is_synced());
+        let Some(state) = index.and_then(|index| index.state()) else { return };
+        let (mut titles, mut updates) = (state.titles(), Vec::new());
+        for (key, refused) in self.refused_titles(id.group) {
+            let (title, client) = (titles.entry(key).or_default(), self.core.context.rng.random());
+            if title.given_unix_s <= refused.given_unix_s {
+                updates.push(TitleWriter::default().write(
+                    state,
+                    client,
+                    (key, title),
+                    &refused.text,
+                    refused.given_unix_s,
+                ));
+            }
+        }
+        self.discard_refused(id);
+        updates.into_iter().for_each(|update| _ = self.take_edit(id, update.into(), false));
+        self.relist(id);
+    }
+
+    pub(super) fn refused_titles(&self, group: GroupId) -> BTreeMap<BoardKey, Title> {
+        let mut state = BoardState::default();
+        for refused in RefusedEdit::all(&self.core.context.rows, group.index()) {
+            // One that has been dealt with has no update.
+            _ = state.add(refused.update);
+        }
+        state.titles()
     }
 
     pub(in crate::device) fn is_followed_index(&self, id: BoardId) -> bool {

@@ -36,13 +36,15 @@ impl<S: Store, D: Document> Device<S, D> {
             .map(|(key, it)| (BoardId { group, key: *key }, (it.text.clone(), it.given_unix_s.min(today))))
             .collect();
         let rows = &self.core.context.rows;
+        let mut refused = self.refused_titles(group);
         let listed = BTreeMap::from_iter(Listed::of_group(rows, group));
         let (touched, with_news) = (touched_boards(rows, group), boards_with_news(rows, group));
         for &id in
             BTreeSet::from_iter(listed.keys().chain(&touched)).into_iter().filter(|id| is_listable(id.key))
         {
             if touched.contains(&id) || listed[&id].is_proven {
-                titles.entry(id).or_default();
+                let refused = refused.remove(&id.key).unwrap_or_default();
+                titles.entry(id).or_insert((refused.text, refused.given_unix_s.min(today)));
             } else if !titles.contains_key(&id) && self.is_index_synced(group) {
                 self.seek_proof(id);
             }

@@ -74,6 +74,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 if self.boards.get(&id).is_some_and(|board| board.undated_copy.is_some()) {
                     self.make_version_if_due(id);
                 }
+                self.review_ledger(id);
             }
         }
     }

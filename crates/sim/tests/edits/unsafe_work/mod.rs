@@ -2,6 +2,7 @@
 
 mod old_pastes;
 mod premises;
+mod table;
 mod waiting;
 
 use std::time::Duration;

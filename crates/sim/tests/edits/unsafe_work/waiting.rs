@@ -2,7 +2,9 @@
 
 use tessellate_device::EditState;
 use tessellate_device::membership::{Change, Enrolment, Role};
-use tessellate_sim::{World, nth_board};
+use tessellate_sim::{Fate, Setup, World, ms, nth_board};
+use tessellate_wire::Topic;
+use tessellate_wire::device::{Request, ToDevice};
 use yrs::{Map, WriteTxn};
 
 use super::{seconds, set_role};
@@ -67,4 +69,51 @@ fn an_edit_that_waits_for_a_seat_is_not_called_refused_after_a_restart() {
     world.act(bob, |core| core.discard_refused(board));
     world.start(ann);
     crate::await_key(&mut world, ann, board, "key");
+}
+
+#[test]
+fn a_refused_title_goes_out_once_its_author_may_write_unless_the_board_has_a_later_one() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.synced_list(ann, group);
+    let (old, _) = world.act(ann, |core| core.create_board(group, "Old")).unwrap();
+    world.run_for(seconds(2));
+    world.synced_list(bob, group);
+    world.isolate(bob);
+    let (new, _) = world.act(bob, |core| core.create_board(group, "Roadmap")).unwrap();
+    world.act(bob, |core| core.rename_board(old, "Earlier")).unwrap();
+    set_role(&mut world, [ann, bob], group, Role::Viewer);
+    world.heal();
+    world.run_until("they are refused", |world| world.device(bob).board_status(group.index()).refused == 2);
+    world.restart(bob);
+    world.run_for(seconds(10));
+    world.act(ann, |core| core.rename_board(old, "Later")).unwrap();
+    set_role(&mut world, [ann, bob], group, Role::Editor);
+    world.run_until("nothing is left", |world| !world.device(bob).has_unsaved_work());
+    let list = world.synced_list(ann, group);
+    let titles = [new, old].map(|id| list.iter().find(|info| info.id == id).map(|info| info.title.as_str()));
+    assert_eq!(titles, [Some("Roadmap"), Some("Later")]);
+}
+
+#[test]
+fn an_upload_that_found_the_window_full_goes_out_when_a_quota_stops_the_other() {
+    let mut setup = Setup::new(5);
+    setup.limits.group_stored_bytes = 200_000;
+    let mut world = World::with(setup);
+    let ([ann], full) = team(&mut world);
+    let (full, other) = (full.first_board(), world.group_of(ann, &[]).first_board());
+    let first = world.act(ann, |core| core.add_attachment(full, &[1; 2_000_000])).unwrap();
+    world.run_for(seconds(30));
+    assert!(world.device(ann).saved_share(full, first) < Some(1.0));
+    let sent = crate::meter(&mut world, move |packet| {
+        matches!(crate::request_from(packet, ann), Some(Request::Submit { topic: Topic::Blob(..), .. }))
+            .into()
+    });
+    world.tamper(move |packet| match crate::message_to(packet, ann) {
+        Some(ToDevice::Refused { .. }) => Fate::Delay(ms(300)),
+        _ => Fate::Deliver,
+    });
+    world.run_until("it is tried again", |_| sent.get() > 0);
+    world.act(ann, |core| core.add_attachment(other, b"file")).unwrap();
+    assert!(world.run_within(seconds(3), |world| world.device(ann).board_status(other).unsaved_work() == 0));
 }

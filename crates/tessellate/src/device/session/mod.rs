@@ -10,7 +10,8 @@ use anyhow::{anyhow, ensure};
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use tessellate_sdk::{
-    Board, BoardId, Client, Code, Connectivity, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending, Status,
+    Board, BoardId, Client, Code, Connectivity, Contest, Error, Group, GroupId, KeyEdit, KeyOutcome, Pending,
+    Status,
 };
 use tessellate_wire::Refusal;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
@@ -263,7 +264,19 @@ impl Session {
     /// removed. Fails if it is none.
     async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
         for id in self.client.boards_with_postponed()?.into_iter().filter(|id| id.group == group.id()) {
-            if !self.send_postponed(id, false).await? {
+            // Those are in the outbox already, so nothing has to wait behind them.
+            if self
+                .client
+                .postponed(id)?
+                .iter()
+                .all(|it| it.contest.as_ref().is_some_and(Contest::is_with_unread))
+            {
+                let board = self.client.open_board(id)?;
+                self.wait_until(self.halfway(), self.read(&board).map(Ok)).await?;
+                if board.status()?.is_synced {
+                    self.send_postponed(id, true).await?;
+                }
+            } else if !self.send_postponed(id, false).await? {
                 return Ok(false);
             }
         }
