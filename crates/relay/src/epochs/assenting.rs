@@ -83,7 +83,7 @@ impl<H: Host> Group<'_, H> {
     /// A relay that answers, and has not assented, may be waiting for the word of three others that it cannot all hear.
     fn show_majority(&mut self, to: NodeId) {
         let Some(choice) = self.row.acceptor.state().assented else { return };
-        let held: Vec<Assent> = self.assents.to(choice).cloned().collect();
+        let held: Vec<Assent> = self.assents.to(choice).filter(|it| it.relay != to.relay).cloned().collect();
         if held.len() >= MAJORITY && self.assents.proof(choice).is_none() {
             self.send_assents(to, held);
         }
