@@ -37,7 +37,7 @@ So the roster says it, and only in a group's first epoch under version 3 is the 
 - Each copy that is left behind now needs a rejoin of its own, where one served them all. At 2a058ba, seeds 19036, 23282 and 23748 of 40,000 did not come to rest within 60 s. Each had three running copies of
   one device that rotated in turn. In two, that appears to have spent the user's allowance of changes. In the third, 25 outdated rejoins waited, which copies do not commit for each other.
   [The main cause was another](copies-that-reset-in-turn.md).
-- A device that is removed and added again starts from a published package, as in a new group.
+- A device that is removed and added again started from a published package. The roster has since kept its standby, [also for a pardon](bugs/pardon-undoes-a-rotation.md).
 - Until a group has one epoch under version 3, relays must accept one under version 2, since it may have been chosen before the upgrade. A member with changed code can make that a reset.
   Such a member could as well hand the thief its keys.
 

@@ -28,3 +28,7 @@ A device still falls if two revokers know nothing of each other's revocation, an
 
 The device used to ask for them when a pardon arrived. It now asks whenever it has a pardon and has lost a seat where its user remains.
 Our first version looked at that after deciding whether the recovery key was still needed, and so dropped the key a moment before a group asked for it. An existing test caught that. A key that is given for a call is now kept until the call has ended.
+
+## A model
+
+`membership/one_user.rs` plays one user's links, revocations, pardons, recoveries and key replacements, with devices that are off, against a model of the manual. It takes the system's word only where the manual is silent, which is on what a pardon does for a victim's victims.

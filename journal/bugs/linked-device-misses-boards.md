@@ -15,6 +15,7 @@ A code's maker seats the device that used the code, wherever the roster has yet 
 | `linkDevice()` waits for the seats | The app could show no code offline, or for seconds with many boards. |
 | A link is a change with an outcome | It would cover the groups of that moment. Those that the maker enters later, and the seats of the code's user, would need the general rule anyway. |
 
-**Limit.** A maker that is closed after it has heard of the code's use, and before relays have cleared a doubt about that, forgets the debt. The new device then asks for its seats.
+**Later.** The maker looked for the debt only while the roster had yet to hear of the code's use, so it could forget it. It now seats any device of its own codes that lacks a seat, whenever it reviews a group.
+`a_maker_that_was_closed_seats_the_device_whose_code_has_lost_its_seat_meanwhile` closes the maker eight times on the way. We have not seen that test fail on the older code.
 
 **Tests.** `a_device_that_has_no_unsaved_work_is_not_needed_by_the_one_that_it_links`, `a_code_that_is_used_before_it_has_a_seat_passes_the_debt_to_its_device` and `web/tests/membership.test.ts`.

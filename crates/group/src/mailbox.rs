@@ -360,6 +360,15 @@ impl Directory {
         confirmed.map(|held| held.revocation)
     }
 
+    /// The same for a link code. Returns whether the record was of one.
+    pub fn withdraw_code(&mut self, digest: Hash) -> bool {
+        let is_refused = |_: &DeviceId, list: &mut List| {
+            list.packages[0].kind == PackageKind::Code
+                && Record::digest(&Topic::Keys(self.user), &list.record) == digest
+        };
+        self.lists.extract_if(.., is_refused).count() > 0
+    }
+
     /// Those that stand. The ones that used up link codes matter least, and come last.
     pub fn revocations(&self) -> Vec<Revocation> {
         let mut standing: Vec<_> = self.trust.standing().map(|held| held.revocation.clone()).collect();

@@ -88,7 +88,7 @@ impl Core {
     pub fn is_account_settled(&self) -> Result<bool> {
         match self.device.membership().standing() {
             standing if standing.is_turned_down() => Err(standing.into()),
-            _ => Ok(self.device.membership().is_account_synced()),
+            _ => Ok(self.device.membership().is_account_published()),
         }
     }
 

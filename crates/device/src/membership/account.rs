@@ -74,11 +74,16 @@ impl Account {
             Enrolment::Link(code) => account.change_codes(host, |codes| codes.used = Some(code.0.clone())),
         }
         host.rows_mut().put(Table::Account.key(), &account.stored);
-        account.publish_packages(host, changes);
-        if let Some(handover) = Revocation::of_code(account.identity()) {
-            account.publish_revocation(host, changes, handover, None);
-        }
+        account.introduce(host, changes);
         account
+    }
+
+    /// Publishes the device's key packages, and its claim to its link code.
+    pub fn introduce(&mut self, host: &mut dyn Host, changes: &mut Changes) {
+        self.publish_packages(host, changes);
+        if let Some(handover) = Revocation::of_code(self.identity()) {
+            self.publish_revocation(host, changes, handover, None);
+        }
     }
 
     pub fn open(host: &mut dyn Host) -> Result<Account, Error> {

@@ -119,15 +119,15 @@ impl Changes {
         self.open.get_mut(&change).into_iter().for_each(|progress| progress.kept.extend(devices));
     }
 
-    /// Lists a change that another of the user's devices has asked for, and cannot report.
+    /// Lists a refusal that no call of this device waits for.
     pub fn report_refused(
         &mut self,
         host: &mut dyn Host,
-        group: GroupId,
+        group: Option<GroupId>,
         asked: Asked,
         why: Refused,
     ) -> Option<Event> {
-        let change = self.start(host, Some(group), asked);
+        let change = self.start(host, group, asked);
         self.end_part(host, change, Part::Refused(why))
     }
 
@@ -208,6 +208,14 @@ impl Changes {
             .iter()
             .filter(|(_, (topic, _))| matches!(topic, Topic::Inbox(_)))
             .map(|(digest, _)| *digest)
+    }
+
+    pub fn is_posting_for(&self, change: ChangeId) -> bool {
+        self.posts.values().any(|(_, changes)| changes.contains(&change))
+    }
+
+    pub fn has_refused_part(&self, change: ChangeId) -> bool {
+        self.open.get(&change).is_some_and(|progress| progress.refusal.is_some())
     }
 
     pub fn is_changing_devices(&self) -> bool {

@@ -122,6 +122,7 @@ impl Membership {
             }
             None => DeviceStanding::KeyUnconfirmed,
             Some(code) if self.has_expired(code) && !is_disowned => DeviceStanding::CodeExpired,
+            Some(_) if account.may_yet_use_code() => DeviceStanding::Linking,
             Some(code)
                 if account.confirming.is_idle() && !self.shared.unread.contains(&account.keys_topic()) =>
             {
@@ -147,6 +148,16 @@ impl Membership {
 }
 
 impl Account {
+    /// Whether the device was made from a link code that is not cancelled, and on which no claim stands.
+    pub(super) fn may_yet_use_code(&self) -> bool {
+        let (directory, own) = (&self.directory, self.identity());
+        own.credential.code().is_some_and(|code| {
+            !directory.is_handed_over(code)
+                && !directory.is_disowned(&own.credential)
+                && directory.handover_step(code).is_none()
+        })
+    }
+
     /// The credentials of the user's devices and of the codes that none has used, each with whether it is a code.
     pub(super) fn known_holders(&self) -> Vec<(Credential, bool)> {
         let own = self.identity();

@@ -12,6 +12,7 @@ use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
 use super::{Role, Shared, Status};
 use crate::membership::refused::OVERTAKEN;
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 const CODE_LIFE_S: u64 = 3600;
 
@@ -120,7 +121,23 @@ impl Membership {
         let (topic, account) = (self.shared.account.keys_topic(), &mut self.shared.account);
         let witnesses_at = wants_witnesses.then(|| account.handing_back.ask_witnesses(host, topic));
         let endorsers_at = may_ask.then(|| account.confirming.ask(host, &account.directory, user));
-        [witnesses_at, endorsers_at].into_iter().flatten().flatten().min()
+        let introduce_at = may_ask.then(|| self.introduce_again(host));
+        [witnesses_at, endorsers_at, introduce_at].into_iter().flatten().flatten().min()
+    }
+
+    /// Relays may have refused the device's first mail, as for the user's quota. Returns when to be called again.
+    fn introduce_again(&mut self, host: &mut dyn Host) -> Option<Time> {
+        // Relays give a device the inbox only once they have that mail.
+        let is_unknown = || self.shared.unread.contains(&Topic::Inbox(self.identity().user()));
+        let is_linking = self.reported_standing == DeviceStanding::Linking;
+        let is_due = self.was_mail_refused && is_unknown() && self.may_act()
+            || is_linking && self.shared.account.may_yet_use_code();
+        let Shared { account, changes, .. } = is_due.then_some(&mut self.shared)?;
+        if self.introducing.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            self.was_mail_refused = false;
+            account.introduce(host, changes);
+        }
+        Some(self.introducing.at())
     }
 
     /// Follows the device from its first start until it needs neither link code nor recovery key.

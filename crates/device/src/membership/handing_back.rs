@@ -101,7 +101,10 @@ impl Membership {
     pub(super) fn advance_handing_back(&mut self, host: &mut dyn Host) {
         let (account, changes) = (&mut self.shared.account, &mut self.shared.changes);
         let Some(lookup) = account.handing_back.lookup.take_if(|lookup| lookup.is_answered()) else { return };
-        account.handing_back.forget(host, |digest, is_back| !is_back && !changes.is_posting(digest));
+        // Until then its own packages do not count, and so would not be missed.
+        if account.directory.is_admitted(&account.identity().credential) {
+            account.handing_back.forget(host, |digest, is_back| !is_back && !changes.is_posting(digest));
+        }
         let (own, topic) = (account.identity(), account.keys_topic());
         let at_relays = lookup.directory.get().expect("it is answered");
         for mail in account.directory.mail_lacking_in(at_relays, own.device()) {

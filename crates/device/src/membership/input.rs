@@ -8,7 +8,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{BoardId, GroupId, Hash, Refusal, RelayId, Shards, Topic};
 
 use super::group::Group;
-use super::{Event, Host, Membership, Shared};
+use super::{Asked, Event, Host, Membership, Refused, Shared};
 use crate::reading::holdings::Answer;
 
 impl Membership {
@@ -110,7 +110,16 @@ impl Membership {
         result: Result<(), Refusal>,
     ) {
         if topic == self.shared.account.keys_topic() {
-            if result.is_err() {
+            if let Err(refusal) = &result {
+                self.was_mail_refused = true;
+                if self.shared.account.directory.withdraw_code(digest) {
+                    self.shared.changes.report_refused(
+                        host,
+                        None,
+                        Asked::LinkDevice,
+                        Refused(refusal.to_string()),
+                    );
+                }
                 self.shared.account.withdraw(host, digest);
                 self.shared.events.push_back(Event::Devices);
             }

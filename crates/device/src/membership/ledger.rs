@@ -44,6 +44,8 @@ pub enum Asked {
     ReplaceRecoveryKey,
     #[doc(hidden)]
     AcceptNewestRules,
+    /// Listed only if relays have refused the link code.
+    LinkDevice,
 }
 
 impl ChangeInfo {

@@ -52,6 +52,7 @@ use replacing::Replacement;
 pub use revoking::Revoking;
 use revoking::Unsent;
 pub use tessellate_group::{ContentKey, Identity, InviteLink, LinkTerms, Role};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Time, Topic};
 
 pub struct Membership {
@@ -70,6 +71,10 @@ pub struct Membership {
     is_following_inbox: bool,
     has_exhausted_recovery_key: bool,
     seen_trust_changes: u64,
+    /// Relays have refused some of the device's mail for its directory.
+    was_mail_refused: bool,
+    introducing: retry::Retry,
+    has_majority: bool,
 }
 
 /// What all groups use.
@@ -110,6 +115,7 @@ impl Membership {
     /// Call after each round of input and at [`Self::deadline`], before writing rows and sending.
     pub fn end_turn(&mut self, host: &mut impl Host) {
         self.is_connected = host.relay().is_some();
+        self.has_majority = self.is_connected && host.reachable().len() >= MAJORITY;
         if !std::mem::replace(&mut self.is_dated, host.date().is_some()) && self.is_dated {
             self.groups.touch_where(Group::needs_date).for_each(drop);
         }
@@ -187,6 +193,9 @@ impl Membership {
             reported_standing: DeviceStanding::Linking,
             has_exhausted_recovery_key: false,
             seen_trust_changes: 0,
+            was_mail_refused: false,
+            introducing: retry::Retry::default(),
+            has_majority: false,
             is_following_inbox: false,
         };
         membership.reported_standing = membership.standing();

@@ -17,8 +17,14 @@ impl Membership {
     }
 
     /// Like [`Self::is_account_settled`], and no device that this one links needs it any more.
-    pub fn is_account_synced(&self) -> bool {
+    pub fn is_account_published(&self) -> bool {
         self.is_account_settled() && !(self.owes_seats() && self.may_act())
+    }
+
+    /// The same, and it has read its user's mail since it was last offline, and has a majority in reach.
+    pub fn is_account_synced(&self) -> bool {
+        let is_fresh = self.has_majority && self.shared.stale.is_empty();
+        (is_fresh || !self.may_act()) && self.is_account_published()
     }
 
     /// Whether a link code of this device's, or the device that has used it, lacks a seat that this one can give.
@@ -39,7 +45,7 @@ impl Membership {
             || is_linking && may_find_more()
     }
 
-    fn may_act(&self) -> bool {
+    pub(super) fn may_act(&self) -> bool {
         !self.is_revoked() && !self.standing().is_turned_down()
     }
 }

@@ -49,8 +49,10 @@ impl Membership {
     }
 
     pub fn invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<InviteInfo> {
-        let Some(roster) = self.roster(host, group) else { return Vec::new() };
-        let open = roster.invites().filter(|(link, _)| !roster.is_used_up(*link));
+        let (date, Some(roster)) = (host.date(), self.roster(host, group)) else { return Vec::new() };
+        let open = (roster.invites()).filter(|(link, held)| {
+            !roster.is_used_up(*link) && date.is_none_or(|date| !held.has_expired(date))
+        });
         let described = open.map(|(invite, held)| InviteInfo {
             invite,
             role: held.role,

@@ -17,7 +17,7 @@ use super::account::Account;
 use super::changes::Part;
 use super::devices::check_spared;
 use super::group::{Group, KeyUse};
-use super::{Asked, ChangeId, Error, Host, Lookup, Membership, RecoveryKey, Refused};
+use super::{Asked, ChangeId, Error, Host, Lookup, Membership, RecoveryKey, Refused, Shared};
 use crate::rows::Table;
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(super) struct Replacement {
     groups: Option<Vec<GroupId>>,
     #[serde(skip)]
     lookup: Option<Lookup>,
+    #[serde(skip)]
+    is_mail_posted: bool,
 }
 
 impl Replacement {
@@ -75,6 +77,7 @@ impl Membership {
             keys: Some((old.clone(), new.clone())),
             groups: None,
             lookup: None,
+            is_mail_posted: false,
         };
         let change = self.shared.changes.start(host, None, Asked::ReplaceRecoveryKey);
         self.shared.changes.add_part(host, change);
@@ -124,15 +127,22 @@ impl Membership {
 
     pub(super) fn advance_replacing(&mut self, host: &mut dyn Host) {
         for (change, mut replacement) in std::mem::take(&mut self.replacements) {
-            let Some(finished) = self.judge_replacement(host, &mut replacement) else {
+            let judged = self.judge_replacement(host, &mut replacement);
+            let Shared { account, changes, .. } = &mut self.shared;
+            // A handover cannot be taken back, so it waits until relays have taken the new key's package.
+            if matches!(judged, Some(Ok(_))) && !std::mem::replace(&mut replacement.is_mail_posted, true) {
+                account.publish(host, changes, &replacement.mail, Some(change));
+            }
+            let Some(finished) = judged.filter(|judged| judged.is_err() || !changes.is_posting_for(change))
+            else {
                 self.replacements.insert(change, replacement);
                 continue;
             };
             self.shared.account.lent_key = None;
             let context = &mut self.shared.with(host);
             let part = match finished {
+                Ok(_) if context.changes.has_refused_part(change) => Part::Done,
                 Ok(handover) => {
-                    context.account.publish(context.host, context.changes, &replacement.mail, Some(change));
                     context.account.publish_revocation(context.host, context.changes, handover, Some(change));
                     Part::Done
                 }

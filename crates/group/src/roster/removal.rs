@@ -155,8 +155,11 @@ impl Draft<'_> {
     }
 
     pub(super) fn remove(&mut self, mut removal: Removal) {
-        if let Some(user) = removal.user {
+        // A revoked device may be pardoned.
+        if removal.user.is_some() || self.rules >= 5 {
             self.keep_standbys(&removal.seats);
+        }
+        if let Some(user) = removal.user {
             self.roster.users.remove(&user);
             self.roster.standing.extension.iter_mut().for_each(|extension| _ = extension.names.remove(&user));
             self.roster.removed_in.insert(user, self.before.epochs);

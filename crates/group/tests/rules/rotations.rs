@@ -192,3 +192,16 @@ fn a_member_who_takes_the_key_of_anothers_standby_does_not_keep_it_locked_out() 
     assert_eq!(commit(&mut world, &[rejoin]), [COMMITTED]);
     assert!(world.member(VICTIM).key(world.roster().epoch()).is_some());
 }
+
+#[test]
+fn no_pardon_undoes_a_rotation() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let theft = steal_and_rotate(&mut world);
+    let removal = world.ask(FOUNDER, Action::RemoveDevice(world.id(VICTIM)));
+    commit(&mut world, &[removal]);
+    let key = Identity::of_user(world.user_keys[&world.user(VICTIM)].clone());
+    let pardon = Revocation::sign_with_pardons(&key, world.id(VIEWER), Vec::new(), [world.id(VICTIM)]).into();
+    let request = world.ask(VICTIM, Action::Readmit { package: world.package(VICTIM), pardon });
+    assert_eq!(commit(&mut world, &[request]), [COMMITTED]);
+    assert_only_the_thief_is_out(&world, theft);
+}

@@ -234,3 +234,34 @@ fn a_user_is_told_that_the_leave_of_a_device_which_it_revoked_has_lapsed() {
     let leave = changes.find(|info| info.asked == Asked::Change(Change::Leave)).expect("nobody is told");
     assert!(leave.group == Some(group) && matches!(leave.outcome, Some(Err(_))));
 }
+
+#[test]
+fn an_account_is_not_synced_while_it_may_lack_invitations() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.isolate(bob);
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_for(seconds(120));
+    world.heal();
+    world.run_until("it is synced", |world| world.device(bob).membership().is_account_synced());
+    assert!(world.group(bob, group).is_some(), "it has not read its invitation");
+}
+
+#[test]
+fn an_expired_link_is_not_listed() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let made = world.act(ann, |core| {
+        core.with_membership(|it, host| it.create_invite(host, group, Role::Viewer, seconds(20)))
+    });
+    world.await_outcome(ann, made.unwrap().1).unwrap();
+    for open in [1, 0] {
+        assert_eq!(
+            world.act(ann, |core| core.with_membership(|it, host| it.invites(host, group))).len(),
+            open
+        );
+        world.run_for(seconds(30));
+    }
+}

@@ -256,3 +256,30 @@ fn a_code_that_is_used_before_it_has_a_seat_passes_the_debt_to_its_device() {
     world.start(new);
     world.run_until("it joins", |world| world.is_member(new, group));
 }
+
+#[test]
+fn a_maker_that_was_closed_seats_the_device_whose_code_has_lost_its_seat_meanwhile() {
+    let mut world = World::new(1);
+    let [old] = world.add_users();
+    let group = world.group_of(old, &[]);
+    let code = make_code(&mut world, old);
+    world.kill(old);
+    let new = world.add_device(Enrolment::Link(code));
+    world.tamper(|packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Epoch { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.await_accounts(&[new]);
+    world.kill(new);
+    world.stop_tampering();
+    for _ in 0..8 {
+        world.start(old);
+        world.run_for(seconds(1) / 4);
+        world.kill(old);
+    }
+    world.start(old);
+    world.run_for(seconds(10));
+    world.destroy(old);
+    world.start(new);
+    world.run_until("it joins", |world| world.is_member(new, group));
+}

@@ -94,3 +94,23 @@ fn a_later_group_is_found_by_a_new_recovery_key_and_by_a_member_who_is_added_ane
     let found = world.add_device(Enrolment::Recover(new));
     world.assert_members(group, &[bob, found]);
 }
+
+#[test]
+fn a_device_that_has_let_itself_in_hands_that_epoch_back() {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    let group = world.group_of(laptop, &[]);
+    world.settle();
+    world.kill(laptop);
+    let restore = back_up(&mut world);
+    let phone = world.add_device(Enrolment::Recover(key));
+    world.run_until("it joins", |world| world.is_member(phone, group));
+    world.open(phone, group);
+    world.save(phone, group, "later");
+    world.run_for(seconds(2));
+    restore(&mut world);
+    world.start(phone);
+    world.run_for(seconds(30));
+    world.start(laptop);
+    world.await_key(laptop, group, "later");
+}

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tessellate_sdk::{Asked, ChangeInfo};
 use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
 use tessellate_sdk::{DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key};
 use time::OffsetDateTime;
@@ -299,8 +300,12 @@ async fn announce(session: &Session) -> anyhow::Result<()> {
 async fn link(session: &Session) -> anyhow::Result<()> {
     // The new device gets a place in the groups that this one has joined.
     session.prepare_everything().await?;
+    let last_change = session.client.changes()?.last().map(|info| info.id);
     let code = session.client.link_device()?;
-    print_unless_failed(session.sync_everything().await, || output::line(code))
+    let synced = session.sync_everything().await;
+    let is_refused = |info: &ChangeInfo| info.asked == Asked::LinkDevice && Some(info.id) > last_change;
+    ensure!(!session.client.changes()?.iter().any(is_refused), "the relays have refused the link code");
+    print_unless_failed(synced, || output::line(code))
 }
 
 async fn list(session: &Session, format: Format, is_long: bool) -> anyhow::Result<()> {

@@ -1,9 +1,9 @@
 //! The device's own changes to groups and devices.
 
 use serde_json::{Value, json};
-use tessellate_sdk::{Asked, Change, ChangeInfo};
+use tessellate_sdk::{Asked, Change, ChangeInfo, Connectivity};
 
-use super::session::Session;
+use super::session::{Session, print_unless_failed};
 use crate::output::{self, Format};
 
 #[derive(clap::Args)]
@@ -19,13 +19,46 @@ pub struct List {
 }
 
 impl List {
-    pub fn run(self, session: &Session) -> anyhow::Result<()> {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let is_waiting = session.client.changes()?.iter().any(|info| info.outcome.is_none());
+        let synced = if is_waiting { learn_outcomes(session).await } else { Ok(()) };
+        print_unless_failed(synced, || self.print(session))
+    }
+
+    fn print(&self, session: &Session) -> anyhow::Result<()> {
         let changes = session.client.changes()?;
         let rows = changes.iter().filter(|info| self.all || self.dismiss || info.outcome.is_none()).map(row);
         self.format.table(&["id", "state", "group", "change"], rows)?;
         let mut ended = changes.iter().filter(|info| self.dismiss && info.outcome.is_some());
         Ok(ended.try_for_each(|info| session.client.dismiss_change(info.id))?)
     }
+}
+
+/// Without a majority no change can end, so there is nothing to wait for.
+async fn learn_outcomes(session: &Session) -> anyhow::Result<()> {
+    let (client, mut events) = (&session.client, session.client.events());
+    let cut_off = async {
+        while !matches!(client.connectivity()?, Connectivity::CutOff { .. }) {
+            _ = events.recv().await;
+        }
+        output::note("note: too few relays are in reach to tell whether waiting changes have ended");
+        Ok(())
+    };
+    let synced = async {
+        for info in client.changes()?.iter().filter(|info| info.outcome.is_none()) {
+            // A failure here is an outcome, which the list shows.
+            match info.group {
+                Some(group) => _ = client.group(group).sync().await,
+                None => _ = client.outcome(info.id).await,
+            }
+        }
+        Ok(())
+    };
+    session
+        .confirm(async {
+            tokio::select! { ended = synced => ended, ended = cut_off => ended }
+        })
+        .await
 }
 
 fn row(info: &ChangeInfo) -> Value {
@@ -42,6 +75,7 @@ fn row(info: &ChangeInfo) -> Value {
 fn describe(asked: &Asked) -> String {
     match asked {
         Asked::CreateGroup => "group create".into(),
+        Asked::LinkDevice => "device link".into(),
         Asked::Join => "invite join".into(),
         Asked::CreateInvite { invite, role, .. } => format!("invite create {invite} {}", output::name(role)),
         Asked::ReplaceRecoveryKey => "recovery-key replace".into(),

@@ -74,7 +74,7 @@ impl Command {
             }
             Command::Sync(session) => Session::resume(&home, session, Session::sync_with_attachments).await,
             Command::Changes(WithSession { command, session }) => {
-                Session::resume(&home, session, async |session| command.run(session)).await
+                Session::resume(&home, session, async |session| command.run(session).await).await
             }
             Command::Device(Family { command, session }) => command.run(&home, session).await,
             Command::RecoveryKey(Family { command, session }) => command.run(&home, session).await,

@@ -137,3 +137,15 @@ fn a_viewer_names_itself_with_nobody_online_and_relays_cannot_read_the_name() {
     ann.ok(&["group", "add", &group, &bob.user]);
     assert_eq!(ann.status(&group)["names"], json!(null));
 }
+
+#[test]
+fn the_command_line_learns_of_an_outcome_before_it_lists_a_change() {
+    let relays = Relays::start();
+    let [ann, bob] = ["ann", "bob"].map(|name| relays.user(name));
+    let group = ann.group_with(&[&bob]);
+    bob.ok(&["sync"]);
+    bob.unconfirmed(&["group", "leave", &group]);
+    bob.ok(&["sync"]);
+    crate::harness::eventually(|| ann.status(&group)["members"].as_array().unwrap().len() == 1);
+    assert_eq!(bob.json(&["changes"]), json!([]));
+}

@@ -93,6 +93,7 @@ impl Group {
         self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
         self.catch_up.handle_seated(self.summary.info.epoch);
+        self.keep_own_entrance(committer);
         // The subscription so far was refused, or was to a group that the relay did not know.
         self.is_watched = false;
         context.events.push_back(Event::Joined { group });

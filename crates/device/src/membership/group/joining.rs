@@ -371,7 +371,7 @@ impl Group {
             // No call waits for this seat, and a sync would pass over the group in silence.
             (Way::Own(_), Reason::TooLarge) => context.events.extend(context.changes.report_refused(
                 context.host,
-                group,
+                Some(group),
                 Asked::Join,
                 reason.into(),
             )),

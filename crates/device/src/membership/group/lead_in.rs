@@ -4,8 +4,9 @@
 //! as an older member would.
 
 use tessellate_consensus::is_certified;
-use tessellate_wire::Time;
+use tessellate_group::SeatKind;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
+use tessellate_wire::{DeviceId, Time};
 
 use super::kept_epochs::{keep_epoch, kept_epoch};
 use super::{Context, Group, ask};
@@ -30,7 +31,17 @@ impl LeadIn {
 impl Group {
     /// The relay says that two others may lack the epochs from `first` on.
     pub(super) fn handle_scarce(&mut self, first: u64) {
-        self.lead_in.get_or_insert_with(|| Box::new(LeadIn { next: first, retry: Retry::default() }));
+        let lead_in =
+            self.lead_in.get_or_insert_with(|| Box::new(LeadIn { next: first, retry: Retry::default() }));
+        lead_in.next = first.min(lead_in.next);
+    }
+
+    /// A device that has let itself in may be the only one to know that epoch, should relays be restored from backups.
+    pub(super) fn keep_own_entrance(&mut self, committer: DeviceId) {
+        let seat = self.replica.as_ref().and_then(|replica| replica.member.roster().seat(committer));
+        if seat.is_some_and(|seat| seat.kind != SeatKind::Device) {
+            self.handle_scarce(self.info().epoch);
+        }
     }
 
     pub(super) fn keep_lead_in(&mut self, context: &mut Context, epochs: &[Epoch]) {

@@ -59,7 +59,7 @@ impl Group {
         });
         if has_lapsed && self.is_seated() && !self.info().is_leaving {
             let (asked, why) = (Asked::Change(Change::Leave), Refused(LEAVE_LAPSED.into()));
-            context.events.extend(context.changes.report_refused(context.host, self.id(), asked, why));
+            context.events.extend(context.changes.report_refused(context.host, Some(self.id()), asked, why));
         }
     }
 

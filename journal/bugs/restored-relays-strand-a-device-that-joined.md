@@ -1,0 +1,13 @@
+# A device could not hand its own join back to restored relays
+
+**Found by** a model tester of 230106d0.
+
+**How it showed.** A device let itself in and saved an edit, and all five relays were then restored from backups. The device never synced again, or went on in a history of its own.
+
+**Cause.** It started from a Welcome and kept no certified epoch, and no other member had seen that epoch.
+
+**Fix.** A device that a secret's seat has let in fetches that epoch and keeps it. If relays lack earlier ones too, another member must still bring those first.
+
+**Tests.** `a_device_that_has_let_itself_in_hands_that_epoch_back`.
+
+**Cost.** One more fetch before such a device's first sync ends.
