@@ -232,6 +232,10 @@ impl<S: Store> Host for Context<S> {
         self.report(Trouble::Stuck);
     }
 
+    fn stay_until(&mut self, until: Time) {
+        self.link.stay_until(until, self.clock.now);
+    }
+
     fn relay_has_strikes(&self) -> bool {
         self.link.has_strikes(self.clock.now)
     }

@@ -73,6 +73,7 @@ pub enum Event {
     },
     /// The document holds all that four relays, or the only three in reach, held when the board was opened, or at the
     /// last [`Device::sync_board`](crate::Device::sync_board) or reconnection. See also [`BoardStatus::claimed_by`].
+    /// It comes again when a board that had fallen behind has caught up.
     Synced {
         board: BoardId,
     },
@@ -216,12 +217,17 @@ pub enum EditState {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct BoardStatus {
     pub is_open: bool,
-    /// The document holds all that the own relay held at the last sync, with or without a majority.
+    /// The document holds all that the own relay held at the last sync, with or without a majority, and has not fallen
+    /// behind since.
     pub is_caught_up: bool,
-    /// It also holds all that the other relays which answered held then, with or without a majority.
+    /// It holds all that the relays which answered held at the last sync, with or without a majority.
     pub has_all_in_reach: bool,
-    /// See [`Event::Synced`].
+    /// See [`Event::Synced`]. It is false again while the device has known for 2.5 s of records that it lacks.
     pub is_synced: bool,
+    /// The calls of [`Device::sync_board`](crate::Device::sync_board) since the board was opened or rebuilt.
+    pub syncs_asked: u64,
+    /// How many of those came before a sync that has ended. The board is not synced while a later one waits.
+    pub syncs_ended: u64,
     /// A relay that alone says it holds more, and has yet to supply it. It may be lying, or be the only honest one with a
     /// saved edit. The device goes on asking, and this ends once it has read all that the relay names.
     pub claimed_by: Option<RelayId>,

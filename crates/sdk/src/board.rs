@@ -147,8 +147,9 @@ impl Board {
     /// Does [`Group::sync`], and waits until the device has all that a majority of relays held at this call.
     pub async fn sync(&self) -> Result<()> {
         self.group.start_sync()?;
-        self.read_afresh(|device| {
-            Ok(self.group.settled_info(device)?.is_some() && device.board_status(self.id).is_synced)
+        self.read_afresh(|device, call| {
+            let status = device.board_status(self.id);
+            Ok(self.group.settled_info(device)?.is_some() && (status.is_synced || status.syncs_ended >= call))
         })
         .await
     }
@@ -167,15 +168,15 @@ impl Board {
     /// Waits until the device has all that the relays in reach held at this call. It needs no majority.
     #[doc(hidden)]
     pub async fn read_relays_in_reach(&self) -> Result<()> {
-        self.read_afresh(|device| Ok(device.board_status(self.id).has_all_in_reach)).await
+        self.read_afresh(|device, _| Ok(device.board_status(self.id).has_all_in_reach)).await
     }
 
-    async fn read_afresh(&self, is_read: impl Fn(&Core) -> Result<bool>) -> Result<()> {
-        self.shared().act(|state| {
+    async fn read_afresh(&self, is_read: impl Fn(&Core, u64) -> Result<bool>) -> Result<()> {
+        let call = self.shared().act(|state| {
             state.device.sync_board(self.id);
-            Ok(())
+            Ok(state.device.board_status(self.id).syncs_asked)
         })?;
-        self.shared().wait_for(|state| Ok(is_read(&state.device)?.then_some(()))).await?;
+        self.shared().wait_for(|state| Ok(is_read(&state.device, call)?.then_some(()))).await?;
         if let Some(backlog) = self.backlog()? {
             tokio::task::spawn_blocking(move || backlog.wait()).await.map_err(|_| Error::Closed)?;
         }

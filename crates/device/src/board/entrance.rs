@@ -5,6 +5,7 @@ use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::retired::is_mark;
 use tessellate_wire::{Map, Set};
 
+use super::replica::{Replica, StreamKey};
 use super::snapshot::Snapshot;
 use crate::reading::cursor::{Cursor, Relation};
 use crate::reading::feed::Feed;
@@ -48,6 +49,24 @@ impl Snapshot {
         }
         self.pending.relocate(|story| homes.get(&story).cloned());
         entrances.iter().map(|it| (it.log, it.head)).collect()
+    }
+
+    /// Call it once entered. The logs in which hashes show that the reader has read another story, although no relay
+    /// may have named a second one.
+    pub(super) fn logs_that_differ(
+        &self,
+        streams: &Map<StreamKey, u64>,
+        covered: &Heads,
+        reader: &Replica,
+        cursor: &Cursor,
+    ) -> Set<LogId> {
+        let (own, merged) = (&reader.pending, |stream: &StreamKey| streams.get(stream).copied().unwrap_or(0));
+        let unread = self.pending.logs_that_differ(own, |place| cursor.has_read(place), |it| reader.next(it));
+        let left_out =
+            own.logs_that_differ(&self.pending, |(log, at)| at <= head_of(covered, log).position, merged);
+        let conflicts =
+            covered.iter().filter(|(log, head)| cursor.relation(*log, *head) == Relation::Conflicts);
+        conflicts.map(|(log, _)| *log).chain(unread).chain(left_out).collect()
     }
 }
 

@@ -142,8 +142,8 @@ impl Evidence {
         if relays < SAVED_RELAYS {
             return Verdict::Waits;
         }
-        // With one to spare, it does not matter which of them lies.
-        let unchecked = covers().find(|cover| !checked.contains(cover.relay) && relays == SAVED_RELAYS);
+        // No number of names is enough, since honest relays may have fenced another story under the same one.
+        let unchecked = covers().find(|cover| !checked.contains(cover.relay) && checked.len() < SAVED_RELAYS);
         unchecked.map_or(Verdict::Counts, |cover| Verdict::CountsByName(cover.end))
     }
 

@@ -151,7 +151,8 @@ impl<D: Document> Full<D> {
             if outbox.take_quota_refusal(board) && self.content.is_caught_up {
                 self.snapshotting.abandon_bloated_draft(core, outbox, &mut self.content);
             }
-            if witnesses.is_synced {
+            // Its downloads would go ahead of the page that it needs.
+            if witnesses.is_synced && !feed.is_behind() {
                 self.renewing.advance(&mut core.context, &self.content, &mut self.snapshotting);
             }
             self.snapshotting.advance(core, outbox, &mut self.content, feed, witnesses);

@@ -29,6 +29,7 @@ mod rounds;
 mod signatures;
 mod snapshot;
 mod snapshotting;
+mod status;
 mod timers;
 mod undecided;
 mod unreadable_blobs;
@@ -52,6 +53,7 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
 pub(crate) use self::snapshot::is_only_being_checked;
+use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
 pub(crate) use self::versions::BoardCopy;
 use crate::context::{Context, Core, Standing};
@@ -75,8 +77,12 @@ pub(crate) struct Board<D> {
     tally: light::Tally,
     presence: Option<Box<Presence>>,
     is_caught_up: bool,
-    /// Witnesses have confirmed it, and no record is about to be merged or shed.
+    /// The last sync has ended: witnesses confirmed it, and no record was about to be merged or shed.
     is_synced: bool,
+    /// It has had one more look since the witnesses of that sync agreed.
+    has_judged_doubts: bool,
+    lag: Lag,
+    calls: Calls,
     /// It was synced until a failover, and its next sync has yet to end.
     is_resumed: bool,
     /// It has a record that only a later release can read, and has said so.
@@ -233,7 +239,7 @@ impl<D: Document> Board<D> {
     }
 
     /// It syncs again after a failover, and nothing has gone wrong that the app should know of.
-    pub fn stays_synced(&self) -> bool {
+    fn stays_synced(&self) -> bool {
         self.is_resumed && !self.witnesses.has_doubts() && !self.is_outdated
     }
 
@@ -253,6 +259,7 @@ impl<D: Document> Board<D> {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.sync_again();
+        self.witnesses.forget_failures();
         self.followed_since = None;
     }
 
@@ -260,8 +267,9 @@ impl<D: Document> Board<D> {
     pub fn sync_again(&mut self) {
         self.followed_since = self.last_synced_in();
         self.is_resumed = false;
+        self.calls.note_sync_begun();
         self.feed.forget_heads();
-        self.witnesses.resync();
+        self.witnesses.resync_at_same_relay();
         self.full.iter_mut().for_each(|full| full.snapshotting.notices.restart());
         (self.is_caught_up, self.is_synced, self.is_sync_new) = (false, false, true);
     }
@@ -491,6 +499,7 @@ impl<D: Document> Board<D> {
             && core.membership.is_current(self.id.group);
 
         let was_synced = self.witnesses.is_synced;
+        self.has_judged_doubts = was_synced;
         let is_witnessed = self.witnesses.advance(core, &mut self.feed, is_complete);
         if let Some(full) = &mut self.full {
             let is_loss = std::mem::take(&mut self.witnesses.have_lost_records)
@@ -531,10 +540,13 @@ impl<D: Document> Board<D> {
                 full.content.grant_history_wish(core, outbox);
             }
             if !std::mem::replace(&mut self.is_synced, true) {
-                self.is_resumed = false;
-                core.context.emit(Event::Synced { board: self.id });
+                (self.is_resumed, self.lag) = (false, Lag::None);
+                if self.calls.note_sync_ended() {
+                    core.context.emit(Event::Synced { board: self.id });
+                }
             }
         }
+        self.review_lag(&mut core.context, is_complete);
         if self.feed.has_retreated {
             self.notice_retreat(outbox);
             core.context.agenda.touch(self.feed.topic);
@@ -567,6 +579,9 @@ impl<D: Document> Board<D> {
             presence: None,
             is_caught_up: false,
             is_synced: false,
+            has_judged_doubts: false,
+            lag: Lag::None,
+            calls: Calls::default(),
             is_resumed: false,
             is_outdated: false,
             renew_at: None,

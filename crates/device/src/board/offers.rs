@@ -298,16 +298,22 @@ impl Snapshot {
         let is_base = content.skipped.distance_to(&cursor.heads()) == 0;
         // Nothing links what was read of a skipped log to the snapshot's head, so it may have been another story.
         let is_skipped = |log: LogId| cursor.position(log) < head_of(&reach, log).position;
+        let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
+        let differing = self.logs_that_differ(&streams, &covered, &content.replica, cursor);
+        // Where the reader stays in its own story, the snapshot's records and fences do not lie.
+        self.pending.relocate(|log| {
+            Some(Vec::from_iter((is_skipped(log) || !differing.contains(&log)).then_some(log)))
+        });
         content.replica.pending.keep_places(|(log, _)| !is_skipped(log));
         let is_unproven = |place: Place| is_skipped(place.0) && !cursor.is_confirmed(place);
         // Witnesses may have confirmed both of two stories.
-        let is_forked = |log: LogId| branches.iter().any(|branch| branch.is_family_of(log));
+        let is_forked =
+            |log: LogId| differing.contains(&log) || branches.iter().any(|branch| branch.is_family_of(log));
         let Replica { pending, hearsay, .. } = &mut content.replica;
         pending.evidence.forget_found(|place| is_unproven(place) && !is_forked(place.0));
         for evidence in hearsay.iter_mut().map(|it| &mut it.evidence).chain([&mut pending.evidence]) {
             evidence.take_found_from(&self.pending.evidence, |log| is_skipped(log) && is_forked(log));
         }
-        let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         content.end_doubts_within(core, &streams, &self.state);
         content.add_and_store(core, self.state, false);

@@ -45,3 +45,5 @@ pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 pub const RENEWAL_BYTES_PER_S: u64 = 64;
 /// However large the board. Writers wait up to three times this, so what is removed is trimmed within a day.
 pub const LONGEST_RENEWAL_WAIT: Duration = Duration::from_secs(6 * 3600);
+/// The device has known of records that it lacks for this long: the board is no longer called synced.
+pub const LAG_BORNE_FOR: Duration = Duration::from_millis(2500);

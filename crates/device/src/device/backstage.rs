@@ -153,7 +153,15 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let context = &mut self.core.context;
         let is_renewing = context.is_sharing(id) || board.is_renewal_due(context);
-        let is_read = board.is_synced() && self.news.end_reading(id);
+        let is_read = match board.is_synced() {
+            true => self.news.end_reading(id),
+            // No sync can end, and other boards need its place.
+            false => {
+                !context.link.has_storing_majority()
+                    && board.has_all_in_reach()
+                    && self.news.put_off_reading(id)
+            }
+        };
         // The claimant may be the only honest relay with a saved edit.
         let has_claim = is_read && board.claimant().is_some();
         let is_withheld = is_over

@@ -104,26 +104,20 @@ impl<S: Store, D: Document> Device<S, D> {
         self.shown_board(id)?.state()
     }
 
-    /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
+    /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows the last
+    /// of several calls, and [`BoardStatus::syncs_ended`] tells of each.
     pub fn sync_board(&mut self, id: BoardId) {
-        if let Some(board) = self.boards.get_mut(&id) {
-            board.sync_again();
-            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
+        let (Some(board), context) = (self.boards.get_mut(&id), &mut self.core.context) else { return };
+        if board.call_for_sync(context.link.has_storing_majority()) {
+            self.subscriptions.renew(context, Topic::Board(id));
         }
+        context.agenda.touch(Topic::Board(id));
     }
 
     pub fn board_status(&self, id: BoardId) -> BoardStatus {
-        let board = self.shown_board(id);
-        let stays_synced = board.is_some_and(Board::stays_synced);
-        BoardStatus {
-            is_open: board.is_some(),
-            is_caught_up: stays_synced || board.is_some_and(Board::is_caught_up),
-            claimed_by: board.and_then(Board::claimant),
-            has_all_in_reach: stays_synced || board.is_some_and(Board::has_all_in_reach),
-            is_synced: stays_synced || board.is_some_and(Board::is_synced),
-            unsettled: self.outbox.own_edits(id).map(|(edits, ..)| edits.count as usize).sum(),
-            ..self.work_on(id)
-        }
+        let unsettled = self.outbox.own_edits(id).map(|(edits, ..)| edits.count as usize).sum();
+        let work = BoardStatus { unsettled, ..self.work_on(id) };
+        self.shown_board(id).map_or(work, |board| board.status(work))
     }
 
     /// Call it before changing the document.

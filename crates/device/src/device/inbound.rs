@@ -386,6 +386,9 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         } else if self.watches_for_news(id) {
             self.news.handle_heads(&mut self.core.context, id, &heads);
+            if self.is_kept_first_board(id) {
+                self.spaces.lists.handle_hint(&mut self.core.context, id.group);
+            }
         }
         self.check_attachments(id);
         if id.is_first() {
@@ -448,7 +451,10 @@ impl<S: Store, D: Document> Device<S, D> {
         match topic {
             Topic::Group(group) => self.spaces.lists.handle_hint(&mut self.core.context, group),
             Topic::Board(id) if id.is_first() && self.watches_for_news(id) => {
-                self.news.handle_word(&mut self.core.context, id, None)
+                self.news.handle_word(&mut self.core.context, id, None);
+                if self.is_kept_first_board(id) {
+                    self.subscriptions.renew(&mut self.core.context, topic);
+                }
             }
             Topic::Board(id) if !self.boards.contains_key(&id) => {}
             // The device read too slowly, and catches up from the logs.

@@ -320,6 +320,9 @@ impl<S: Store, D: Document> Device<S, D> {
             self.ask_for_date(id);
             self.review_versions(id);
         }
+        if self.boards.get_mut(&id).is_some_and(|board| board.serve_later_calls()) {
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(id));
+        }
         self.rebuild_if_tainted(id);
         self.give_refused_titles(id);
         self.note_unwatched_news(id);

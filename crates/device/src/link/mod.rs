@@ -135,7 +135,11 @@ impl Link {
         self.reachable().iter().filter(|relay| !swamped.contains(*relay)).collect()
     }
 
-    /// Whether the own relay is the only one of those.
+    pub fn has_storing_majority(&self) -> bool {
+        self.storing_relays().len() >= tessellate_wire::ids::MAJORITY
+    }
+
+    /// Whether the own relay is the only one that stores.
     pub fn is_alone(&self) -> bool {
         self.relay().is_some_and(|own| self.storing_relays().iter().eq([own]))
     }
@@ -240,6 +244,18 @@ impl Link {
     pub fn visit(&mut self, relay: RelayId, now: Time) {
         self.relays.visit(relay, now);
         self.calm_at = now;
+    }
+
+    /// The same for each in turn. The link keeps that order, since a visit starts its caller afresh.
+    pub fn visit_one_of(&mut self, relays: RelaySet, now: Time) {
+        self.relays.longest_unvisited(relays).into_iter().for_each(|relay| self.visit(relay, now));
+    }
+
+    /// Work is advancing here that a move would undo. Until then the device goes back to no relay that has failed it.
+    pub fn stay_until(&mut self, until: Time, now: Time) {
+        if RelayId::ALL.into_iter().any(|relay| self.relays.strikes(relay).are_recent(now)) {
+            self.calm_at = self.calm_at.max(until);
+        }
     }
 
     /// Whatever was learnt on the last network says nothing about this one.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, Strikes};
 use tessellate_wire::device::Pong;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{RelayId, Rng, Time};
+use tessellate_wire::{RelayId, RelaySet, Rng, Time};
 
 use super::spreading::Neighbours;
 use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
@@ -25,8 +25,8 @@ pub(super) struct Relays {
     visit: Option<(RelayId, Time)>,
     /// The last to be left, if that was for being stuck.
     left_as_stuck: Option<RelayId>,
-    /// The last whose strikes were taken back, because the next relay was stuck too.
-    cleared: Option<RelayId>,
+    /// Those whose strikes were taken back, because the next relay was stuck too.
+    cleared: RelaySet,
 }
 
 #[derive(Default)]
@@ -45,6 +45,7 @@ struct Known {
     /// Dials in a row that came to nothing, and the wait after the last.
     misses: u32,
     pause: Range<Time>,
+    visited_at: Option<Time>,
 }
 
 impl Relays {
@@ -203,12 +204,21 @@ impl Relays {
     pub fn strike(&mut self, relay: RelayId, was_wrong: bool, now: Time) {
         // If the next relay is stuck too, the last was not to blame.
         if let Some(earlier) = self.left_as_stuck.filter(|earlier| *earlier != relay && !was_wrong) {
-            let strikes = &mut self.known[earlier.index()].strikes;
-            // But two that clear each other in turn would keep the device from ever trying a third.
-            if self.cleared.take() == Some(relay) {
-                strikes.add(IF_STUCK, now);
+            if !self.strikes(earlier).are_recent(now) || self.cleared.len() + 1 >= RELAYS {
+                // That was another trouble, or every relay has had its turn.
+                self.cleared = RelaySet::default();
+            }
+            // But some that clear each other in a circle would keep the device from ever trying the rest.
+            if self.cleared.contains(relay) {
+                let between =
+                    std::mem::take(&mut self.cleared).iter().filter(|it| ![relay, earlier].contains(it));
+                // Each gets back its strike, and a second one.
+                for struck in between.flat_map(|it| [it, it]).chain([earlier]) {
+                    self.known[struck.index()].strikes.add(IF_STUCK, now);
+                }
             } else {
-                (*strikes, self.cleared) = (Strikes::default(), Some(earlier));
+                self.known[earlier.index()].strikes = Strikes::default();
+                self.cleared.insert(earlier);
             }
         }
         self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { IF_STUCK }, now);
@@ -223,7 +233,12 @@ impl Relays {
         known.hearsay = None;
     }
 
+    pub fn longest_unvisited(&self, relays: RelaySet) -> Option<RelayId> {
+        relays.iter().min_by_key(|relay| self.known[relay.index()].visited_at)
+    }
+
     pub fn visit(&mut self, relay: RelayId, now: Time) {
+        self.known[relay.index()].visited_at = Some(now);
         self.visit = Some((relay, now + SETTLE_IN));
         self.pardon(relay, now);
     }
@@ -251,5 +266,26 @@ impl Known {
 
     fn unpause(&mut self) {
         (self.misses, self.pause) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The device goes to the nearest relay that it does not avoid. The shorter its stays, the wider its circle.
+    #[test]
+    fn a_device_that_is_stuck_everywhere_soon_tries_every_relay() {
+        for stay_ms in [1_200, 2_000, 2_900, 5_000] {
+            let (mut relays, mut now, mut own) = (Relays::default(), Time(0), RelayId::ALL[0]);
+            let mut tried = RelaySet::default();
+            for _ in 0..16 {
+                tried.insert(own);
+                now = now + Duration::from_millis(stay_ms);
+                let next = own.others().min_by_key(|it| (relays.strikes(*it).is_avoided(now), it.index()));
+                relays.strike(std::mem::replace(&mut own, next.unwrap()), false, now);
+            }
+            assert_eq!(tried.len(), RELAYS, "it goes in a circle with stays of {stay_ms} ms");
+        }
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct News {
     to_read: Map<BoardId, Heads>,
     /// The same once they have been read. Those heads lead to no second reading.
     read: Map<BoardId, Heads>,
+    /// Those that have been read without a majority, and are read again with one.
+    put_off: BTreeMap<BoardId, Heads>,
 }
 
 struct Peek {
@@ -66,6 +68,7 @@ struct Peek {
 impl News {
     pub fn note_opened<S: Store>(&mut self, rows: &mut Rows<S>, board: BoardId) {
         self.to_read.remove(&board);
+        self.put_off.remove(&board);
         self.told.remove(&board);
         rows.delete(Table::News.of_board(board));
     }
@@ -96,7 +99,28 @@ impl News {
 
     /// Returns whether the board was being read for news.
     pub fn end_reading(&mut self, board: BoardId) -> bool {
+        self.resume_reading(board);
         self.to_read.remove(&board).map(|heads| self.read.insert(board, heads)).is_some()
+    }
+
+    /// The same for a board that has only what a minority holds.
+    pub fn put_off_reading(&mut self, board: BoardId) -> bool {
+        self.to_read.remove(&board).map(|heads| self.put_off.insert(board, heads)).is_some()
+    }
+
+    pub fn is_put_off(&self, board: BoardId) -> bool {
+        self.put_off.contains_key(&board)
+    }
+
+    pub fn first_put_off(&self) -> Option<BoardId> {
+        self.put_off.keys().next().copied()
+    }
+
+    pub fn resume_reading(&mut self, board: BoardId) {
+        self.put_off
+            .remove(&board)
+            .into_iter()
+            .for_each(|heads| _ = self.to_read.entry(board).or_insert(heads));
     }
 
     /// A new session owes no page, and names every board's heads.

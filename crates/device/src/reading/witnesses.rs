@@ -41,6 +41,8 @@ pub(crate) struct Witnesses {
     claimants: RelaySet,
     /// The relay whose claim a round has succeeded without, and since when. It stands until the device has read it.
     claim: Option<(RelayId, Time)>,
+    /// Two relays, and so an honest one, have named something that the device lacks.
+    are_ahead: bool,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
     next_quick_round: Option<Time>,
@@ -83,8 +85,24 @@ struct Round {
 impl Witnesses {
     /// Starts over, with every relay, as soon as there is a subscription.
     pub fn resync(&mut self) {
+        self.resync_at_same_relay();
+        self.forget_failures();
+    }
+
+    /// What counts against the own relay stands, or an app that often syncs would never leave a bad one.
+    pub fn resync_at_same_relay(&mut self) {
         let (claimants, claim) = (self.claimants, self.claim);
+        let kept = (self.are_ahead, self.failures);
         *self = Witnesses { next_round: Some(Time(0)), claimants, claim, ..Witnesses::default() };
+        (self.are_ahead, self.failures) = kept;
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failures = 0;
+    }
+
+    pub fn are_ahead(&self) -> bool {
+        self.are_ahead
     }
 
     /// Nobody waits for the sync that is to begin, so its first answers may ride along with other traffic.
@@ -307,6 +325,7 @@ impl Witnesses {
             self.have_lost_records |= std::mem::take(&mut round.confirmed).into_iter().any(is_lost);
         }
         let has_unread = !tally.unread().is_empty();
+        self.are_ahead |= tally.unread().len() >= WITH_ONE_HONEST;
         if !awaits_epoch && (!is_complete || (feed.is_behind() && has_unread)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
@@ -374,6 +393,7 @@ impl Witnesses {
         self.wants_everyone &= round.is_quick || round.asked.len() < RELAYS;
         (self.failures, self.claimants, self.put_off) = Default::default();
         self.is_synced = true;
+        self.are_ahead = false;
         self.press_suspect_relay(context);
         self.plan(now + jittered(context.config.idle_check_every, &mut context.rng));
         if let Some(relay) =
@@ -388,6 +408,7 @@ impl Witnesses {
     }
 
     fn fail<S: Store>(&mut self, context: &mut Context<S>, feed: &mut Feed, round: &Round, tally: &Tally) {
+        self.are_ahead = tally.unread().len() >= WITH_ONE_HONEST;
         let is_short = tally.read().len() < MAJORITY || tally.denials().len() < tally.quorum.size();
         let is_quorum_unproven =
             round.asked.len() == RELAYS && tally.answered().len() >= MAJORITY && is_short;
@@ -405,15 +426,15 @@ impl Witnesses {
             );
         }
         // A story that lies inside a longer one here can be matched only where it is a log of its own.
-        let unmatched: Vec<RelayId> = tally.unmatched().iter().collect();
+        let unmatched = tally.unmatched();
         if unmatched.len() > 1 && context.relay().is_some_and(|own| tally.read().contains(own)) {
-            context.link.visit(unmatched[self.failures as usize % unmatched.len()], context.clock.now);
+            context.link.visit_one_of(unmatched, context.clock.now);
         }
         // Relays take a made-up graft for the story itself, so only one that has its start can supply that.
         let has_a_start =
             context.holdings.relays(feed.topic, round.question, |holds| feed.lacks_a_start_of(holds));
-        if let Some(relay) = has_a_start.iter().next().filter(|_| !gains_a_start) {
-            context.link.visit(relay, context.clock.now);
+        if !gains_a_start {
+            context.link.visit_one_of(has_a_start, context.clock.now);
         }
         let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
         context.report(match round.asked.len() {

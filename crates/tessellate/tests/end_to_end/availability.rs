@@ -290,8 +290,12 @@ fn a_command_names_the_relay_whose_claim_its_board_lacks() {
     relays.cluster.nodes[1].config.limits.repair_bytes_per_s = 1;
     relays.node(1).save().unwrap();
     relays.restart([1]);
-    let note = "note: relay frankfurt alone says that it holds more";
-    eventually(|| bob.run(&[&show[..], &["--relay", "tokyo"]].concat()).stderr.contains(note));
+    eventually(|| {
+        let shown = bob.run(&[&show[..], &["--relay", "tokyo"]].concat());
+        let is_named = shown.stderr.contains("relay frankfurt alone says that it holds more");
+        assert!(!is_named || shown.code == Some(3) && shown.stdout.starts_with('{'), "{shown:?}");
+        is_named
+    });
 
     relays.kill([1]);
     relays.cluster.nodes[1].config.limits = Default::default();

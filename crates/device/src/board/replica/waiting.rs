@@ -75,6 +75,20 @@ impl Pending {
         })
     }
 
+    /// The logs in which an edit waits at a place that another reader has passed without meeting it. The two have read
+    /// different stories under those names. `next` says how much of a stream the other has merged.
+    pub fn logs_that_differ(
+        &self,
+        other: &Pending,
+        has_read: impl Fn(Place) -> bool,
+        next: impl Fn(&StreamKey) -> u64,
+    ) -> Vec<LogId> {
+        let unmet = self.waiting.iter().filter(|(key @ (stream, sequence, _), _)| {
+            *stream != UNKNOWN_SIGNER && *sequence >= next(stream) && !other.waiting.contains_key(key)
+        });
+        unmet.flat_map(|(_, it)| &it.places).filter(|place| has_read(**place)).map(|place| place.0).collect()
+    }
+
     pub fn has_waiting(&self, digest: &Hash) -> bool {
         self.waiting.keys().any(|(.., waiting)| waiting == digest)
     }

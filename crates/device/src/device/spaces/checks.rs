@@ -92,6 +92,11 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub(in crate::device) fn start_board_checks(&mut self) {
+        while let Some(id) =
+            self.news.first_put_off().filter(|_| self.core.context.link.has_storing_majority())
+        {
+            self.check_again(id);
+        }
         if !self.spaces.checks.queued.is_empty()
             && let Some((id, until)) = self.spaces.checks.awaited
             && self.boards.get(&id).is_some_and(|board| !board.is_caught_up())
@@ -111,6 +116,22 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    /// The board has been listed again, or more relays can be asked about it.
+    pub(super) fn check_again(&mut self, id: BoardId) {
+        if self.news.is_put_off(id) {
+            self.news.resume_reading(id);
+            self.core.context.agenda.touch(Topic::Board(id));
+        }
+        self.spaces.checks.start_over(id);
+    }
+
+    /// A relay hints at a first board's edits only once for each subscription, and then not for its group.
+    pub(in crate::device) fn is_kept_first_board(&self, id: BoardId) -> bool {
+        id.is_first()
+            && self.spaces.watched.contains(&id.group)
+            && Listed::load(&self.core.context.rows, id).is_some_and(|listed| listed.is_kept_current)
+    }
+
     /// If not, closing the board or joining the group leads back here.
     fn may_check(&self, id: BoardId) -> bool {
         self.spaces.watched.contains(&id.group)
@@ -121,7 +142,8 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn choose_check(&mut self, id: BoardId) -> Option<Check> {
         let context = &mut self.core.context;
-        let listed = Listed::load(&context.rows, id).filter(|_| !self.boards.contains_key(&id))?;
+        let listed = Listed::load(&context.rows, id)
+            .filter(|_| !self.boards.contains_key(&id) && !self.news.is_put_off(id))?;
         // A first board has a subscription of its own.
         let is_judged = id.is_first() && context.config.watch_closed_boards;
         if !listed.unchecked.is_empty() && listed.is_kept_current {
@@ -163,7 +185,9 @@ impl<S: Store, D: Document> Device<S, D> {
             context.send(Request::Fetch { topic, cursor: Vec::new(), max_bytes: FIRST_PAGE_BYTES });
         }
         if matches!(check, Check::Judging) && !self.news.is_judging(id) {
-            Listed::change(&mut context.rows, id, |listed| listed.unchecked = RelaySet::default());
+            if !self.news.is_put_off(id) {
+                Listed::change(&mut context.rows, id, |listed| listed.unchecked = RelaySet::default());
+            }
             return context.agenda.touch(Topic::Group(id.group));
         }
         self.spaces.checks.running.insert(id, check);

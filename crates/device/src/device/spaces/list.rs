@@ -104,7 +104,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         });
         self.core.context.rows.ticket();
-        self.spaces.checks.start_over(id);
+        self.check_again(id);
         self.spaces.relisted.insert(id.group);
     }
 

@@ -86,7 +86,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     pub(super) fn handle_news(&mut self, news: &RelaySigned<News>) {
         for id in self.spaces.lists.handle_news(&mut self.core, news) {
-            self.spaces.checks.start_over(id);
+            self.check_again(id);
             self.spaces.relisted.insert(id.group);
         }
     }

@@ -268,6 +268,7 @@ impl Committer {
         if self.proposed.0 != choice.slot {
             self.proposed = (choice.slot, now);
         }
+        host.stay_until(now + VOTES_WITHIN);
         self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
         let request = Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } };
         if are_own_intents_durable && !self.may_offer_checkpoint {

@@ -1,5 +1,6 @@
 //! What devices do in a group with many boards.
 
+mod kept_current;
 mod lists;
 mod members;
 mod news;

@@ -16,7 +16,7 @@ fn seconds(count: u64) -> Duration {
 }
 
 /// Text that compresses to no fewer than so many bytes.
-fn noise(bytes: u64) -> String {
+pub fn noise(bytes: u64) -> String {
     (0..bytes / 32).map(|part| Hash::of("noise", &part).to_string()).collect()
 }
 

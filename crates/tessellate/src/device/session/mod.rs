@@ -153,13 +153,14 @@ impl Session {
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
         self.confirm_postponed_in(board.group().id()).await?;
         self.confirm(board.sync()).await?;
-        if let Some(relay) = board.status()?.claimed_by {
-            output::note(format!(
-                "note: relay {} alone says that it holds more of this board, and has not supplied it",
-                self.relay_names[relay.index()]
-            ));
-        }
-        self.confirm(drain(board.group())).await
+        self.confirm(drain(board.group())).await?;
+        let Some(relay) = board.status()?.claimed_by else { return Ok(()) };
+        // It may be the only honest relay with a saved edit.
+        let name = &self.relay_names[relay.index()];
+        Err(NotConfirmed(format!(
+            "relay {name} alone says that it holds more of this board, and has not supplied it"
+        ))
+        .into())
     }
 
     /// [`Session::prepare`] for every group.

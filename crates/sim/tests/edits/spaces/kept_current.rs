@@ -1,0 +1,52 @@
+//! A board that is kept current is read after every edit, with or without a majority.
+
+use tessellate_device::Event;
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::BoardId;
+
+use super::{create_boards, write_and_close};
+use crate::{count_events, team};
+
+fn refreshes(world: &World, device: Dev, id: BoardId, text: &str) -> usize {
+    count_events(world, device, |event| match event {
+        Event::Refreshed { board, update } => *board == id && String::from_utf8_lossy(update).contains(text),
+        _ => false,
+    })
+}
+
+#[test]
+fn a_first_board_is_read_again_although_it_is_unread() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    world.act(bob, |core| core.keep_current(group.first_board(), true));
+    for key in ["monday", "tuesday", "wednesday"] {
+        world.run_for(ms(15_000));
+        world.set(ann, group, key, "1");
+        let has_it = |world: &mut World| refreshes(world, bob, group.first_board(), key) > 0;
+        assert!(world.run_within(ms(3_000), has_it), "it has not read {key}");
+    }
+}
+
+#[test]
+fn two_relays_keep_every_board_current_and_a_majority_is_asked_later() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    let boards = create_boards(&mut world, ann, group, 20);
+    boards.iter().for_each(|board| world.act(bob, |core| core.keep_current(*board, true)));
+    world.run_for(ms(15_000));
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(ms(10_000));
+    boards.iter().for_each(|board| write_and_close(&mut world, ann, *board, "later"));
+    let counts = |world: &World| Vec::from_iter(boards.iter().map(|id| refreshes(world, bob, *id, "later")));
+    assert!(world.run_within(ms(30_000), |world| !counts(world).contains(&0)), "some are not read");
+
+    world.run_for(3 * world.device_config.idle_check_every);
+    let at_rest = counts(&world);
+    world.run_for(ms(30_000));
+    assert_eq!(counts(&world), at_rest);
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.run_until("each is read again", |world| {
+        counts(world).iter().zip(&at_rest).all(|(now, was)| now > was)
+    });
+}
