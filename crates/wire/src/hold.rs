@@ -2,10 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::BlobId;
+use crate::{BlobId, StreamId};
 
 /// In one notice or disclosure, which keeps it within one record.
 pub const MAX_HOLDS: usize = 1024;
+/// Of the records beside a snapshot's chunks that list the holds for which its notice has no room.
+pub const HOLDS_STREAM: StreamId = StreamId(*b"holds\0\0\0");
+/// In a notice and those records together.
+pub const MAX_BOARD_HOLDS: usize = 32 * MAX_HOLDS;
 
 /// "Users who have joined after `epoch` may not read this attachment." Of two holds on one attachment, the greater counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tessellate_wire::codec::size_of;
+use tessellate_wire::hold::MAX_HOLDS;
 use tessellate_wire::limits::MAX_AWAITED;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::record::{Inputs, SnapshotNotice};
@@ -379,8 +380,9 @@ impl Snapshotting {
                 if size.max(bytes.len()) <= MAX_BLOB_BYTES && awaits.len() <= MAX_AWAITED {
                     let tally = Tally::of(&snapshot.streams);
                     let (releases, holds) = snapshot.releases_and_holds();
+                    let further = if holds.len() < MAX_HOLDS { Vec::new() } else { snapshot.further_holds() };
                     let notice = SnapshotNotice {
-                        blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired, &tally),
+                        blob: outbox.push_snapshot(core, board, &bytes, &snapshot.retired, &tally, &further),
                         tally: tally.tree().root(),
                         bytes: size as u64,
                         releases,

@@ -1,7 +1,7 @@
 //! What an open board and its snapshots know of its versions.
 
 use bytes::Bytes;
-use tessellate_wire::hold::{Hold, MAX_HOLDS};
+use tessellate_wire::hold::{Hold, MAX_BOARD_HOLDS, MAX_HOLDS};
 use tessellate_wire::limits::MAX_RELEASES;
 use tessellate_wire::{BlobId, Set};
 
@@ -90,6 +90,11 @@ impl Snapshot {
     pub fn releases_and_holds(&self) -> (Vec<BlobId>, Vec<Hold>) {
         let catalogue = self.catalogue();
         (self.freed_by(&catalogue).take(MAX_RELEASES).collect(), catalogue.holds().take(MAX_HOLDS).collect())
+    }
+
+    /// Those for which its notice has no room.
+    pub fn further_holds(&self) -> Vec<Hold> {
+        self.catalogue().holds().take(MAX_BOARD_HOLDS).skip(MAX_HOLDS).collect()
     }
 
     /// All the blobs that its notice may release.

@@ -27,6 +27,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::encode;
+use tessellate_wire::hold::{self, HOLDS_STREAM, MAX_HOLDS};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{SAVED_RELAYS, SNAPSHOT_STREAM};
 use tessellate_wire::log::Heads;
@@ -188,7 +189,7 @@ impl Outbox {
         self.push_chunks(core, board, stream, content, ChunkHome::Blob)
     }
 
-    /// Relays read the list of retired logs and the tally, which go ahead of the chunks.
+    /// Relays read the list of retired logs, the tally and the further holds, which go ahead of the chunks.
     pub fn push_snapshot<S: Store>(
         &mut self,
         core: &mut Core<S>,
@@ -196,13 +197,15 @@ impl Outbox {
         content: &Bytes,
         retired: &Retired,
         tally: &Tally,
+        holds: &[hold::Hold],
     ) -> BlobId {
         let name = Name { author: core.id, stream: SNAPSHOT_STREAM, salt: core.context.rng.random() };
         let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
         let (topic, epoch) = (Topic::Blob(board, blob), core.epoch(board.group).unwrap_or(0));
         let retired = retired.0.chunks(ENTRIES_PER_RECORD).map(|part| (StreamId([0; 8]), encode(part)));
         let tally = tally.0.chunks(COUNTS_PER_RECORD).map(|part| (TALLY_STREAM, encode(part)));
-        for (sequence, (stream, part)) in (0..).zip(retired.chain(tally)) {
+        let holds = holds.chunks(MAX_HOLDS).map(|part| (HOLDS_STREAM, encode(part)));
+        for (sequence, (stream, part)) in (0..).zip(retired.chain(tally).chain(holds)) {
             let header = Header { kind: Kind::Retired, epoch, author: core.id, stream, sequence };
             let record = core.sign(&topic, header, &part);
             self.push(&mut core.context, topic, Cargo::Record(record));

@@ -1,7 +1,7 @@
 //! Keeping a removed attachment for the versions that show it, and bringing it back with one of them.
 
 use bytes::Bytes;
-use tessellate_wire::hold::{Hold, MAX_HOLDS};
+use tessellate_wire::hold::{Hold, MAX_BOARD_HOLDS, MAX_HOLDS};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{BlobId, BoardId, StreamId, Topic, encode};
 
@@ -58,10 +58,10 @@ impl<S: Store, D: Document> Device<S, D> {
     /// learn that from the next snapshot, which may have to wait for another writer.
     pub(super) fn disclose_attachments(&mut self, id: BoardId, blobs: &[BlobId], until: u64) {
         let (topic, epoch) = (Topic::Board(id), self.core.epoch(id.group).unwrap_or(0));
-        // A notice has room for no later ones either.
-        let holds = self.catalogue(id).holds_on(blobs).into_values().take(MAX_HOLDS);
+        let holds = self.catalogue(id).holds_on(blobs).into_values().take(MAX_BOARD_HOLDS);
         let holds: Vec<Hold> = holds.map(|hold| Hold { epoch: until, ..hold }).collect();
-        if !holds.is_empty() {
+        // Relays of release 0.6 remember only the last two parts, and refuse only what is in the first.
+        for holds in holds.chunks(MAX_HOLDS).rev() {
             let header = Header {
                 kind: Kind::Disclosure,
                 epoch,
@@ -69,7 +69,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 stream: StreamId([0; 8]),
                 sequence: 0,
             };
-            let record = self.core.sign(&topic, header, &encode(&holds));
+            let record = self.core.sign(&topic, header, &encode(holds));
             self.outbox.push(&mut self.core.context, topic, Cargo::Record(record));
         }
     }

@@ -57,7 +57,7 @@ impl<S: Store> Shared<S> {
         if !lists.contains_key(&mark) {
             let list = self
                 .read_lists(board, notice, StreamId([0; 8]))
-                .map(Retired)
+                .map(|(_, list)| Retired(list))
                 .find(|list| list.is_marked_by(mark))?;
             if lists.len() >= MAX_CACHED {
                 lists.clear();
@@ -76,7 +76,7 @@ impl<S: Store> Shared<S> {
         board: BoardId,
         notice: &SnapshotNotice,
         stream: StreamId,
-    ) -> impl Iterator<Item = Vec<T>> + use<S, T> {
+    ) -> impl Iterator<Item = (DeviceId, Vec<T>)> + use<S, T> {
         let topic = Topic::Blob(board, notice.blob);
         let mut parts: BTreeMap<DeviceId, BTreeMap<u64, Vec<T>>> = BTreeMap::new();
         for span in self.store.logs(&topic) {
@@ -94,6 +94,6 @@ impl<S: Store> Shared<S> {
                 }
             }
         }
-        parts.into_values().map(|parts| parts.into_values().flatten().collect())
+        parts.into_iter().map(|(author, parts)| (author, parts.into_values().flatten().collect()))
     }
 }

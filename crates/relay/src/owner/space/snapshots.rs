@@ -93,14 +93,12 @@ impl<S: Store> Shared<S> {
         snapshots
     }
 
-    /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
-    /// else another device, and else the author itself, with a second record. A user who writes alone and is about
-    /// to share the board does not wait for its other devices.
+    /// Tells which writers may confirm the author's snapshot: another user's devices where two users write, and else
+    /// any. The author itself does so with a second record, since its user's other devices may be gone for good.
     pub(super) fn seconders(
         &mut self,
         board: BoardId,
         author: DeviceId,
-        notice: &SnapshotNotice,
     ) -> impl Fn(DeviceId) -> bool + use<S> {
         let is_alone = self.group(board.group).standing.is_some_and(|standing| standing.writers == 1);
         let roster =
@@ -110,11 +108,7 @@ impl<S: Store> Shared<S> {
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
             writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
         });
-        let is_urgent = notice.is_urgent;
-        move |device| match &shared {
-            Some(roster) => roster.user_of(device) != roster.user_of(author),
-            None => is_alone || is_urgent || device != author,
-        }
+        move |device| shared.as_ref().is_none_or(|roster| roster.user_of(device) != roster.user_of(author))
     }
 
     pub(super) fn save_snapshots(&mut self, board: BoardId, mut snapshots: Snapshots) {
@@ -202,7 +196,7 @@ impl<S: Store> Owner<S> {
             || snapshot
                 .signers
                 .first()
-                .is_some_and(|(first, _)| !self.shared.seconders(board, *first, &snapshot.notice)(author))
+                .is_some_and(|(first, _)| !self.shared.seconders(board, *first)(author))
         {
             return;
         }

@@ -13,7 +13,7 @@ const MAX_PROVED: usize = 256;
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn prove_tallied(&self, board: BoardId, keys: &Set<Key>) -> Vec<Tallied> {
         let prove = |Snapshot { notice, records, .. }: &Snapshot| {
-            let lists = self.read_lists(board, notice, TALLY_STREAM).map(Tally);
+            let lists = self.read_lists(board, notice, TALLY_STREAM).map(|(_, counts)| Tally(counts));
             let (tree, tally) =
                 lists.map(|tally| (tally.tree(), tally)).find(|(tree, _)| tree.root() == notice.tally)?;
             let wanted = (0..MAX_COUNTS as u16).zip(tally.0).filter(|(_, (key, _))| keys.contains(key));

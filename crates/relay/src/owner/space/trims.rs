@@ -133,7 +133,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
     shared.retain(board, retention, Dropped { epoch: applied.epoch(), cuts, records, earlier, blobs });
     shared.seek_endorsements(board, &mut applied);
-    shared.count_held(board, &applied.notice.holds);
+    shared.count_held(board, &applied);
     let covers = applied.covers().clone();
     snapshots.0.push(applied);
     shared.free_orphans(board, &covers, &snapshots);

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessellate_group::WriteRight;
 use tessellate_storage::Store;
-use tessellate_wire::hold::{Hold, MAX_HOLDS};
+use tessellate_wire::hold::{HOLDS_STREAM, Hold, MAX_BOARD_HOLDS, MAX_HOLDS};
 use tessellate_wire::record::{Header, Record};
 use tessellate_wire::{BlobId, BoardId, DeviceId, GroupId, Topic, decode};
 
-use super::snapshot_list::Snapshots;
+use super::snapshot_list::{Snapshot, Snapshots};
 use super::usage::put_unless_zero;
 use crate::epochs::Access;
 use crate::owner::rows::Table;
@@ -36,7 +36,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn holds_of(&self, board: BoardId, snapshots: &Snapshots) -> Vec<Hold> {
-        let mut holds: Vec<Hold> = snapshots.standing().flat_map(|one| &one.notice.holds).copied().collect();
+        let mut holds: Vec<Hold> = snapshots.standing().flat_map(|one| self.holds_in(board, one)).collect();
         if !holds.is_empty() {
             let mut disclosed = self.holds_row(board).disclosed;
             // One writer's word can only open an attachment.
@@ -47,18 +47,31 @@ impl<S: Store> Shared<S> {
         holds
     }
 
+    /// Those of its notice, and those that one of its signers has listed beside its chunks.
+    fn holds_in(&self, board: BoardId, Snapshot { notice, records, .. }: &Snapshot) -> Vec<Hold> {
+        let has_signed =
+            |device| records.iter().filter_map(|it| Header::of(it)).any(|it| it.author == device);
+        let lists = (notice.holds.len() >= MAX_HOLDS).then(|| self.read_lists(board, notice, HOLDS_STREAM));
+        let further = lists.into_iter().flatten().filter(|(author, _)| has_signed(*author));
+        notice.holds.iter().copied().chain(further.flat_map(|(_, list)| list)).take(MAX_BOARD_HOLDS).collect()
+    }
+
     pub(super) fn note_disclosure(&mut self, board: BoardId, record: &[u8]) {
         if let Ok(Record::Authored(record)) = Record::parse(record)
             && self.could_write(board.group, &record.header)
             && let Ok(disclosed) = decode::<Vec<Hold>>(record.body)
             && record.is_signed_for(&Topic::Board(board))
         {
+            // Each disclosure rewrites the row, so only a board with many holds gets a large one.
+            let is_large = self.holds_row(board).disclosed.len() + disclosed.len() > 2 * MAX_HOLDS
+                && self.snapshots_of(board).0.iter().any(|one| one.notice.holds.len() >= MAX_HOLDS);
+            let room = if is_large { MAX_BOARD_HOLDS } else { 2 * MAX_HOLDS };
             self.change_holds(board, |row| {
                 // A record may be in several logs.
                 let repeated = BTreeSet::from_iter(&disclosed);
                 row.disclosed.retain(|hold| !repeated.contains(hold));
                 row.disclosed.extend(&disclosed);
-                row.disclosed.drain(..row.disclosed.len().saturating_sub(2 * MAX_HOLDS));
+                row.disclosed.drain(..row.disclosed.len().saturating_sub(room));
             });
             self.topic(&Topic::Board(board)).history = None;
         }
@@ -84,9 +97,9 @@ impl<S: Store> Shared<S> {
         }
     }
 
-    /// Call it on trimming by a snapshot with these holds.
-    pub(super) fn count_held(&mut self, board: BoardId, holds: &[Hold]) {
-        let mut prefixes: Vec<_> = holds.iter().take(MAX_HOLDS).map(|hold| hold.prefix).collect();
+    /// Call it on trimming by the snapshot.
+    pub(super) fn count_held(&mut self, board: BoardId, snapshot: &Snapshot) {
+        let mut prefixes: Vec<_> = self.holds_in(board, snapshot).iter().map(|hold| hold.prefix).collect();
         prefixes.sort_unstable();
         prefixes.dedup();
         let blobs = prefixes.into_iter().flat_map(|prefix| self.blobs_beginning(board, prefix));

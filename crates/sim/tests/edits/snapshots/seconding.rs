@@ -122,3 +122,18 @@ fn offer_one_users_snapshot(pretends_to_trim: bool) {
     await_key(&mut world, newcomer, group, "d0 39");
     assert_eq!(count_events(&world, newcomer, |event| matches!(event, Event::SnapshotMerged { .. })), 0);
 }
+
+#[test]
+fn a_sole_users_board_is_trimmed_though_its_other_device_is_gone() {
+    use crate::trimmed::{add_attachment, pass_hours, relays_with, remove_attachment, snapshot};
+    let mut world = crate::trimmed::world(1, |_| {});
+    let ([ann], group) = crate::team(&mut world);
+    let browser = world.link_device(ann);
+    world.run_until("it has joined", |world| world.is_member(browser, group));
+    world.destroy(browser);
+    let blob = add_attachment(&mut world, ann, group, 1_000);
+    remove_attachment(&mut world, ann, group, blob);
+    snapshot(&mut world, ann, group);
+    pass_hours(&mut world, 25);
+    assert_eq!(relays_with(&mut world, group, blob), 0, "the removed attachment stays");
+}

@@ -98,13 +98,12 @@ fn the_version_of_a_board_as_it_was_left_lacks_the_attachment_of_the_next_edit()
 }
 
 #[test]
-#[should_panic(expected = "a newcomer gets a removed attachment")]
 fn a_newcomer_gets_none_of_over_a_thousand_attachments_that_a_version_holds() {
     let (mut world, [ann, _], group) = scene();
     let add = |_| world.act(ann, |core| core.add_attachment(group.into(), &[7])).unwrap();
     let mut blobs = Vec::from_iter((0..=tessellate_wire::hold::MAX_HOLDS).map(add));
     world.run_until("they are saved", |world| !world.device(ann).has_unsaved_work());
-    save(&mut world, ann, group).unwrap();
+    let version = save(&mut world, ann, group).unwrap();
     blobs.iter().for_each(|blob| remove_attachment(&mut world, ann, group, *blob));
     world.run_until("they are removed", |world| !world.device(ann).has_unsaved_work());
     snapshot(&mut world, ann, group);
@@ -114,6 +113,8 @@ fn a_newcomer_gets_none_of_over_a_thousand_attachments_that_a_version_holds() {
         [0, blobs.len() - 1].map(|index| pry(&mut world, guest, Topic::Blob(group.into(), blobs[index])));
     assert_eq!(first, 0);
     assert_eq!(last, 0, "a newcomer gets a removed attachment");
+    super::restore(&mut world, ann, group, version);
+    assert_eq!(read_attachment(&mut world, guest, group, blobs[blobs.len() - 1]), Ok(1));
 }
 
 #[test]

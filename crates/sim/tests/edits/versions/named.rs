@@ -195,3 +195,18 @@ fn an_editor_with_changed_code_cannot_delete_a_version() {
     world.settle();
     assert_eq!(list(&mut world, ann, group).len(), 1, "the version is gone");
 }
+
+#[test]
+fn over_a_thousand_attachments_that_a_version_holds_keep_no_edit_out() {
+    const COUNT: usize = 2 * tessellate_wire::hold::MAX_HOLDS;
+    let mut world = world(6, 5 << 20);
+    let ([ann], group) = team(&mut world);
+    let blobs = Vec::from_iter((0..COUNT).map(|_| add_attachment(&mut world, ann, group, 1_800)));
+    save(&mut world, ann, group).unwrap();
+    blobs.iter().for_each(|blob| remove_attachment(&mut world, ann, group, *blob));
+    world.run_until("they are removed", |world| !world.device(ann).has_unsaved_work());
+    snapshot(&mut world, ann, group);
+    let noise = (0..110_000u64).map(|part| tessellate_wire::Hash::of("noise", &part).to_string());
+    let edit = world.set(ann, group, "paste", &noise.collect::<String>());
+    assert!(world.run_within(ms(60_000), |world| world.is_saved(edit)), "the edit is kept out");
+}
