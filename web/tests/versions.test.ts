@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { after, afterEach, test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 
 import * as Y from 'yjs';
 
@@ -9,7 +10,7 @@ import { describe } from './differential/describe.js';
 import { editAtRandom } from './differential/edits.js';
 import { Random } from './differential/random.js';
 import { buildHarness, createBoard, invite, newUser, save, shows } from './support/harness.js';
-import { World } from './support/world.js';
+import { World, becomes } from './support/world.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 6);
 
@@ -118,4 +119,17 @@ test('after random concurrent edits, Yjs shows each restored version as it showe
       }
     }
   }
+});
+
+test('a read that waits for an upload ends when the attachment is removed, with no provider open', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const [board, id] = [await createBoard(ada), '7'.repeat(64)];
+  await ada.page.evaluate((user) => provider.board.add([user], 'viewer'), bo.id);
+  await becomes(bo.page, () => client.boards.map(({ access }) => access), ['member']);
+  const read = bo.page.evaluate(({ board, id }) => client.board(board).attachment(id), { board, id });
+  const hasFailed = assert.rejects(read, /removed/);
+  // An unused board is closed after two seconds.
+  await setTimeout(5000);
+  await ada.page.evaluate((id) => provider.board.removeAttachment(id), id);
+  await hasFailed;
 });

@@ -1,4 +1,4 @@
-// The calls that read an attachment, or add one in pieces.
+// The calls that read or remove an attachment, or add one in pieces.
 
 import type { AttachmentId, BoardId } from '../types.js';
 import { type Core, rethrowTrap } from './core.js';
@@ -70,20 +70,29 @@ export function makeAttachmentCalls(
         return share === undefined || share >= Math.min(1, known + PROGRESS_STEP) ? { share } : undefined;
       }),
 
-    attachment: async (board: BoardId, id: AttachmentId) => {
-      await openBoard(board).learnOfRemovals();
-      return poll((core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined);
-    },
-    readAttachment: async (board: BoardId, id: AttachmentId, { reader, start, end, hasBegun }: Reading) => {
-      transfers.set(reader, (core) => core.stopReading(board, id, reader));
-      await openBoard(board).learnOfRemovals(hasBegun);
-      // A download keeps ahead of its reader, and must not outrun the disk.
-      await driver.disk.syncedOrFull();
-      return poll((core) => {
-        if (!transfers.has(reader)) throw new DOMException('the stream was cancelled', 'AbortError');
-        return core.readAttachment(board, id, reader, start, end);
-      });
-    },
+    /** Only the board knows whether it is removed already, or has been restored. */
+    removeAttachment: (board: BoardId, id: AttachmentId) =>
+      openBoard(board).whileOpen(() =>
+        openBoard(board).store(once((core) => core.removeAttachment(board, id))),
+      ),
+
+    /** A removal during the wait must end it, and only an open board hears of one. */
+    attachment: (board: BoardId, id: AttachmentId) =>
+      openBoard(board).whileOpen(async () => {
+        await openBoard(board).learnOfRemovals();
+        return poll((core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined);
+      }),
+    readAttachment: (board: BoardId, id: AttachmentId, { reader, start, end, hasBegun }: Reading) =>
+      openBoard(board).whileOpen(async () => {
+        transfers.set(reader, (core) => core.stopReading(board, id, reader));
+        await openBoard(board).learnOfRemovals(hasBegun);
+        // A download keeps ahead of its reader, and must not outrun the disk.
+        await driver.disk.syncedOrFull();
+        return poll((core) => {
+          if (!transfers.has(reader)) throw new DOMException('the stream was cancelled', 'AbortError');
+          return core.readAttachment(board, id, reader, start, end);
+        });
+      }),
     endTransfer,
   };
 }

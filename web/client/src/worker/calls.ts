@@ -4,7 +4,6 @@ import { bytesOf } from '../bytes.js';
 import { TessellateError, failureOf } from '../errors.js';
 import type { Contents, News, Outermost } from '../protocol.js';
 import type {
-  AttachmentId,
   BoardId,
   Device,
   DeviceId,
@@ -180,8 +179,6 @@ export function makeCalls(
       };
       return awaited(openBoard(board).store(add()));
     },
-    removeAttachment: (board: BoardId, id: AttachmentId) =>
-      openBoard(board).store(once((core) => core.removeAttachment(board, id))),
     ...makeAttachmentCalls(driver, openBoard, once, callerGone),
   });
 }

@@ -20,6 +20,7 @@ const OPENING = new Set<keyof Calls>([
   'holdsDocument',
   'attachment',
   'readAttachment',
+  'removeAttachment',
 ]);
 
 /** The boards of so many waiting requests are loaded together. */

@@ -208,10 +208,18 @@ export class OpenBoard {
   }
 
   /** Syncs first in the same way, and keeps the board open for the work. */
-  async afterReading<T>(work: () => T | Promise<T>): Promise<T> {
+  afterReading<T>(work: () => T | Promise<T>): Promise<T> {
+    return this.whileOpen(async () => {
+      await this.readNow();
+      return work();
+    });
+  }
+
+  /** Keeps the board open for the work, as far as it has been read. */
+  async whileOpen<T>(work: () => Promise<T>): Promise<T> {
+    this.load();
     this.reads++;
     try {
-      await this.readNow();
       return await work();
     } finally {
       this.reads--;
