@@ -179,10 +179,12 @@ impl<S: Store, D: Document> Device<S, D> {
             backstage.busy_at = context.clock.now;
         }
         let (until, busy_at) = (backstage.until, backstage.busy_at);
+        // A board that waits for a place may be the one whose snapshot would make room for this one's edits.
+        let may_wait_for_room = self.awaiting_backstage.is_empty() || self.outbox.awaits_review(id);
         let is_needed = is_busy
             || self.outbox.held_back(id).is_some()
-            || self.outbox.has_edits_behind_quota(id)
             || self.owes_titles(id)
+            || (self.outbox.has_edits_behind_quota(id) && may_wait_for_room)
             || self.doubtful_uploads.contains_key(&id)
             || self.needs_reading(id);
         let linger = if self.awaiting_backstage.is_empty() { LINGER } else { Duration::ZERO };

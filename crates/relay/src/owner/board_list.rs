@@ -172,7 +172,7 @@ impl<S: Store> Shared<S> {
         Table::Boards.get(&self.store, &Topic::Board(board).key())
     }
 
-    fn board_count(&self, group: GroupId) -> u64 {
+    pub(super) fn board_count(&self, group: GroupId) -> u64 {
         Table::Boards.get(&self.store, &group.0).unwrap_or(0)
     }
 

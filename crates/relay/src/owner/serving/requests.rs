@@ -292,7 +292,7 @@ impl<S: Store> Owner<S> {
         self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
         match topic.board() {
             _ if !is_member => {}
-            Some(board) => self.snapshot_questions.consider(&mut self.shared, board),
+            Some(board) => self.ask_subscriber(board),
             None => self.ask_newly_come(group),
         }
         Ok(())

@@ -26,6 +26,14 @@ pub struct Search {
 }
 
 impl<S: Store> Owner<S> {
+    /// A device that has used no other board listens to its group only through the first.
+    pub(in crate::owner) fn ask_subscriber(&mut self, board: BoardId) {
+        self.snapshot_questions.consider(&mut self.shared, board);
+        if board.is_first() && self.shared.board_count(board.group) > 0 {
+            self.ask_newly_come(board.group);
+        }
+    }
+
     /// A member has connected, perhaps for only a moment and with no board open.
     pub(in crate::owner) fn ask_newly_come(&mut self, group: GroupId) {
         self.snapshot_questions.consider_proposed(&mut self.shared, group);

@@ -132,7 +132,7 @@ impl SnapshotQuestions {
 
     /// A member has come, or has confirmed a snapshot, and may be the second writer that closed boards wait for.
     pub fn consider_proposed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        if shared.audiences.listeners(&Topic::Group(group)).is_empty() {
+        if !is_any_member_here(shared, group) {
             return;
         }
         let mut rows = Table::Proposed.scan_group(&shared.store, group, &group.0, PROPOSALS_AT_ONCE + 1);
@@ -156,7 +156,7 @@ impl SnapshotQuestions {
     pub fn ask_about_closed(&mut self, shared: &mut Shared<impl Store>, board: BoardId) -> bool {
         let is_due = !self.open.contains_key(&board)
             && shared.audiences.listeners(&Topic::Board(board)).iter().all(|(_, seat)| *seat != Seat::Live)
-            && !shared.audiences.listeners(&Topic::Group(board.group)).is_empty()
+            && is_any_member_here(shared, board.group)
             && !shared.heavy_reads.are_spent_on(board.group.0)
             && weigh_snapshots(shared, board).left == 0;
         if is_due
@@ -390,9 +390,19 @@ fn may_answer(shared: &mut Shared<impl Store>, board: BoardId, session: u64) -> 
     })
 }
 
+/// A member that is here listens to one of these at least.
+fn group_topics(group: GroupId) -> [Topic; 2] {
+    [Topic::Group(group), Topic::of_group(group)]
+}
+
+fn is_any_member_here(shared: &Shared<impl Store>, group: GroupId) -> bool {
+    group_topics(group).iter().any(|topic| !shared.audiences.listeners(topic).is_empty())
+}
+
 /// The board's own, and its group's as if they had it closed.
 fn listeners(shared: &Shared<impl Store>, board: BoardId) -> Vec<(Caller, Seat)> {
-    let members = shared.audiences.listeners(&Topic::Group(board.group)).iter();
+    let topics = group_topics(board.group).into_iter().filter(|topic| *topic != Topic::Board(board));
+    let members = topics.flat_map(|topic| shared.audiences.listeners(&topic));
     let closed =
         members.filter_map(|(caller, seat)| seat.interest().map(|_| (*caller, Seat::Hint { is_told: true })));
     shared.audiences.listeners(&Topic::Board(board)).iter().copied().chain(closed).collect()

@@ -7,7 +7,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Records;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, Hash, Topic};
 
 use super::{
     absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, notice_from, notices_from,
@@ -127,7 +127,7 @@ fn offer_one_users_snapshot(pretends_to_trim: bool) {
 fn a_sole_users_board_is_trimmed_though_its_other_device_is_gone() {
     use crate::trimmed::{add_attachment, pass_hours, relays_with, remove_attachment, snapshot};
     let mut world = crate::trimmed::world(1, |_| {});
-    let ([ann], group) = crate::team(&mut world);
+    let ([ann], group) = team(&mut world);
     let browser = world.link_device(ann);
     world.run_until("it has joined", |world| world.is_member(browser, group));
     world.destroy(browser);
@@ -136,4 +136,54 @@ fn a_sole_users_board_is_trimmed_though_its_other_device_is_gone() {
     snapshot(&mut world, ann, group);
     pass_hours(&mut world, 25);
     assert_eq!(relays_with(&mut world, group, blob), 0, "the removed attachment stays");
+}
+
+#[test]
+fn a_writer_that_uses_only_the_first_board_confirms_the_snapshots_of_the_others() {
+    for comes_later in [false, true] {
+        let mut world = crate::space::with_quota(500_000);
+        let ([ann, bob], group) = team(&mut world);
+        let further = tessellate_sim::nth_board(group, 1);
+        if comes_later {
+            world.kill(bob);
+        }
+        world.open(ann, further);
+        let blob = world.act(ann, |core| core.add_attachment(further, &[7; 600_000])).unwrap();
+        world.run_for(Duration::from_secs(10));
+        world.act(ann, |core| core.remove_attachment(further, blob)).unwrap();
+        world.act(ann, |core| core.add_attachment(group.into(), &[7; 1_000])).unwrap();
+        world.run_for(Duration::from_secs(30));
+        world.start(bob);
+        let has_room =
+            world.run_within(Duration::from_secs(120), |world| !world.device(ann).has_unsaved_work());
+        assert!(has_room, "the group stays full, with a writer that comes later: {comes_later}");
+    }
+}
+
+#[test]
+fn so_does_one_whose_edits_of_many_closed_boards_wait_for_room() {
+    let mut world = crate::space::with_quota(500_000);
+    let ([ann, bob], group) = team(&mut world);
+    let blob = world.act(ann, |core| core.add_attachment(group.into(), &[7; 900_000])).unwrap();
+    world.run_for(Duration::from_secs(10));
+    world.close(bob, group);
+    for board in (1..=6).map(|number| tessellate_sim::nth_board(group, number)) {
+        world.open(bob, board);
+        // The first board's edits use up what edits get beyond the quota.
+        let parts = if board == tessellate_sim::nth_board(group, 1) { 600 } else { 1 };
+        let noise =
+            |nth| String::from_iter((0..parts).map(|part| Hash::of("noise", &(nth, part)).to_string()));
+        let edits = [0, 1, 2, 3].map(|nth| {
+            world.run_for(Duration::from_secs(1));
+            world.set(bob, board, &nth.to_string(), &noise(nth))
+        });
+        world.close(bob, board);
+        world.run_for(Duration::from_secs(1));
+        assert!(!world.is_saved(edits[3]));
+    }
+    world.restart(bob);
+    world.run_for(Duration::from_secs(5));
+    crate::trimmed::remove_attachment(&mut world, ann, group, blob);
+    let has_room = world.run_within(Duration::from_secs(120), |world| !world.device(bob).has_unsaved_work());
+    assert!(has_room, "the group stays full");
 }

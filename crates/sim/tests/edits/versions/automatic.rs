@@ -115,3 +115,16 @@ fn versions_thin_out_with_age_and_end_after_ninety_days() {
     pass_hours(&mut world, 25);
     assert_eq!(stored(&mut world, group).len(), 2, "the named one, and the one of those edits");
 }
+
+#[test]
+fn a_wrong_clock_hides_no_version() {
+    let mut world = world(5, |_| {});
+    let ([ann], group) = team(&mut world);
+    world.set(ann, group, "note", "work");
+    pass_hours(&mut world, 2);
+    world.set(ann, group, "note", "erased");
+    world.run_until("all is saved", |world| !world.device(ann).has_unsaved_work());
+    world.isolate(ann);
+    world.jump_clock(ann, 365 * 86_400, ms(0));
+    assert_eq!(world.act(ann, |core| core.versions(group.into())).unwrap().len(), 1);
+}

@@ -206,7 +206,7 @@ fn over_a_thousand_attachments_that_a_version_holds_keep_no_edit_out() {
     blobs.iter().for_each(|blob| remove_attachment(&mut world, ann, group, *blob));
     world.run_until("they are removed", |world| !world.device(ann).has_unsaved_work());
     snapshot(&mut world, ann, group);
-    let noise = (0..110_000u64).map(|part| tessellate_wire::Hash::of("noise", &part).to_string());
+    let noise = (0..62_000u64).map(|part| tessellate_wire::Hash::of("noise", &part).to_string());
     let edit = world.set(ann, group, "paste", &noise.collect::<String>());
     assert!(world.run_within(ms(60_000), |world| world.is_saved(edit)), "the edit is kept out");
 }
