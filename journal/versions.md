@@ -44,6 +44,7 @@ Scanning the content for ids fails for apps that encode them, and holding all th
 So the catalogue notes when each was added and removed, by a logical clock. At first the device that added one dated that note, [which was wrong](bugs/version-holds-a-later-attachment.md).
 
 One mistake was found by a script. Devices pruned the notes of unheld attachments as snapshots do, and the next version then took a tick below a forgotten removal, and held that file again. Only folds prune now.
+Letting a removal's tick decide was wrong too, and [the maker now says what a version holds](what-a-version-holds.md).
 
 ## Restoring
 
@@ -84,4 +85,3 @@ The last column is for a board that is edited in every hour of 90 days, which le
 ## Left open
 
 - Members do not check that an admin released a named version. Rosters keep past writers and no past admins, so two folds could judge one edit differently.
-- A notice has room for 1,024 holds. More could go beside the snapshot's chunks, as retired logs do.

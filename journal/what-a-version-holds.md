@@ -1,0 +1,45 @@
+# What a version holds, and what ends it
+
+Model testers lost a saved version's files in three ways, and leaked one in a fourth. In each, the tick of a *removal* decided which versions held the file.
+A remover may be offline, have the board closed or have a wrong clock. Only a version's maker knows what was on its board.
+
+One constraint shaped the answer. Writers of release 0.6 fold the catalogue too, and a snapshot stands only if two folds give the same bytes. Only the chosen design was built, so the others have estimates and no measurements.
+
+| Option | Verdict |
+|---|---|
+| Each version lists its attachments in a new field | The plainest. But a fold of release 0.6 drops the field, so mixed writers would confirm no snapshot. It also takes 2 MB for 62 versions of 1,000 files. |
+| Load the board, or date a removal after a sync | A device can go offline between the sync and the sending. |
+| Date each removal far ahead | Release 0.6 would put its next version beyond that, and its removals on closed boards would then escape every version. |
+| A version marks its files as restored at its tick | No late removal can take one out, but such a removal is then lost, and the file stays readable for all. |
+| A version notes the removals that its maker has seen (chosen) | It mirrors how additions are noted, and fits the fields that exist. |
+
+## The rule
+
+The first version after a removal notes an *absence* with no end, which a restore ends. A version holds a file from its addition on, except within an absence.
+The last four bytes of a version's id say that its maker notes absences. Versions of release 0.6 lack that mark, and hold what they did.
+
+A fold still goes by the removal's tick. Devices move that tick behind the versions that hold the file whenever they read the catalogue. A writer makes or confirms a snapshot only if the fold keeps what its own board does, and otherwise publishes the difference first.
+That also covers a fold which has a removal and lacks the earlier version from another log.
+
+Ticks no longer follow the date, so a version from a stale board sorts before the removals that it has missed.
+
+## What was nearly missed
+
+- A snapshot forgets the note of a file that it releases. A maker that starts from there would note no absence, and older members would take its version to hold the file. So it notes one for each released blob without a note, and no snapshot is held up for a blob that its base has released.
+- A full group refuses the correcting edit, and needs the snapshot that waits for it. So the edit goes out with a repeated removal, for which relays leave room.
+
+## Cost
+
+A version's announcement grows by about 55 bytes for each removal since the last. The first version of a device that started from a snapshot may name every earlier removal once. A late removal costs the next snapshot one more fold.
+
+## Giving up an upload
+
+A removed attachment's upload, and a version that relays refuse, are given up only after a sync that began later. The device opens a closed board for that.
+Letting every upload finish is simpler, but a file that overflows the quota could then never be taken back.
+
+One race remains. Two copies of a device can run at once, and one may list a version between the other's sync and its release.
+A release is the only way to free the chunks, and every fold takes it as the version's end. A listing can win in every order only once folds may differ from those of release 0.6.
+
+## What else stays
+
+A snapshot that two writers of release 0.6 sign goes by the removal's tick alone. A version that is made offline lacks a file which a snapshot has released before the version arrives.
