@@ -136,7 +136,7 @@ pub(crate) fn has_sources<S: Store>(rows: &Rows<S>, holds: &Holds) -> bool {
 
 /// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
 pub(crate) fn is_own_attachment<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
-    is_stored(rows, topic) && rows.get_bytes(&Table::Cursor.of_topic(topic)).is_none()
+    !topic.is_version() && is_stored(rows, topic) && rows.get_bytes(&Table::Cursor.of_topic(topic)).is_none()
 }
 
 /// Whether the blob was downloaded, and its id stands for its content.

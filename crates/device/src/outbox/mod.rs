@@ -290,7 +290,7 @@ impl Outbox {
     pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, board: BoardId) -> usize {
         let unsaved =
             self.uploads.iter().filter(|(topic, is_saved)| topic.board() == Some(board) && !**is_saved);
-        unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
+        unsaved.filter(|(topic, _)| !topic.is_version() && blob::is_stored(&context.rows, **topic)).count()
     }
 
     /// Ends the streams of all the group's boards.

@@ -1,12 +1,10 @@
 //! Uploading the blobs of versions.
 
 use bytes::Bytes;
-use rand::RngExt;
 use tessellate_wire::{BlobId, BoardId, Topic};
 
-use super::{ChunkHome, Outbox, chunk_cargo};
+use super::{ChunkHome, Outbox};
 use crate::Store;
-use crate::blob_name::Name;
 use crate::context::Core;
 use crate::reading::cursor::WITH_ONE_HONEST;
 
@@ -20,7 +18,8 @@ pub(crate) enum Upload {
 }
 
 impl Outbox {
-    /// Relays will refuse it to users who have joined after `epoch`.
+    /// Relays will refuse it to users who have joined after `epoch`. The device caches it like an attachment, and so
+    /// can upload it again if they lose it.
     pub fn push_version<S: Store>(
         &mut self,
         core: &mut Core<S>,
@@ -28,11 +27,7 @@ impl Outbox {
         epoch: u64,
         content: &Bytes,
     ) -> BlobId {
-        let name =
-            Name { author: core.id, stream: BlobId::version_stream(epoch), salt: core.context.rng.random() };
-        let (blob, chunks) = chunk_cargo(core.id, name, content, ChunkHome::Outbox);
-        chunks.for_each(|chunk| self.push(&mut core.context, Topic::Blob(board, blob), chunk));
-        blob
+        self.push_chunks(core, board, BlobId::version_stream(epoch), content, ChunkHome::Blob)
     }
 
     pub fn unsaved_versions(&self, board: BoardId) -> usize {

@@ -11,7 +11,9 @@ use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
 use crate::{add_member, await_key, meter, request_from, team};
 
 /// Ann and Bob are writers, and the third a viewer. Afterwards all three are down.
-fn restore_after<T>(later: impl FnOnce(&mut World, [Dev; 3], GroupId) -> T) -> (World, [Dev; 3], GroupId, T) {
+pub fn restore_after<T>(
+    later: impl FnOnce(&mut World, [Dev; 3], GroupId) -> T,
+) -> (World, [Dev; 3], GroupId, T) {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     let devices = [ann, bob, add_member(&mut world, ann, group, 3, Role::Viewer)];

@@ -118,13 +118,16 @@ impl<S: Store, D: Document> Device<S, D> {
         let (rows, key) = (&self.core.context.rows, Table::VersionDraft.of_topic(topic));
         let Some(entry): Option<Entry> = rows.get(&key) else {
             // A download shares the room of attachments.
-            if blob::is_stored(rows, topic) && rows.get_bytes(&Table::Cached.of_topic(topic)).is_none() {
+            if !self.outbox.is_uploading(id, blob)
+                && blob::is_stored(rows, topic)
+                && rows.get_bytes(&Table::Cached.of_topic(topic)).is_none()
+            {
                 self.core.note_attachment_downloaded(topic);
             }
             return;
         };
         match (self.core.standing(id.group), self.outbox.upload(topic)) {
-            (Standing::Reader | Standing::Out, _) => {}
+            (Standing::Reader | Standing::Out, _) => return self.drop_draft(id, blob),
             (Standing::Unknown | Standing::Creator, _) | (_, Upload::Unsaved) => return,
             (Standing::Writer, Upload::Refused) => return self.doubt_upload(id, blob),
             (Standing::Writer, Upload::Ended) => {
@@ -200,11 +203,11 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn drop_draft(&mut self, id: BoardId, blob: BlobId) {
         self.core.context.rows.delete(Table::VersionDraft.of_topic(Topic::Blob(id, blob)));
         self.outbox.abandon_upload(&mut self.core.context, id, blob);
+        blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
     }
 
     pub(super) fn end_version(&mut self, id: BoardId, blob: BlobId) -> EditId {
         self.drop_draft(id, blob);
-        blob::delete(&mut self.core.context.rows, Topic::Blob(id, blob));
         self.release_blob(id, blob)
     }
 

@@ -510,3 +510,19 @@ fn a_wrong_snapshot_that_has_raced_the_new_round_is_left_behind_too() {
         assert!(latecomer_has_edit(&mut world, ann, group), "a saved edit is gone ({writers_stay})");
     }
 }
+
+#[test]
+#[should_panic(expected = "nobody has objected")]
+fn a_member_that_has_read_the_edits_objects_to_a_wrong_snapshot_by_itself() {
+    let mut world = world(2, |_| {});
+    let ([ann], group) = team(&mut world);
+    let reader = add_member(&mut world, ann, group, 1, Role::Viewer);
+    open(&mut world, reader, group);
+    lose_an_edit(&mut world, &[ann], group);
+    assert!(has_edit(&world, reader, group));
+    world.restart(ann);
+    world.run_for(5 * MINUTE);
+    let newcomer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    open(&mut world, newcomer, group);
+    assert!(has_edit(&world, newcomer, group), "nobody has objected");
+}

@@ -128,3 +128,18 @@ fn a_board_without_versions_keeps_no_note_of_a_removed_attachment() {
     let board = world.device(guest).board_state(group.into()).unwrap().encode();
     assert!(board.windows(blob.bytes().len()).all(|bytes| bytes != blob.bytes()), "its note stays");
 }
+
+#[test]
+#[should_panic(expected = "the version lacks an attachment that it names")]
+fn a_version_holds_an_attachment_whose_id_came_by_another_way_before_its_note() {
+    let (mut world, [ann, bob], group) = scene();
+    world.settle();
+    world.isolate(bob);
+    let photo = add_offline(&mut world, bob, group);
+    world.set(ann, group, "photo", &photo.to_string());
+    save(&mut world, ann, group).unwrap();
+    world.settle();
+    remove_attachment(&mut world, ann, group, photo);
+    let read = read_attachment(&mut world, ann, group, photo);
+    assert!(read.is_ok(), "the version lacks an attachment that it names");
+}

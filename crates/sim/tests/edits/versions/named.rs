@@ -210,3 +210,17 @@ fn over_a_thousand_attachments_that_a_version_holds_keep_no_edit_out() {
     let edit = world.set(ann, group, "paste", &noise.collect::<String>());
     assert!(world.run_within(ms(60_000), |world| world.is_saved(edit)), "the edit is kept out");
 }
+
+#[test]
+fn its_maker_uploads_a_version_again_after_all_relays_are_restored_from_earlier_backups() {
+    let (mut world, [ann, bob, _], group, version) =
+        crate::restored_relays::restore_after(|world, [ann, ..], group| {
+            world.set(ann, group, "note", "work");
+            save(world, ann, group).unwrap()
+        });
+    world.start(ann);
+    world.run_for(ms(60_000));
+    world.start(bob);
+    sync(&mut world, bob, group);
+    assert_eq!(view(&mut world, bob, group, version)["note"], "work");
+}

@@ -1,0 +1,11 @@
+# Restored relays listed a version that was gone
+
+**How it showed.** A model tester restored all five relays from backups. A later version was listed again, and nobody could read it.
+
+**Cause.** A writer publishes the catalogue again with the board, and uploads again the blobs that it has cached. A version's maker kept no copy.
+
+**Fix.** A version is stored like an attachment, and enters the cache once it is uploaded. One that no cache has any more is still listed and unavailable, until it is thinned or deleted.
+
+**Test.** `its_maker_uploads_a_version_again_after_all_relays_are_restored_from_earlier_backups` in the simulator.
+
+**Cost.** A device's own versions share the 256 MiB of its cache.
