@@ -8,4 +8,5 @@
 
 **Test.** `a_writer_that_uses_only_the_first_board_confirms_the_snapshots_of_the_others` in the simulator.
 
-**Cost.** One more lookup for each subscription to a first board.
+**Cost.** None. A first form looked for waiting snapshots at each subscription to a first board. With that lookup, editors waited 3 s while starved relays restarted, and a test failed.
+So the arrival of such a writer prompts the search only in a full group. In another it is asked only if it is connected when a relay looks at the proposal.

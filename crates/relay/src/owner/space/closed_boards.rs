@@ -29,7 +29,10 @@ impl<S: Store> Owner<S> {
     /// A device that has used no other board listens to its group only through the first.
     pub(in crate::owner) fn ask_subscriber(&mut self, board: BoardId) {
         self.snapshot_questions.consider(&mut self.shared, board);
-        if board.is_first() && self.shared.board_count(board.group) > 0 {
+        if board.is_first()
+            && self.shared.is_over_quota(board.group)
+            && self.shared.board_count(board.group) > 0
+        {
             self.ask_newly_come(board.group);
         }
     }
