@@ -5,9 +5,10 @@
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use tessellate_device::YrsDocument;
 use yrs::Doc;
 
-use crate::shared::{Inside, Shared};
+use crate::shared::Shared;
 
 /// Of one document. Those of a document that has been replaced are never read.
 #[derive(Clone, Default)]
@@ -22,7 +23,9 @@ impl OutsideEdits {
         let watcher = edits.clone();
         let watching = doc.observe_after_transaction("tessellate", move |transaction| {
             let has_changed = !transaction.insert_set().is_empty() || !transaction.delete_set().is_empty();
-            if let Some(client) = watcher.client.upgrade().filter(|_| has_changed && !Inside::is_entered()) {
+            if let Some(client) =
+                watcher.client.upgrade().filter(|_| has_changed && YrsDocument::is_from_outside(transaction))
+            {
                 watcher.lock().push(transaction.encode_update_v1());
                 client.has_outside_edits.store(true, Ordering::Release);
                 client.task.wake();

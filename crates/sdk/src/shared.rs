@@ -175,10 +175,6 @@ pub(crate) struct Inside;
 thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
 
 impl Inside {
-    pub fn is_entered() -> bool {
-        IS_INSIDE.get()
-    }
-
     pub fn enter() -> Result<Inside> {
         if IS_INSIDE.replace(true) { Err(Error::NestedCall) } else { Ok(Inside) }
     }

@@ -1,10 +1,19 @@
 //! A view of a board on `yrs`.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use yrs::{ClientID, Doc, Options, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::{BadUpdate, Document, mending, outline};
+
+/// Of the transactions that merge the board's updates. An `UndoManager` tracks only those without an origin.
+const MERGE_ORIGIN: &str = "tessellate";
+
+thread_local! {
+    /// Of the document that is in [`YrsDocument::edit`].
+    static EDITED: Cell<Option<ClientID>> = const { Cell::new(None) };
+}
 
 #[derive(Debug, Clone)]
 pub struct YrsDocument {
@@ -31,10 +40,20 @@ impl YrsDocument {
     /// Runs one local transaction. Its update, if it changed anything, goes to
     /// [`Device::submit_edit`](crate::Device::submit_edit).
     pub fn edit<T>(&self, change: impl FnOnce(&mut TransactionMut) -> T) -> (T, Option<Vec<u8>>) {
+        let outer = EDITED.replace(Some(self.doc.client_id()));
         let mut transaction = self.doc.transact_mut();
         let result = change(&mut transaction);
         let has_changed = !transaction.insert_set().is_empty() || !transaction.delete_set().is_empty();
-        (result, has_changed.then(|| transaction.encode_update_v1()))
+        let update = has_changed.then(|| transaction.encode_update_v1());
+        drop(transaction);
+        EDITED.set(outer);
+        (result, update)
+    }
+
+    /// Whether a running transaction is neither a merge nor an [edit](YrsDocument::edit), so that nobody gets its update.
+    pub fn is_from_outside(transaction: &TransactionMut) -> bool {
+        transaction.origin().is_none_or(|origin| origin.as_ref() != MERGE_ORIGIN.as_bytes())
+            && EDITED.get() != Some(transaction.doc().client_id())
     }
 
     /// Whether some applied update is still waiting for a dependency.
@@ -62,7 +81,7 @@ impl Document for YrsDocument {
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
         outline::check(update)?;
         let update = guarded(|| mending::decode(update))?;
-        let mut transaction = self.doc.transact_mut();
+        let mut transaction = self.doc.transact_mut_with(MERGE_ORIGIN);
         let applied = guarded(|| {
             // Alone, it could be shown ahead of its author's earlier edits that wait. Yjs would not show it, so
             // nothing may be built on it.

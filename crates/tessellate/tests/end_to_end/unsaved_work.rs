@@ -96,6 +96,16 @@ async fn an_undo_by_the_library_is_an_edit_like_any_other() {
     // This one only deletes, and no call of the client follows it.
     assert!(undo.redo().await);
     eventually(|| contents(&his).is_empty());
+
+    // It spares a colleague's later edit, and is sent although another board is being read.
+    set(&hers, "eggs", "1");
+    undo.reset();
+    set(&his, "tea", "1");
+    eventually(|| contents(&hers).len() == 2 && contents(&his).len() == 2);
+    assert!(his.read(|_| undo.undo_blocking()).unwrap());
+    soon(hers.group().flush()).await.unwrap();
+    soon(his.sync()).await.unwrap();
+    assert_eq!(contents(&his).into_keys().collect::<Vec<_>>(), ["tea"]);
 }
 
 #[test]
