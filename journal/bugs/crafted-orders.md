@@ -12,7 +12,7 @@ A model of Yjs's algorithm, with any neighbours, gave different orders in 258 of
 | The left one, or earlier in the same run of typing | A library cuts the run at both, and takes the wrong piece for the left one. That depends on how the run was cut before. | None |
 | A descendant of a sibling that the item would pass | The item stops among those of the sibling's descendants that have arrived. | That sibling |
 
-**Fix.** The gate keeps each run's left neighbour and depth (`document/lineage.rs`), and gives documents the other right neighbour. Stores, snapshots and exports keep the original. A document's own copy of such an item is not refused as a rival.
+**Fix.** The gate keeps each run's left neighbour and depth (`document/lineage.rs`), and gives documents the other right neighbour. Stores and snapshots keep the original, and [exports did too](export-garbles-undone-text.md). A document's own copy of such an item is not refused as a rival.
 A native document is also filled afresh if a gap that was given up is filled, since an author's items then come out of order.
 
 **Failed attempt.** We first withheld such items, like others that no document writes. Before that landed, we ran the rule over 555,751 items from plain Yjs. It caught 431, since Yjs's undo can name one item as both neighbours.

@@ -127,6 +127,50 @@ test('the example names a file that holds more than one update', async () => {
   await assert.rejects(moved, { code: 1, stderr: /^two: \d+ bytes follow its end/ });
 });
 
+/** Its author deletes words and undoes that, edits among them, and deletes the paragraph and undoes that. */
+function undoneTwice(
+  words: string,
+  from: number,
+  edit: (text: Y.Text, history: Y.UndoManager) => void,
+): Y.Doc {
+  const doc = new Y.Doc();
+  const body = doc.getArray<Y.Text>();
+  body.push([new Y.Text(words)]);
+  const history = new Y.UndoManager(body, { captureTimeout: 0 });
+  body.get(0).delete(from, words.length - from);
+  history.undo();
+  edit(body.get(0), history);
+  body.delete(0);
+  history.undo();
+  return doc;
+}
+
+test('undone text is exported in its order, and the example moves it unless Yjs reads the file otherwise', async () => {
+  const [board, doc] = [
+    await sharedBoard(),
+    undoneTwice('We will ship today', 8, (text) => text.insert(13, 'nothing ')),
+  ];
+  await ada.command('board', 'import', board, fileOf(Y.encodeStateAsUpdate(doc)), '--keep-history');
+  const copy = await exported(bo, board);
+  assert.deepEqual(load(copy).getArray().toJSON(), ['We will ship nothing today']);
+
+  const [documents, state] = [join(root, 'undone'), join(root, 'undone-state')];
+  mkdirSync(documents);
+  writeFileSync(join(documents, 'export'), copy);
+  writeFileSync(
+    join(documents, 'sound'),
+    Y.encodeStateAsUpdate(undoneTwice('abcde', 0, (text) => text.insert(4, 'f'))),
+  );
+  const misread = undoneTwice('abc', 1, (text, history) => {
+    text.delete(2, 1);
+    history.undo();
+  });
+  writeFileSync(join(documents, 'misread'), Y.encodeStateAsUpdate(misread));
+  cpSync(join(WEB, 'examples/move-in.js'), join(root, 'move-in.js'));
+  const moved = run(process.execPath, ['move-in.js', world.cluster.federationPath, documents, state], root);
+  await assert.rejects(moved, { stderr: 'misread: what was read back differs\n', stdout: /^(.+\n){2}$/ });
+});
+
 test('the example moves a folder, though it is killed again and again', async () => {
   const [documents, state] = [join(root, 'documents'), join(root, 'state')];
   mkdirSync(documents);

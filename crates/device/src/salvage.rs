@@ -60,7 +60,7 @@ impl<'a, S: Store + ?Sized> Salvage<'a, S> {
             }
         }
         let update =
-            BoardState::default().encode_with(&updates.iter().map(Bytes::as_ref).collect::<Vec<_>>());
+            BoardState::default().export_with(&updates.iter().map(Bytes::as_ref).collect::<Vec<_>>());
         // It cannot tell of an update that is past a limit.
         is_whole &= BoardState::default().supports(&update) != Ok(false);
         Ok(SalvagedBoard { update, is_whole })

@@ -50,7 +50,7 @@ impl Rows {
         let late: Vec<ByteBuf> = serde_wasm_bindgen::from_value(late)?;
         let (board, unsent) = (salvage.board(board_id)?, salvage.unsent_attachments(board_id)?);
         let updates = late.iter().map(|update| &update[..]).chain([&board.update[..]]);
-        let update = BoardState::default().encode_with(&updates.collect::<Vec<_>>());
+        let update = BoardState::default().export_with(&updates.collect::<Vec<_>>());
         let mut attachments = Vec::new();
         for &id in unsent.iter().filter(|id| salvage.is_at_hand(board_id, **id)) {
             attachments

@@ -18,7 +18,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn export(&self, id: BoardId) -> Result<Option<Vec<u8>>, Error> {
         let updates = self.refused_with_base(id);
         self.core.context.rows.check()?;
-        Ok(self.board_state(id).map(|state| state.encode_with(&slices(&updates))))
+        Ok(self.board_state(id).map(|state| state.export_with(&slices(&updates))))
     }
 
     /// The same without them. A former member cannot read the board afresh, so its copy still has them.

@@ -72,6 +72,13 @@ impl Gate {
         self.pass(board.into()).pop().unwrap_or_else(|| Union::default().encode().into())
     }
 
+    /// A new gate that this update has passed.
+    pub fn after(&self, board: &[u8]) -> Gate {
+        let mut gate = self.afresh();
+        gate.admit(board, &mut Vec::new());
+        gate
+    }
+
     /// What a new document makes of that update.
     pub fn tree<'a>(&self, board: &'a [u8]) -> Tree<'a> {
         let Sorted { ready, deleted, .. } = self.afresh().admit(board, &mut Vec::new());

@@ -185,9 +185,17 @@ impl BoardState {
 
     fn has_rival_of(&self, update: &[u8]) -> Result<bool, BadUpdate> {
         let is_repeat = Outline::of(update)?.inserted.into_iter().any(|ids| self.held.overlaps(ids));
-        let shown = |update: &[u8]| self.gate.with_shown_neighbours(update);
-        Ok(is_repeat
-            && Union::gather([&shown(&self.encode())?[..], &shown(update)?], 1)?.1.last_rival.is_some())
+        if !is_repeat {
+            return Ok(false);
+        }
+        let board = self.encode();
+        let differs_through = |gate: &Gate| -> Result<bool, BadUpdate> {
+            let (own, other) = (gate.with_shown_neighbours(&board)?, gate.with_shown_neighbours(update)?);
+            Ok(Union::gather([&own[..], &other], 1)?.1.last_rival.is_some())
+        };
+        // The board may have a mended copy, from an export, and the update the original.
+        Ok(differs_through(&self.gate)?
+            && differs_through(&self.gate.after(&Union::gather([update, &board], 1)?.0.encode()))?)
     }
 
     /// Whether something waits for an update that has not come.
@@ -234,21 +242,29 @@ impl BoardState {
         Union { catalogue: Catalogue::default(), ..union }.encode()
     }
 
+    /// The same as it leaves the device: any library puts its items in the order in which members see them.
+    pub fn export_with(&self, refused: &[&[u8]]) -> Vec<u8> {
+        let board = self.encode_with(refused);
+        self.gate.after(&board).with_shown_neighbours(&board).expect("it was written here")
+    }
+
     /// The same for a version, which has no deleted content even if the board keeps history.
     pub(crate) fn encode_version(&self) -> Vec<u8> {
         Union { forgotten: None, catalogue: Catalogue::default(), ..self.gather(&[]).0 }.pruned().encode()
     }
 
-    /// The update after which the board shows what `version` does. Its client id is the first unused one from `client` on.
+    /// The update after which the board shows what `version` does. `salt` must tell the version from others.
+    /// Writers who bring back the same at once give their copies the same ids, so the board gets them only once.
     pub fn restoring_update(
         &self,
         version: &[u8],
         kept: Option<&[u8]>,
-        client: u32,
+        salt: u32,
     ) -> Result<Vec<u8>, BadUpdate> {
         Outline::of(version)?;
         let is_unused = |client: &u64| !self.held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
-        let (client, board) = ((client.into()..).find(is_unused).expect("few are used"), self.encode());
+        let client = |digest: u32| ((digest ^ salt).into()..).find(is_unused).expect("few are used");
+        let board = self.encode();
         let spared = kept
             .map(Outline::of)
             .transpose()?

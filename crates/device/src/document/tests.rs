@@ -400,3 +400,16 @@ fn a_document_is_filled_afresh_if_a_gap_that_was_given_up_is_filled() {
         assert_eq!(state.take_split(), is_new);
     }
 }
+
+#[test]
+fn an_export_names_the_neighbours_that_documents_are_told_of_and_is_no_rival_of_the_original() {
+    let (typed, restored) =
+        (first_block(4, "text", &with_length("abd")), [1, 1, 8, 0, 0xc4, 7, 1, 7, 0, 1, b'c', 0]);
+    let mut original = state_of(&[&typed, &restored]);
+    let export = original.export_with(&[]);
+    assert_eq!(export, original.show_afresh());
+    assert_ne!(export, original.encode());
+    assert_eq!(state_of(&[&typed]).export_with(&[&restored]), export);
+    assert_eq!((original.check_ids(&export), original.news_in(&export)), (Ok(()), Ok(None)));
+    assert!(state_of(&[&export]).has_all_but_deleted_content(&[&restored]));
+}

@@ -4,16 +4,22 @@
 //! so that concurrent edits of it merge. No root's type has to be known, since formats, attributes and elements are
 //! blocks like any other.
 
+mod runs;
 #[cfg(all(test, feature = "yrs"))]
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
+
+use tessellate_wire::Hash;
 
 use super::block::{Anchor, Block, Content, Parent, kind};
 use super::ids::{Id, IdSet, Ids};
 use super::reader::Reader;
 use super::tree::{Slot, Tree, is_shown};
 use super::union::{Union, cut};
+
+/// The client of the copies until they are all known. No update can name it.
+const UNCHOSEN: u64 = u64::MAX;
 
 struct Restore<'a, 't> {
     version: &'t Tree<'a>,
@@ -22,6 +28,8 @@ struct Restore<'a, 't> {
     spared: &'t IdSet,
     next: Id,
     inserted: Vec<Block<'a>>,
+    /// What those are copies of.
+    originals: IdSet,
     deleted: Vec<Ids>,
     /// Types of the version, each with the type of the board that has yet to be made like it.
     due: Vec<(Parent<'a>, Parent<'a>)>,
@@ -34,17 +42,26 @@ enum Unit<'a> {
     Value { kind: u8, bytes: &'a [u8] },
 }
 
-/// `client` must be new to the board.
+/// `choose_client` must give one that is new to the board. It gets a digest of which ids are copied, and where to.
 pub(super) fn restoring_update<'a>(
     version: &Tree<'a>,
     board: &Tree<'a>,
     spared: &IdSet,
-    client: u64,
+    choose_client: impl FnOnce(u32) -> u64,
 ) -> Vec<u8> {
     let roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
-    let (next, due) = (Id { client, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
-    let mut restore =
-        Restore { version, board, spared, next, inserted: Vec::new(), deleted: Vec::new(), due };
+    let (next, due) =
+        (Id { client: UNCHOSEN, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
+    let mut restore = Restore {
+        version,
+        board,
+        spared,
+        next,
+        inserted: Vec::new(),
+        originals: IdSet::default(),
+        deleted: Vec::new(),
+        due,
+    };
     while let Some((from, to)) = restore.due.pop() {
         for key in restore.keys(from, to) {
             let wanted = version.shown((from, key));
@@ -54,8 +71,25 @@ pub(super) fn restoring_update<'a>(
             }
         }
     }
-    Union { blocks: restore.inserted, deleted: restore.deleted.into_iter().collect(), ..Union::default() }
-        .encode()
+    // Not of the content, which the id would outlast.
+    let places = restore.inserted.iter().map(|copy| Block { content: Content::Deleted, ..*copy }).collect();
+    let plan = Union { blocks: places, deleted: restore.originals, ..Union::default() }.encode();
+    let client =
+        choose_client(u32::from_le_bytes(*Hash::of_parts(&[&plan]).0.first_chunk().expect("32 bytes")));
+    let blocks = restore.inserted.into_iter().map(|copy| with_client(copy, client)).collect();
+    Union { blocks, deleted: restore.deleted.into_iter().collect(), ..Union::default() }.encode()
+}
+
+fn with_client(copy: Block, client: u64) -> Block {
+    let chosen = |id: Id| if id.client == UNCHOSEN { Id { client, ..id } } else { id };
+    let anchor = match copy.anchor {
+        Anchor::Between { left, right } => Anchor::Between { left: left.map(chosen), right },
+        Anchor::Inside { parent: Parent::Type(id), key } => {
+            Anchor::Inside { parent: Parent::Type(chosen(id)), key }
+        }
+        in_root => in_root,
+    };
+    Block { ids: Ids { client, ..copy.ids }, anchor, ..copy }
 }
 
 impl<'a> Restore<'a, '_> {
@@ -108,16 +142,43 @@ impl<'a> Restore<'a, '_> {
         let ahead = self.count_equal(units(&lost), units(&added));
         take_shown(&mut lost, ahead);
         let left = take_shown(&mut added, ahead).last().map(|last| last.ids.last()).or(left);
-        let right = added.front().map(|next| next.ids.first()).or(right);
         let behind = self.count_equal(units(&lost).rev(), units(&added).rev());
-        let [lost, added] = [lost, added].map(|mut blocks| {
+        let [mut copied, mut replaced] = [&mut lost, &mut added].map(|blocks| {
             let shown: u64 = blocks.iter().filter(|it| is_shown(it)).map(|it| u64::from(it.ids.len())).sum();
-            take_shown(&mut blocks, shown - behind)
+            take_shown(blocks, shown - behind)
         });
-        let doomed = added.into_iter().filter(|block| is_shown(block) && !self.encloses_spared(block));
+        let mut headless = lost.iter().take_while(|block| type_in(block).is_none());
+        if copied.iter().chain(&replaced).any(|block| type_in(block).is_some())
+            && headless.any(|block| matches!(block.content, Content::Text { .. }))
+        {
+            // The equal end begins within a run whose head changes.
+            for (middle, end) in [(&mut copied, &mut lost), (&mut replaced, &mut added)] {
+                let count = runs::count_headless(end.make_contiguous());
+                middle.extend(end.drain(..count));
+            }
+        }
+        self.replace(&replaced, &copied, slot, [left, added.front().map(|next| next.ids.first()).or(right)]);
+    }
+
+    /// The rest of the run on the left is replaced first, and then the whole runs.
+    fn replace(
+        &mut self,
+        old: &[Block<'a>],
+        new: &[Block<'a>],
+        slot: Slot<'a>,
+        [left, right]: [Option<Id>; 2],
+    ) {
+        let doomed = old.iter().filter(|block| is_shown(block) && !self.encloses_spared(block));
         let doomed: IdSet = doomed.map(|block| block.ids).collect();
-        self.deleted.extend(doomed.difference(self.spared).runs());
-        self.copy(lost, slot, [left, right]);
+        self.deleted
+            .extend(doomed.difference(self.spared).difference(&runs::heads_of(self.spared, old)).runs());
+        let first_head = runs::count_headless(old);
+        let (headless, whole) = new.split_at(if first_head > 0 { runs::count_headless(new) } else { 0 });
+        for (blocks, place) in [(headless, 0), (whole, first_head)] {
+            let left = old[..place].last().map(|block| block.ids.last()).or(left);
+            let right = old.get(place).map(|block| block.ids.first()).or(right);
+            self.copy(blocks.iter().copied(), slot, [left, right]);
+        }
     }
 
     /// Whether it is a type of the board that shows something spared, at any depth.
@@ -252,6 +313,7 @@ fn common_ids(one: &[Block], other: &[Block]) -> IdSet {
         }
     }
     let common = IdSet::from_iter(equal).difference(&split_pairs.into_iter().collect());
+    let common = runs::without_moved_letters(common, one, other);
     let [old_order, new_order] = [one, other].map(|blocks| {
         let runs = blocks.iter().flat_map(|block| common.pieces(block.ids)).filter(|(_, is_in)| *is_in);
         runs.flat_map(|(ids, _)| (ids.start..ids.end).map(move |clock| (ids.client, clock)))
