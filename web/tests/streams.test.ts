@@ -148,3 +148,15 @@ test('a Blob is added whole though the tab that ran the device closes in the mid
   await second.evaluate(() => provider.doc.getArray('gate').push([1]));
   assert.equal(await read(bo.page, await adding), SIZE);
 });
+
+test('a file that ends before its size is refused', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const adding = ada.page.evaluate((size) => {
+    const file = new Blob([new Uint8Array(size)]);
+    file.stream = () => file.slice(0, size / 2).stream();
+    return provider.board.addAttachment(file);
+  }, SIZE);
+  await assert.rejects(adding, /the file changed/);
+  await becomes(ada.page, () => provider.saveState, 'saved');
+});

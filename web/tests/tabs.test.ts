@@ -23,6 +23,16 @@ async function twoTabsAndAPeer() {
   return { ada, bo, board, second };
 }
 
+/** The page's host then does all that other tabs ask, and answers nothing. */
+async function silenceHost(page: Page): Promise<void> {
+  await page.workers()[0]?.evaluate(() => {
+    const post = Reflect.get(BroadcastChannel.prototype, 'postMessage');
+    BroadcastChannel.prototype.postMessage = function (message: { type?: string }) {
+      if (message.type !== 'reply') post.call(this, message);
+    };
+  });
+}
+
 const devtools = (page: Page) => page.context().newCDPSession(page);
 
 const clearings: Record<string, (page: Page) => Promise<unknown>> = {
@@ -168,13 +178,7 @@ test('a tab that is frozen in the middle of a write holds up no other', async ()
 test('calls that are in flight when another tab takes over take effect once, and resolve', async () => {
   const { ada, bo, second } = await twoTabsAndAPeer();
   ada.line.cut();
-  // The first host does all that it is asked and answers nothing.
-  await ada.page.workers()[0]?.evaluate(() => {
-    const post = Reflect.get(BroadcastChannel.prototype, 'postMessage');
-    BroadcastChannel.prototype.postMessage = function (message: { type?: string }) {
-      if (message.type !== 'reply') post.call(this, message);
-    };
-  });
+  await silenceHost(ada.page);
   const stored = second.evaluate(() =>
     Promise.all([client.createBoard('Once'), provider.board.createInvite('viewer')]),
   );
@@ -195,6 +199,52 @@ test('calls that are in flight when another tab takes over take effect once, and
   });
   assert.deepEqual(invites, [link]);
   await becomes(bo.page, () => provider.board.info?.title, 'Unheard');
+});
+
+test('a restore that a document has shown is not made again by the next host', async () => {
+  const { ada, second } = await twoTabsAndAPeer();
+  await save(second, 'goal', 'May');
+  const version = await second.evaluate(() => provider.board.saveVersion('Draft'));
+  await save(second, 'goal', 'June');
+  await silenceHost(ada.page);
+  const restored = second.evaluate((version) => provider.board.restoreVersion(version), version);
+  await shows(second, { goal: 'May' });
+  await save(second, 'note', 'later');
+  await ada.page.close();
+  await restored;
+  assert.deepEqual(await second.evaluate(() => map.toJSON()), { goal: 'May', note: 'later' });
+});
+
+test('the next host gets the bytes that an attachment had when it was added', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const contents = await ada.page.evaluate(async () => {
+    const buffer = new Uint8Array(1);
+    // The tab's worker stops, so that no host hears the calls at first.
+    document.dispatchEvent(new Event('freeze'));
+    const adding = [1, 2].map((byte) => provider.board.addAttachment(buffer.fill(byte)));
+    document.dispatchEvent(new Event('resume'));
+    return Promise.all(adding.map(async (id) => [...(await provider.board.attachment(await id))]));
+  });
+  assert.deepEqual(contents, [[1], [2]]);
+});
+
+test('a device opens, shreds and is erased in a browser that cannot list its databases', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await save(ada.page, 'goal', 'May');
+  const fault = "indexedDB.databases = () => Promise.reject(new DOMException('', 'UnknownError'));";
+  await ada.context.route('**/assets/*.js', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: fault + (await response.text()) });
+  });
+  ada.line.cut();
+  await ada.page.reload();
+  await shows(await resume(ada.page, board), { goal: 'May' });
+  await ada.page.evaluate(() => client.confirmRecoveryKeyKept().then(() => client.close()));
+  assert.equal(await ada.page.evaluate(async () => (await lib.Tessellate.salvage())[0]?.id), board);
+  await ada.page.evaluate(() => lib.Tessellate.erase());
+  await becomes(ada.page, () => IDBFactory.prototype.databases.call(indexedDB), []);
 });
 
 test('a recovery goes on in another tab that was given the key', async () => {

@@ -2,7 +2,7 @@
 
 import { uint53 } from 'lib0/random';
 
-import { bytesOf } from './bytes.js';
+import { bytesOf, checkWhole, readWhole } from './bytes.js';
 import { platform } from './platform/index.js';
 import type { Tab } from './tab.js';
 import type { Adding, AttachmentContent, AttachmentId, BoardId, ByteRange } from './types.js';
@@ -17,25 +17,24 @@ export async function addAttachment(
 ): Promise<AttachmentId> {
   signal?.throwIfAborted();
   let stored = content instanceof Blob ? content.size : 'byteLength' in content ? content.byteLength : 0;
-  const inPieces = (stream: ReadableStream, size: number) =>
+  const inPieces = (stream: ReadableStream, size?: number) =>
     addStream(tab, board, stream, size, signal, (bytes) =>
       onProgress?.({ stored: (stored = bytes), saved: 0 }),
     );
   let id: AttachmentId;
   if (content instanceof ReadableStream) {
-    id = await tab.whileReading(board, inPieces(content, 0), true);
+    id = await tab.whileReading(board, inPieces(content), true);
   } else if (stored > PIECE_BYTES) {
-    // The app may reuse its buffer as soon as the call returns.
-    const [source, size] = [content instanceof Blob ? content : bytesOf(content).slice(), stored];
+    const [source, size] = [copyOf(content), stored];
     id = await tab.whileReading(
       board,
       despiteTakeovers(tab, () => inPieces(streamOf(source), size)),
     );
   } else if (content instanceof Blob && !platform.broadcastsBlobs) {
-    const added = content.arrayBuffer().then((bytes) => tab.call('addAttachment', board, bytes));
+    const added = readWhole(content).then((bytes) => tab.call('addAttachment', board, bytes));
     id = await tab.whileReading(board, added);
   } else {
-    id = await tab.call('addAttachment', board, content);
+    id = await tab.call('addAttachment', board, copyOf(content));
   }
   if (signal?.aborted) {
     await tab.call('removeAttachment', board, id);
@@ -73,7 +72,7 @@ async function addStream(
   tab: Tab,
   board: BoardId,
   stream: ReadableStream<unknown>,
-  size: number,
+  size: number | undefined,
   signal: AbortSignal | undefined,
   onStored: (bytes: number) => void,
 ): Promise<AttachmentId> {
@@ -84,13 +83,14 @@ async function addStream(
   tab.onClose.add(stop);
   let [draft, stored]: [string | undefined, number] = [undefined, 0];
   try {
-    draft = await tab.call('beginAttachment', board, size);
+    draft = await tab.call('beginAttachment', board, size ?? 0);
     for await (const piece of piecesOf(reader)) {
       signal?.throwIfAborted();
       await tab.call('extendAttachment', board, draft, piece);
       onStored((stored += piece.length));
     }
     signal?.throwIfAborted();
+    if (size !== undefined && !tab.closedBy) checkWhole(size, stored);
     return await tab.call('finishAttachment', board, draft);
   } finally {
     signal?.removeEventListener('abort', stop);
@@ -115,6 +115,11 @@ async function* piecesOf(reader: ReadableStreamDefaultReader<unknown>): AsyncGen
     }
   }
   if (length > 0) yield piece.slice(0, length);
+}
+
+/** The app may reuse its buffer as soon as the call returns, and that may be shared memory. */
+function copyOf(content: Blob | ArrayBufferView | ArrayBuffer): Blob | Uint8Array {
+  return content instanceof Blob ? content : bytesOf(content).slice();
 }
 
 function streamOf(source: Blob | Uint8Array): ReadableStream {

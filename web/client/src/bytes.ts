@@ -2,3 +2,15 @@ export function bytesOf(content: ArrayBufferView | ArrayBuffer): Uint8Array {
   if (!ArrayBuffer.isView(content)) return new Uint8Array(content);
   return new Uint8Array(content.buffer, content.byteOffset, content.byteLength);
 }
+
+/** A browser ends the reading of a file that has shrunk without any error. */
+export function checkWhole(size: number, bytesRead: number): void {
+  if (bytesRead !== size)
+    throw new DOMException('the file changed while it was being read', 'NotReadableError');
+}
+
+export async function readWhole(blob: Blob): Promise<Uint8Array> {
+  const [size, bytes] = [blob.size, bytesOf(await blob.arrayBuffer())];
+  checkWhole(size, bytes.length);
+  return bytes;
+}

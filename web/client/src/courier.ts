@@ -11,7 +11,10 @@ import { TessellateError } from './errors.js';
 import { OwnEdits } from './own-edits.js';
 import type { Contents, Outermost, ToView, ViewState } from './protocol.js';
 import type { Tab } from './tab.js';
+import { hasChanged, replaceHalfPairs } from './transactions.js';
 import type { BoardId, SaveState } from './types.js';
+
+const HALF_PAIR = 'an edit inserted half of a surrogate pair, which Yjs can only send as U+FFFD';
 
 export interface Recipient {
   outermost: Outermost;
@@ -31,8 +34,6 @@ export class Courier {
   /** What the host last said to this view. */
   state: ViewState | undefined;
   view: string | undefined;
-  /** The document has been changed since {@link leaveDocument}. */
-  hasMissedEdits = false;
 
   private readonly edits: OwnEdits;
   private hostStateVector: Uint8Array | undefined;
@@ -50,6 +51,8 @@ export class Courier {
   /** The host has dropped the view, as for a malformed id or a board that was cleared. */
   private isDropped = false;
   private hasLeftDocument = false;
+  /** Of those since then, the first that has changed the document, or else the last. */
+  private laterTransaction: Y.Transaction | undefined;
 
   constructor(
     private readonly tab: Tab,
@@ -60,7 +63,7 @@ export class Courier {
   ) {
     this.hasUnsent = doc.store.clients.size > 0;
     this.edits = new OwnEdits(doc, origin, {
-      handleUpdate: (update, isApplied) => this.send(update, isApplied),
+      handleUpdate: (update, transaction) => this.send(update, transaction),
       handleMissed: () => {
         this.noteUnsent();
         this.catchUp();
@@ -85,6 +88,11 @@ export class Courier {
   /** Whether the document holds something that will never be sent. */
   get hasGivenUp(): boolean {
     return this.hasLeftDocument && this.hasUnsent;
+  }
+
+  /** The document has been changed since {@link leaveDocument}. */
+  get hasMissedEdits(): boolean {
+    return !!this.laterTransaction && hasChanged(this.laterTransaction);
   }
 
   /** Starts a new view. Edits of the last one that the host has not confirmed are stored first. */
@@ -118,7 +126,11 @@ export class Courier {
     this.hasUnsent ||= this.hasUnsendable || this.edits.areUnreported;
     this.hasLeftDocument = true;
     this.edits.destroy();
-    this.doc.once('beforeTransaction', () => (this.hasMissedEdits = true));
+    const watch = (transaction: Y.Transaction) => {
+      if (this.hasMissedEdits) this.doc.off('beforeTransaction', watch);
+      else this.laterTransaction = transaction;
+    };
+    this.doc.on('beforeTransaction', watch);
   }
 
   /** Call it after any change, so that no other tab signs out or leaves in ignorance of such edits. */
@@ -218,11 +230,15 @@ export class Courier {
     }
   }
 
-  private send(update: Uint8Array, isApplied: boolean): void {
-    const { view } = this;
-    if (view && this.hostStateVector)
+  private send(update: Uint8Array, transaction: Y.Transaction): void {
+    const [{ view }, isApplied] = [this, !transaction.local];
+    if (view && this.hostStateVector) {
       this.tab.send({ type: 'edit', view, update, isApplied, sequence: (this.lastOwn = ++this.sequence) });
-    else this.noteUnsent();
+      if (replaceHalfPairs(transaction))
+        this.recipient.handleError(new TessellateError('invalid', HALF_PAIR));
+    } else {
+      this.noteUnsent();
+    }
     this.recipient.handleChange();
   }
 

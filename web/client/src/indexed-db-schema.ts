@@ -51,11 +51,32 @@ export function connect(store: string, onLost?: () => void): Promise<Connection>
 
 /** The name of the database that has the rows, and that of the other. Hold the lock `names.connected` first. */
 export async function findDatabases(store: string): Promise<{ inUse: string; other?: string }> {
-  const [spare, all] = [names.spare(store), await indexedDB.databases()];
-  if (!all.some(({ name }) => name === spare)) return { inUse: store };
+  const spare = names.spare(store);
+  if (!(await exists(spare))) return { inUse: store };
   const database = await connect(spare);
   const isInUse = await database.get('hosts', IN_USE).finally(() => database.close());
   return isInUse ? { inUse: spare, other: store } : { inUse: store, other: spare };
+}
+
+async function exists(database: string): Promise<boolean> {
+  // Firefox lists none once a crash has left any database of the site half made.
+  const all = await indexedDB.databases().catch(() => undefined);
+  if (all) return all.some(({ name }) => name === database);
+  return new Promise((resolve, reject) => {
+    const request = indexedDB.open(database);
+    request.onupgradeneeded = () => {
+      request.transaction?.abort();
+      resolve(false);
+    };
+    request.onsuccess = () => {
+      request.result.close();
+      resolve(true);
+    };
+    request.onerror = (event) => {
+      event.preventDefault();
+      reject(request.error ?? new Error('the database did not open'));
+    };
+  });
 }
 
 /** It only deletes, which is all that a browser allows once it is out of room. */

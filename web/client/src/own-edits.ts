@@ -4,10 +4,11 @@
 import { equalFlat } from 'lib0/array';
 import * as Y from 'yjs';
 
+import { hasChanged } from './transactions.js';
 import { applyUpdate } from './waiting-updates.js';
 
 export interface Listener {
-  handleUpdate(update: Uint8Array, isApplied: boolean): void;
+  handleUpdate(update: Uint8Array, transaction: Y.Transaction): void;
   /** The document may hold something that no update has carried. */
   handleMissed(): void;
   /** The latest transactions are over. */
@@ -53,6 +54,8 @@ export class OwnEdits {
     const [wereParked, structs, deletions] = [this.areParked, store.pendingStructs?.update, store.pendingDs];
     const apply = (transaction: Y.Transaction) => {
       this.covered.add(transaction);
+      // Yjs announces a transaction once it is open, so an edit by a listener is part of it.
+      if (hasChanged(transaction)) this.listener.handleMissed();
       for (const update of updates) {
         try {
           applyUpdate(this.doc, update, this.origin);
@@ -112,14 +115,14 @@ export class OwnEdits {
   };
 
   private readonly handleUpdate = (update: Uint8Array, _origin: unknown, _doc: Y.Doc, made: Y.Transaction) =>
-    this.listener.handleUpdate(update, !made.local);
+    this.listener.handleUpdate(update, made);
 
   /**
-   * Yjs deletes formats that look redundant after each remote change. What it picks depends on the order
-   * of arrival and can alter the text, and a viewer could not publish it.
+   * Yjs deletes formats that look redundant after each update that is applied. What it picks depends on the order
+   * of arrival and can alter the text. A viewer could not publish it, and no undo would take it back.
    */
   private readonly preventTidying = (transaction: Y.Transaction) => {
-    if (transaction.origin === this.origin) transaction._needFormattingCleanup = false;
+    transaction._needFormattingCleanup = false;
   };
 }
 

@@ -77,6 +77,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly waits = new Set<() => boolean>();
   private toldSaveState: SaveState = 'saving';
   private isDestroyed = false;
+  private hasLoaded = false;
   private epoch: number | undefined;
 
   constructor(
@@ -327,7 +328,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.cutOff = link === 'cut-off';
     this.access = this.board.groupInfo?.access ?? (this.courier.state?.outsider ? 'none' : 'joining');
     this.toldSaveState = this.saveState;
-    this.writable = state?.writable ?? writable;
+    this.hasLoaded ||= !!state;
+    this.writable = this.hasLoaded && (this.courier.state?.writable ?? writable);
     this.endWaits();
     if (this.toldSaveState !== toldSaveState) this.outer?.handleSaveState(this);
     // A document that cannot be encoded, or a client that has closed, is reported elsewhere.

@@ -19,8 +19,16 @@ export function giveOwnClientId(doc: Y.Doc): void {
   if (doc._item) ownIds.set(doc, (doc.clientID = ownIds.get(doc) ?? uint32()));
 }
 
+function giveOwnClientIds({ added }: Record<'added', Set<Y.Doc>>): void {
+  added.forEach(giveOwnClientId);
+}
+
 export function hasProvider(doc: Y.Doc): boolean {
   return !!providers.get(doc);
+}
+
+export function watchersOf(subdoc: Y.Doc): Subdocuments[] {
+  return [...(watchers.get(subdoc) ?? [])];
 }
 
 /** Watches the subdocuments of a provider's document. */
@@ -38,8 +46,7 @@ export abstract class Subdocuments {
     const { doc } = this;
     providers.set(doc, (providers.get(doc) ?? 0) + 1);
     for (const outer of watchers.get(doc) ?? []) outer.forget(doc);
-    doc.on('subdocs', this.handleSubdocs);
-    doc.subdocs.forEach(this.watch);
+    this.lookInside(doc);
   }
 
   destroy(): void {
@@ -54,6 +61,16 @@ export abstract class Subdocuments {
   /** It has gone, or has got a provider. */
   protected abstract forget(subdoc: Y.Doc): void;
 
+  private lookInside(doc: Y.Doc): void {
+    // It goes ahead of the app's listeners, which may edit a subdocument.
+    doc._observers.set(
+      'subdocs',
+      new Set([giveOwnClientIds, ...((doc._observers.get('subdocs') ?? []) as Iterable<unknown>)]),
+    );
+    doc.on('subdocs', this.handleSubdocs);
+    doc.subdocs.forEach(this.watch);
+  }
+
   private readonly handleSubdocs = (change: Record<'added' | 'removed' | 'loaded', Set<Y.Doc>>) => {
     change.removed.forEach(this.unwatch);
     change.added.forEach(this.watch);
@@ -66,10 +83,7 @@ export abstract class Subdocuments {
     watchers.set(subdoc, (watchers.get(subdoc) ?? new Set()).add(this));
     giveOwnClientId(subdoc);
     subdoc.on('afterTransaction', this.handleTransaction);
-    if (this.isDeep) {
-      subdoc.on('subdocs', this.handleSubdocs);
-      subdoc.subdocs.forEach(this.watch);
-    }
+    if (this.isDeep) this.lookInside(subdoc);
     this.notice(subdoc, subdoc.store.clients.size > 0, subdoc.shouldLoad);
   };
 

@@ -4,7 +4,7 @@ import type * as Y from 'yjs';
 
 import { groupOf } from './group.js';
 import type { TessellateProvider } from './provider.js';
-import { Subdocuments, hasProvider } from './subdocuments.js';
+import { Subdocuments, hasProvider, watchersOf } from './subdocuments.js';
 import type { BoardId, SaveState } from './types.js';
 
 const WORST_FIRST: SaveState[] = ['refused', 'saving', 'local', 'saved'];
@@ -82,7 +82,7 @@ export class SyncedSubdocuments extends Subdocuments {
     this.unsent.forEach(this.retire);
   }
 
-  protected override notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void {
+  override notice(subdoc: Y.Doc, isEdited: boolean, isLoaded: boolean): void {
     if (hasProvider(subdoc) || !(isEdited || isLoaded)) return;
     const around = this.subdocumentsAround(subdoc);
     // One that lies inside itself would load without end.
@@ -114,6 +114,14 @@ export class SyncedSubdocuments extends Subdocuments {
 
 /** Those inside a synced subdocument are left to the outermost provider. */
 export class DelegatedSubdocuments extends Subdocuments {
+  /** The document around it may have a second provider, which has left this one to the first. */
+  override destroy(): void {
+    super.destroy();
+    if (this.doc.isDestroyed) return;
+    for (const outer of watchersOf(this.doc))
+      if (outer instanceof SyncedSubdocuments) outer.notice(this.doc, true, true);
+  }
+
   protected notice(): void {}
 
   protected forget(): void {}

@@ -103,7 +103,14 @@ export class Tab {
   call<M extends keyof Calls>(method: M, ...args: Parameters<Calls[M]>) {
     return new Promise<Awaited<ReturnType<Calls[M]>>>((resolve, reject) => {
       this.closed.signal.throwIfAborted();
-      const request = { type: 'call', id: this.nextCall++, method, args, mayStart: true } as const;
+      // A later host must get the same arguments, whatever the app has done to them by then.
+      const request = {
+        type: 'call',
+        id: this.nextCall++,
+        method,
+        args: structuredClone(args),
+        mayStart: true,
+      } as const;
       this.send(request);
       this.calls.set(request.id, { request, resolve, reject });
       if (STORING.has(method)) queueMicrotask(() => this.refreshViews());

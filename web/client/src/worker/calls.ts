@@ -1,6 +1,6 @@
 // What a tab can ask of the device.
 
-import { bytesOf } from '../bytes.js';
+import { bytesOf, readWhole } from '../bytes.js';
 import { TessellateError, failureOf } from '../errors.js';
 import type { Contents, News, Outermost } from '../protocol.js';
 import type {
@@ -55,6 +55,12 @@ export function makeCalls(
   };
   const withTitles = <T>(space: SpaceId, once: Once, call: (core: Core) => T) =>
     awaited(lists.follow(space).then(() => stored(() => once(call))));
+  /** A second run would erase work that has been refused since. */
+  const discardRefused = async (boards: BoardId[], once: Once) => {
+    const discards: Promise<void>[] = [];
+    once(() => boards.forEach((board) => discards.push(openBoard(board).discardRefused())));
+    await Promise.all(discards);
+  };
   return (once: Once, callerGone: AbortSignal) => ({
     flush: async () => {
       await Promise.allSettled(reading);
@@ -127,11 +133,13 @@ export function makeCalls(
     inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
     dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
     clearBoard: async (board: BoardId) => {
-      await stored((core) => {
-        core.clearGroup(board);
-        dropBoards(board);
-        lists.handleChange(board);
-      });
+      await stored(() =>
+        once((core) => {
+          core.clearGroup(board);
+          dropBoards(board);
+          lists.handleChange(board);
+        }),
+      );
       await driver.disk.database.shred();
     },
     exportBoard: (board: BoardId) => openBoard(board).export(),
@@ -162,19 +170,17 @@ export function makeCalls(
       lists.tell(space);
     },
     keepCurrent: (board: BoardId, isKept: boolean) => stored((core) => core.keepCurrent(board, isKept)),
-    discardRefusedInSpace: async (space: SpaceId) => {
-      await Promise.all(driver.core.boardsWithWork(space).map((board) => openBoard(board).discardRefused()));
-    },
+    discardRefusedInSpace: (space: SpaceId) => discardRefused(driver.core.boardsWithWork(space), once),
 
     storeDocument: (board: BoardId, contents: Contents, outermost: Outermost) =>
       openBoard(board).storeDocument(contents, outermost),
     holdsDocument: (board: BoardId, contents: Contents) => openBoard(board).holdsDocument(contents),
     mendDocument: (update: Uint8Array) => driver.act((core) => core.mendDocument(update)),
-    discardRefused: (board: BoardId) => openBoard(board).discardRefused(),
+    discardRefused: (board: BoardId) => discardRefused([board], once),
 
     addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
       const add = async () => {
-        const bytes = content instanceof Blob ? bytesOf(await content.arrayBuffer()) : bytesOf(content);
+        const bytes = content instanceof Blob ? await readWhole(content) : bytesOf(content);
         return once((core) => core.addAttachment(board, bytes));
       };
       return awaited(openBoard(board).store(add()));

@@ -20,6 +20,7 @@ export class Driver {
   private readonly waits = new Set<() => boolean>();
   private isTurnDue = false;
   isInReach = false;
+  connectivityChanges = 0;
   /** When a majority of relays was last in reach, or else when the device started. */
   inReachAtMs = performance.now();
   private alarm: { atMs: number; timer: ReturnType<typeof setTimeout> } | undefined;
@@ -95,12 +96,15 @@ export class Driver {
     }
     this.setAlarm(deadlineMs);
     if (this.isInReach) this.inReachAtMs = performance.now();
-    if (events.some(({ type }) => type === 'connectivity'))
+    if (events.some(({ type }) => type === 'connectivity')) {
       this.isInReach = (this.core.connectivity() as Connectivity).state === 'online';
+      this.connectivityChanges++;
+    }
     this.onTurn(events);
     this.outcomes.clear();
     for (const event of events) if (event.type === 'outcome') this.outcomes.set(event.change, event);
-    for (const wait of this.waits) if (wait()) this.waits.delete(wait);
+    // One that another adds is for the next turn, which writes what that one has done.
+    for (const wait of [...this.waits]) if (wait()) this.waits.delete(wait);
     if (this.core.takeTurnRequest()) this.requestTurn();
     const wanted = this.core.takeWanted();
     if (wanted.length > 0) void this.disk.read(wanted).then((rows) => this.handleLoaded(rows));

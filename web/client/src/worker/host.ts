@@ -208,7 +208,7 @@ export class Host {
         (channel ?? this.worker).postMessage({ ...message, host: this.term, commits });
     };
     const tab: Guest = {
-      tell: this.worker.showsOnlyStored ? this.behindDisk(post) : post,
+      tell: this.behindDisk(post),
       views: new Map(),
       life: new AbortController(),
       callsAfterEdits: 0,
@@ -228,14 +228,19 @@ export class Host {
     return tab;
   }
 
-  /** Holds updates back until they are stored, and other messages behind them. */
+  /** Holds updates back until they are stored, if a call may have made them, and other messages behind them. */
   private behindDisk(post: Guest['tell']): Guest['tell'] {
     let [last, waiting] = [Promise.resolve(), 0];
     return (message) => {
       const shows = 'updates' in message && message.type !== 'presence' && message.updates.length > 0;
-      if (!shows && waiting === 0) return post(message);
+      const stored =
+        shows &&
+        (this.worker.showsOnlyStored
+          ? this.driver.durable()
+          : this.started.unstored > 0 && this.driver.durableOrFull());
+      if (!stored && waiting === 0) return post(message);
       waiting++;
-      last = Promise.all([last, shows && this.driver.durable()]).then(() => {
+      last = Promise.all([last, stored]).then(() => {
         waiting--;
         post(message);
       });

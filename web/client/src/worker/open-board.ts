@@ -47,6 +47,8 @@ interface View {
   isRefused?: boolean;
   /** Its next catch-up only shows whether its document holds edits that were discarded. */
   isSuspect?: boolean;
+  /** Its document holds an edit that the user was not allowed to make. */
+  holdsForbidden?: boolean;
   wasReset?: boolean;
   /** Its document has edits that the core has yet to get. */
   hasUnsent?: boolean;
@@ -68,6 +70,8 @@ export class OpenBoard {
   private storing = 0;
   private reads = 0;
   private freshReads = 0;
+  /** The driver's count when the last of those began. Any later change may have been an outage. */
+  private syncedAtChanges = 0;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -150,6 +154,7 @@ export class OpenBoard {
     for (const [id, view] of this.views) {
       // Later edits build on any that were refused, so those have to go again.
       if (view.isLive && status.standing === 'writer' && !view.told?.writable) this.askToCatchUp(view);
+      if (view.holdsForbidden) this.resetIfViewer(view);
       const updates = takeUnsent(view);
       const state = this.stateOf(view, status);
       if (updates.length > 0 || JSON.stringify(state) !== JSON.stringify(view.told))
@@ -250,6 +255,7 @@ export class OpenBoard {
   /** Views stay synced meanwhile. An app that exports at each `sync` event would otherwise never stop. */
   private async readAfresh(): Promise<void> {
     this.freshReads++;
+    this.syncedAtChanges = this.driver.connectivityChanges;
     this.driver.act((core) => core.syncBoard(this.id));
     await this.read();
     this.freshReads--;
@@ -257,7 +263,8 @@ export class OpenBoard {
   }
 
   private get isSyncingAgain(): boolean {
-    return this.freshReads > 0 && this.driver.isInReach;
+    const { isInReach, connectivityChanges } = this.driver;
+    return this.freshReads > 0 && isInReach && connectivityChanges === this.syncedAtChanges;
   }
 
   /** Resolves once the board is synced, or cannot be for now. */
@@ -334,6 +341,11 @@ export class OpenBoard {
     view.send({ type: 'reset', view: view.id });
   }
 
+  /** A former member's document stays as it is, since it could not be filled again. */
+  private resetIfViewer(view: View): void {
+    if (!view.wasReset && this.status().standing === 'viewer') this.reset(view);
+  }
+
   private forward(update: Uint8Array): void {
     // What follows the author's own update has waited for it, and is news to the author too.
     const { author } = this;
@@ -403,9 +415,11 @@ export class OpenBoard {
       this.author = undefined;
       if (verdict === 'taken') {
         view.isRefused &&= !isCatchUp;
+        view.holdsForbidden &&= !isCatchUp;
         if (!isCatchUp && edit.isApplied) this.driver.act((core) => core.reviewRefused(this.id));
       } else if (verdict === 'not-allowed') {
-        if (!view.wasReset && this.status().standing === 'viewer') this.reset(view);
+        view.holdsForbidden = true;
+        this.resetIfViewer(view);
       } else if (verdict === 'unsupported') {
         // A catch-up succeeds unless the document still holds what was refused.
         if (view.isRefused) this.keepRefused(edit.update);

@@ -1,5 +1,6 @@
 // Makes a call take effect once, however many hosts are asked. What starting it returned is stored in one batch with
-// its effect, and nothing leaves the device before that batch is on disk. So a call that is not listed has had none.
+// its effect, and nothing reaches a relay or a document before that batch is on disk. So a call that is not listed has
+// had none.
 
 import { TessellateError } from '../errors.js';
 import type { Core } from './core.js';
@@ -8,11 +9,17 @@ import type { Driver } from './driver.js';
 const NOTE = 'started calls';
 
 /** Runs `start`, unless an earlier host has. Its result must survive JSON. */
-export type Once = <T>(start: (core: Core) => T) => T;
+export interface Once {
+  <T>(start: (core: Core) => T): T;
+  /** An earlier host has. */
+  hasRun: boolean;
+}
 
 export class StartedCalls {
   /** By tab and call, until the tab has its answer or has gone. */
   private readonly tabs: Record<string, Record<number, { result?: unknown }> | undefined>;
+  /** How many starts have yet to reach the disk. */
+  unstored = 0;
 
   constructor(
     private readonly driver: Driver,
@@ -27,7 +34,7 @@ export class StartedCalls {
   }
 
   once(tab: string, call: number, mayStart: boolean): Once {
-    return <T>(start: (core: Core) => T) => {
+    const once = <T>(start: (core: Core) => T) => {
       const earlier = this.tabs[tab]?.[call];
       if (earlier) return earlier.result as T;
       if (!mayStart)
@@ -35,11 +42,14 @@ export class StartedCalls {
           'interrupted',
           'the device failed before it had stored the request, which has no effect',
         );
+      this.unstored++;
+      void this.driver.durableOrFull().then(() => this.unstored--);
       const result = this.driver.act(start);
       (this.tabs[tab] ??= {})[call] = { result };
       this.store();
       return result;
     };
+    return Object.assign(once, { hasRun: this.has(tab, call) });
   }
 
   forget(tab: string, call: number): void {

@@ -45,20 +45,24 @@ export function makeVersionCalls(
         return saved(board, once(make));
       }),
     prepareRestore: (board: BoardId, id: VersionId, keptAs: VersionId | undefined) =>
-      openBoard(board).afterReading(() =>
-        answer((core) => {
+      openBoard(board).afterReading(async () => {
+        const prepared = await answer((core) => {
           const update = core.prepareRestore(board, id, keptAs);
           // The page makes the edit, which leaves out what the board has already.
           if (update) core.applyDifference(board, new Uint8Array(EMPTY_UPDATE_BYTES));
           return update;
-        }),
-      ),
+        });
+        // The page would give the next host the edit, but not the attachments that have come back.
+        await driver.durableOrFull();
+        return prepared;
+      }),
     restoreVersion: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(async () => {
         // In one step, or a second call would prepare the same insertions.
         await answer((core) => {
+          if (once.hasRun) return true;
           const update = core.prepareRestore(board, id);
-          if (update) core.applyDifference(board, update);
+          if (update) once(() => core.applyDifference(board, update));
           return update;
         });
         await openBoard(board).store(undefined);
