@@ -11,7 +11,7 @@ Lexical keeps a stretch of text as an embedded map followed by letters, which we
 | Put copies behind what is deleted, as the tester suggested | Not built. The undo would then have the bad order. |
 | Keep only whole blocks at the end of a gap | Not built. Letters with common ids change runs too, when Lexical joins two. |
 | Replace every paragraph that differs | Not built. It would lose concurrent typing in that paragraph, for every editor. |
-| **Keep a letter only if its run's head stays. In each gap, replace the loose letters first, and then whole runs.** | Built. Before it, 3 of 24 random histories with six restores each went wrong. |
+| **Keep a letter only if its run's head stays. In each gap, replace the loose letters first, and then whole runs.** | Built. Before it, 3 of 24 random histories with six restores each went wrong, and with it none of 200. A first form gave the letters and the runs the same neighbours where nothing lay between them, which random tests caught. |
 
 The rule needs no knowledge of Lexical, and changes nothing for texts without embedded types. A restore that spares later work also spares the head of a run that has such work.
 

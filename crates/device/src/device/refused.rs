@@ -26,7 +26,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let rows = &self.core.context.rows;
         let export = self
             .board_state(id)
-            .map(|state| board::without_shed(rows, id, state).as_ref().unwrap_or(state).encode_with(&[]));
+            .map(|state| board::without_shed(rows, id, state).as_ref().unwrap_or(state).export_with(&[]));
         rows.check()?;
         Ok(export)
     }
