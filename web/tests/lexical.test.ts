@@ -29,10 +29,8 @@ after(async () => {
 function openEditor(board: string) {
   const doc = new Y.Doc();
   const provider = new TessellateProvider(client, board, doc);
-  const [editor, asTheirs] = [
-    createEditor({ onError: assert.ifError }),
-    provider as unknown as collaboration.Provider,
-  ];
+  const editor = createEditor({ onError: assert.ifError });
+  const asTheirs = provider as unknown as collaboration.Provider;
   const binding = collaboration.createBinding(editor, asTheirs, board, doc, new Map([[board, doc]]));
   const root = binding.root.getSharedType();
   const history = collaboration.createUndoManager(binding, root);
