@@ -11,3 +11,5 @@
 **Tests.** `a_link_code_that_relays_refuse_is_reported_and_not_listed`, `a_device_whose_use_of_a_code_relays_refuse_tries_again`.
 
 **Cost.** None.
+
+A code for which a group has no room passed for done in the same way. It is now listed as refused there, and the command prints it and then fails.

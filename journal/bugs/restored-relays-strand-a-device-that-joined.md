@@ -6,8 +6,8 @@
 
 **Cause.** It started from a Welcome and kept no certified epoch, and no other member had seen that epoch.
 
-**Fix.** A device that a secret's seat has let in fetches that epoch and keeps it. If relays lack earlier ones too, another member must still bring those first.
+**Fix.** A device that a secret's seat has let in fetches and keeps the epochs since that seat was given, up to 16. Keeping only its own was not enough for a link code that was made after the backups. If another member commits before the device connects, the group still has two histories, and the device does not notice.
 
 **Tests.** `a_device_that_has_let_itself_in_hands_that_epoch_back`.
 
-**Cost.** One more fetch before such a device's first sync ends.
+**Cost.** One more fetch, of up to 16 epochs, before such a device's first sync ends.

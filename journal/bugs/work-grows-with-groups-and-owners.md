@@ -9,7 +9,8 @@
 | One device creates 2,000 groups at once. | 640 exist after 10 s, and all after 80 to 90 s. A hundred at a time, they take under 6 s. | `a_thousand_groups_are_made_at_once_about_as_quickly_as_in_hundreds` |
 
 The simulator's processors and lines are free by default, so the 2,000 subscriptions delay no edit there: the first was saved after 0.43 s, and after 0.52 s in two groups. That is why the tests count requests.
-The groups come out in multiples of 128, which is the most jobs that an acceptor runs at once. We suspect that the rest wait for a retry's timer, and have not traced it.
+The groups come out in multiples of 128, which is the most jobs that an acceptor runs at once. The relay turned the rest away, and the device ignored that answer and waited for a timer of up to 8 s.
+That row is fixed, and its test passes. The device starts 256 at a time, and asks again within a second of being turned away, which costs a busy relay more requests.
 
 ## What the worlds cost
 

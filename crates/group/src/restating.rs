@@ -35,7 +35,7 @@ impl Directory {
                 let is_back = |holder: &&Credential| after.trusts(holder) && chain(holder).contains(&device);
                 unknown += usize::from(!known.contains(&device));
                 if holders.iter().any(is_back) || !known.contains(&device) && unknown <= MAX_UNKNOWN {
-                    newest.push(sign());
+                    newest.extend(self.spell_out_beside(&after, &sign(), signer));
                 }
             }
             restated.extend(newest.iter().cloned());

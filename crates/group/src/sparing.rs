@@ -9,13 +9,23 @@ use tessellate_wire::DeviceId;
 use tessellate_wire::identity::Credential;
 
 use crate::revocation::chain;
+use crate::trust::Trust;
 use crate::{Directory, Identity, MAX_SPARED, Revocation};
 
 impl Directory {
     /// What `signer` must publish so that the revocation spares whom it says, beside those that stand.
     pub fn spell_out(&self, revocation: &Revocation, signer: &Identity) -> Vec<Revocation> {
+        self.spell_out_beside(&self.trust, revocation, signer)
+    }
+
+    pub(crate) fn spell_out_beside(
+        &self,
+        trust: &Trust,
+        revocation: &Revocation,
+        signer: &Identity,
+    ) -> Vec<Revocation> {
         let holders = self.holders().map(|held| &held.credential).filter(|held| !revocation.disowns(held));
-        let chains: Vec<_> = holders.map(|held| (chain(held), self.trusts(held))).collect();
+        let chains: Vec<_> = holders.map(|held| (chain(held), trust.trusts(held))).collect();
         let (mut due, mut signed) = (BTreeSet::from([revocation.device]), Vec::<Revocation>::new());
         while let Some(device) = due.pop_first() {
             let (mut spared, mut linked) = (revocation.spared.clone(), Vec::<DeviceId>::new());
@@ -25,7 +35,7 @@ impl Directory {
                 let Some(named) = later.iter().position(|name| revocation.spared.contains(name)) else {
                     continue;
                 };
-                let is_standing = |name: &DeviceId| self.trust.revoked.spares(device, *name);
+                let is_standing = |name: &DeviceId| trust.revoked.spares(device, *name);
                 if let Some(standing) = later.iter().rposition(is_standing)
                     && !later.iter().any(|name| is_standing(name) && spared.contains(name))
                     && spared.len() < MAX_SPARED

@@ -44,7 +44,7 @@ pub enum Asked {
     ReplaceRecoveryKey,
     #[doc(hidden)]
     AcceptNewestRules,
-    /// Listed only if relays have refused the link code.
+    /// Listed only if relays have refused the link code, or a group has no room for it.
     LinkDevice,
 }
 

@@ -1,4 +1,4 @@
-//! Changing a user's devices in a few of its groups at a time.
+//! Changing a user's devices in a few of its groups at a time, and creating a few groups at a time.
 //!
 //! A revocation or a link code needs a commit in every group. Thousands at once would make every answer late, and
 //! each late one is asked for again.

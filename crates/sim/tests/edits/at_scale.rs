@@ -75,9 +75,7 @@ fn a_user_in_2000_groups_fails_over_with_as_little_work_as_one_in_two() {
     assert!(many <= 2 * few, "{many} requests to fail over, against {few}");
 }
 
-/// A known issue: past the first few hundred, they come out 128 at a time, with seconds in between.
 #[test]
-#[should_panic(expected = "groups were made at once")]
 fn a_thousand_groups_are_made_at_once_about_as_quickly_as_in_hundreds() {
     let mut world = World::new(87_000_001);
     let [ann] = world.add_users();

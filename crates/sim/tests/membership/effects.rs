@@ -2,14 +2,16 @@
 
 use tessellate_device::Code;
 use tessellate_device::membership::{Asked, Change, ChangeId, Enrolment, Role};
-use tessellate_sim::{Dev, Place, World, relay};
-use tessellate_wire::GroupId;
+use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::{GroupId, Topic};
 
 use crate::devices::{revoke, revoke_with};
 use crate::invites::{accept, invite};
 use crate::pardons::{by_key, revoked};
 use crate::recovery_keys::{replace, replaced};
-use crate::revoking::linked;
+use crate::revoking::{is_seated, linked};
 use crate::support::{Membership, seconds};
 
 fn stop_three_relays(world: &mut World) {
@@ -105,8 +107,8 @@ fn an_admin_who_replaces_its_key_while_it_is_added_has_a_seat_for_the_new_one() 
     let [ann] = world.add_users();
     let group = world.group_of(ann, &[]);
     world.tamper(|packet| match crate::support::epoch_request(packet) {
-        Some(tessellate_wire::epoch::EpochRequest::Accept { .. }) => tessellate_sim::Fate::Drop,
-        _ => tessellate_sim::Fate::Deliver,
+        Some(EpochRequest::Accept { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
     });
     let add = world.change(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Admin });
     world.run_for(seconds(2));
@@ -264,4 +266,60 @@ fn an_expired_link_is_not_listed() {
         );
         world.run_for(seconds(30));
     }
+}
+
+#[test]
+fn a_revocation_that_relays_have_brought_first_does_not_wait_for_the_allowance() {
+    let mut world = World::new(1);
+    let [ann, laptop] = world.add_users();
+    let group = world.group_of(ann, &[laptop]);
+    let [stolen, ..] = [(); 5].map(|()| linked(&mut world, laptop));
+    (0..60).for_each(|_| _ = world.change(stolen, group, title("again")));
+    world.run_for(seconds(45));
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(
+            Request::Submit { topic: Topic::Intents(_), .. }
+            | Request::Epoch { request: EpochRequest::Accept { .. }, .. },
+        )) if packet.from == laptop.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let change = revoke(&mut world, laptop, stolen);
+    assert!(world.run_within(seconds(8), |world| matches!(world.outcome(laptop, change), Some(Ok(_)))));
+    assert!(!is_seated(&mut world, laptop, group, stolen));
+}
+
+#[test]
+fn a_device_that_syncs_often_while_it_awaits_its_seat_asks_for_it_once() {
+    let mut world = World::new(1);
+    let ((lost, key), [ann]) = (world.add_user(), world.add_users());
+    let group = world.group_of(ann, &[lost]);
+    [ann, lost].into_iter().for_each(|device| world.kill(device));
+    let found = world.add_device(Enrolment::Recover(key));
+    for _ in 0..70 {
+        world.act(found, |core| core.with_membership(|groups, host| groups.sync(host, group)));
+        world.run_for(seconds(1));
+    }
+    world.start(ann);
+    world.run_until("it joins", |world| world.is_member(found, group));
+    let last = (0..10).map(|_| world.change(found, group, title("again"))).max().unwrap();
+    assert!(
+        world.run_within(seconds(15), |world| world.outcome(found, last).is_some()),
+        "the allowance was spent"
+    );
+}
+
+#[test]
+fn an_edit_from_before_joining_is_saved_though_the_welcome_is_older_than_the_promotion() {
+    let mut world = World::new(1);
+    let [ann, bea] = world.add_users();
+    let (group, user) = (world.group_of(ann, &[]), world.user(bea));
+    world.isolate(bea);
+    world.commit(ann, group, Change::Add { users: vec![user], role: Role::Viewer });
+    world.commit(ann, group, Change::SetRole { user, role: Role::Editor });
+    world.act(bea, |core| core.with_membership(|groups, host| groups.sync(host, group)));
+    world.open(bea, group);
+    let edit = world.set(bea, group, "early", "1");
+    world.heal();
+    world.run_for(seconds(20));
+    assert!(world.is_saved(edit), "it is {:?}", world.edit_state(edit));
 }

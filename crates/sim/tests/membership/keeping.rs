@@ -1,7 +1,10 @@
 //! A device that its user keeps stays, or gets its seats back, in any order of events.
 
-use tessellate_device::membership::{Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking};
-use tessellate_sim::{Dev, World};
+use tessellate_device::membership::{
+    Asked, Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking,
+};
+use tessellate_sim::{Dev, Setup, World};
+use tessellate_wire::Features;
 
 use crate::devices::revoke_with;
 use crate::pardons::revoked;
@@ -123,7 +126,17 @@ fn a_device_gets_its_seats_back_at_each_pardon() {
 
 #[test]
 fn a_thiefs_link_codes_do_not_keep_the_recovery_key_out() {
-    let mut world = World::new(1);
+    recover_after_many_codes(World::new(1));
+}
+
+/// A known issue: the rules before version 5 make no exception for it.
+#[test]
+#[should_panic(expected = "the recovery key is locked out")]
+fn nor_do_they_under_older_rules() {
+    recover_after_many_codes(World::with(Setup { features: Features::NONE, ..Setup::new(1) }));
+}
+
+fn recover_after_many_codes(mut world: World) {
     let (stolen, key) = world.add_user();
     let group = world.group_of(stolen, &[]);
     world.save(stolen, group, "diary");
@@ -131,6 +144,8 @@ fn a_thiefs_link_codes_do_not_keep_the_recovery_key_out() {
         world.act(stolen, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
     }
     world.run_for(seconds(10));
+    let unseated = world.device(stolen).membership().changes().filter(|info| info.asked == Asked::LinkDevice);
+    assert_eq!(unseated.count(), 2, "the codes that got no seat are reported");
     world.destroy(stolen);
     let found = world.add_device(Enrolment::Recover(key.clone()));
     world.run_for(seconds(20));
@@ -139,4 +154,19 @@ fn a_thiefs_link_codes_do_not_keep_the_recovery_key_out() {
     world.destroy(found);
     let found = world.add_device(Enrolment::Recover(key));
     world.await_key(found, group, "diary");
+}
+
+#[test]
+fn a_kept_device_outlasts_what_its_pardon_restates() {
+    let mut world = World::new(1);
+    let (oldest, key) = world.add_user();
+    let [laptop, stolen, desktop] = [(); 3].map(|()| linked(&mut world, oldest));
+    let tablet = linked(&mut world, laptop);
+    revoke_keeping(&mut world, [desktop, oldest], &[laptop, stolen], Some(&key)).unwrap();
+    let watch = linked(&mut world, tablet);
+    revoke_keeping(&mut world, [stolen, oldest], &[desktop], None).unwrap();
+    revoke_keeping(&mut world, [desktop, stolen], &[watch], Some(&key)).unwrap();
+    world.run_for(seconds(5));
+    let is_revoked = |device| crate::one_user::is_listed_as_revoked(&world, desktop, world.device_id(device));
+    assert_eq!([laptop, tablet, watch].map(is_revoked), [true, true, false]);
 }

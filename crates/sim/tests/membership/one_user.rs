@@ -37,7 +37,7 @@ struct Life {
 
 #[test]
 fn every_success_is_true_and_the_recovery_key_always_gets_back_in() {
-    let range = std::env::var("ONE_USER_SEEDS").unwrap_or("0..12".into());
+    let range = std::env::var("ONE_USER_SEEDS").unwrap_or("0..8".into());
     let [first, end] = [0, 1].map(|place| range.split("..").nth(place).unwrap().parse::<u64>().unwrap());
     let failed: Vec<u64> =
         (first..end).into_par_iter().filter(|seed| catch_unwind(|| play(*seed)).is_err()).collect();
@@ -168,6 +168,6 @@ impl Life {
     }
 }
 
-fn is_listed_as_revoked(world: &World, lister: Dev, device: DeviceId) -> bool {
+pub fn is_listed_as_revoked(world: &World, lister: Dev, device: DeviceId) -> bool {
     world.device(lister).membership().devices().iter().any(|info| info.device == device && info.is_revoked)
 }

@@ -5,12 +5,13 @@ use std::io::{BufRead, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tessellate_sdk::{Asked, ChangeInfo};
+use tessellate_sdk::{
+    Asked, DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key,
+};
 use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
-use tessellate_sdk::{DeviceStanding, Status, check_device_name, generate_recovery_key, next_recovery_key};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -303,9 +304,20 @@ async fn link(session: &Session) -> anyhow::Result<()> {
     let last_change = session.client.changes()?.last().map(|info| info.id);
     let code = session.client.link_device()?;
     let synced = session.sync_everything().await;
-    let is_refused = |info: &ChangeInfo| info.asked == Asked::LinkDevice && Some(info.id) > last_change;
-    ensure!(!session.client.changes()?.iter().any(is_refused), "the relays have refused the link code");
-    print_unless_failed(synced, || output::line(code))
+    let mut changes = session.client.changes()?.into_iter();
+    match changes
+        .find(|info| info.asked == Asked::LinkDevice && Some(info.id) > last_change)
+        .map(|info| info.group)
+    {
+        None => print_unless_failed(synced, || output::line(code)),
+        Some(None) => bail!("the relays have refused the link code"),
+        Some(Some(group)) => {
+            output::line(code)?;
+            bail!(
+                "the code works, but group {group} has no room for another of this user's devices; revoke some first"
+            )
+        }
+    }
 }
 
 async fn list(session: &Session, format: Format, is_long: bool) -> anyhow::Result<()> {

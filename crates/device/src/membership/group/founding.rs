@@ -86,6 +86,9 @@ impl Group {
             context.lookups.want(user, group);
             return None;
         }
+        if !context.pacing.may_start(group, now) {
+            return None;
+        }
         if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
             if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 context.host.report_stuck();

@@ -154,10 +154,13 @@ impl Group {
     pub(super) fn seek_urgently(&mut self) {
         let has_link = self.invite_link().is_some();
         let seeking = self.seeking.get_or_insert_default();
-        seeking.is_urgent = true;
+        let was_urgent = std::mem::replace(&mut seeking.is_urgent, true);
         // An app that syncs often must not keep a dead link from being refused.
         if !has_link {
+            // Nor must it spend its user's allowance on requests for one seat.
+            let knock = seeking.knock.take().filter(|knock| was_urgent && knock.is_admitted != Some(false));
             seeking.start_over();
+            seeking.knock = knock;
             self.guests.spent.clear();
         }
     }

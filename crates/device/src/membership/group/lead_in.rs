@@ -8,7 +8,7 @@ use tessellate_group::SeatKind;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
 use tessellate_wire::{DeviceId, Time};
 
-use super::kept_epochs::{keep_epoch, kept_epoch};
+use super::kept_epochs::{LATEST_EPOCHS, keep_epoch, kept_epoch};
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
 use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
@@ -37,10 +37,11 @@ impl Group {
     }
 
     /// A device that has let itself in may be the only one to know that epoch, should relays be restored from backups.
+    /// They would take it only after those that led to it.
     pub(super) fn keep_own_entrance(&mut self, committer: DeviceId) {
         let seat = self.replica.as_ref().and_then(|replica| replica.member.roster().seat(committer));
-        if seat.is_some_and(|seat| seat.kind != SeatKind::Device) {
-            self.handle_scarce(self.info().epoch);
+        if let Some(secret) = seat.filter(|seat| seat.kind != SeatKind::Device) {
+            self.handle_scarce(secret.joined.max((self.info().epoch + 1).saturating_sub(LATEST_EPOCHS)));
         }
     }
 

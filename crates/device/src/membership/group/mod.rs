@@ -360,6 +360,10 @@ impl Group {
                 .acting_replica()
                 .into_iter()
                 .for_each(|held| held.committer.handle_doubt(context.host, value)),
+            // The relay checks only so many new groups at once.
+            EpochReply::Denied(Denial::CatchingUp) if self.info().status == Status::Creating => {
+                self.catch_up.handle_answer(context.host)
+            }
             EpochReply::Withheld(_)
             | EpochReply::Released(_)
             | EpochReply::Denied(Denial::CatchingUp | Denial::Unknown) => {}
@@ -415,7 +419,9 @@ impl Group {
         if self.info().status == Status::Member {
             self.ask_about_old_epochs(context.host);
         }
-        if !self.wishes.values().any(|wish| wish.goal.is_in_every_group()) {
+        if self.info().status != Status::Creating
+            && !self.wishes.values().any(|wish| wish.goal.is_in_every_group())
+        {
             context.pacing.finish(self.id());
         }
         let write_at = self.store(context.host);

@@ -116,7 +116,7 @@ impl Group {
     }
 
     /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.
-    fn is_already_met(&self, id: u64) -> bool {
+    pub(super) fn is_already_met(&self, id: u64) -> bool {
         let roster = self.replica.as_ref().map(|replica| replica.member.roster());
         matches!((&self.wishes[&id].goal, roster), (Goal::Act(Action::Revoke(revocation)), Some(roster))
             if roster.upholds(revocation) && !roster.seats_any_disowned_by(revocation))

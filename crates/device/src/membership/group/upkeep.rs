@@ -26,7 +26,7 @@ pub(super) struct Upkeep {
     fill_at: Option<Time>,
     pub checkpoints_resume_at: Time,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
-    asked: Vec<Action>,
+    pub asked: Vec<Action>,
     /// The same for the admins whose recovery keys had no seat at the last look.
     pub unseated_keys: BTreeSet<UserId>,
 }

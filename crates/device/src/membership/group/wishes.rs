@@ -16,7 +16,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Map, Refusal, StreamId, Time, Top
 use super::own_devices::unseated_secrets;
 use super::{Context, Group};
 use crate::membership::changes::Part;
-use crate::membership::{ChangeId, Error, Host, Refused, Status};
+use crate::membership::{Asked, ChangeId, Error, Host, Refused, Status};
 use crate::rows::Table;
 
 /// A key update is spoilt whenever the device's leaf changes before it is committed.
@@ -133,6 +133,11 @@ impl Group {
         self.confirm_seat(context);
         self.check_recovery_key(context);
         self.sign_wishes(context);
+        // A revocation that another has brought first frees no seat, and so would wait for the allowance.
+        if self.is_revoking() && self.awaits_allowance(context.host.clock().unix_s) {
+            let met: Vec<_> = self.wishes.keys().copied().filter(|id| self.is_already_met(*id)).collect();
+            met.into_iter().for_each(|id| self.end_wish(context, id, Part::Done));
+        }
         if self.lockout.is_none() && self.wishes.values().all(|wish| wish.intent.is_some()) {
             self.directories.clear();
         }
@@ -257,6 +262,21 @@ impl Group {
                     Goal::Act(Action::AddDevice(code)),
                 ) if code.kind == PackageKind::Code && context.account.directory.trusts(&code.credential) => {
                     context.lookups.want(own_user, group);
+                    Part::Done
+                }
+                // No call waits for a code's seat, but its device would get none either.
+                (
+                    Some(Progress::Decided(Outcome::Refused(Reason::TooLarge))),
+                    Goal::Act(Action::AddDevice(code)),
+                ) if code.kind == PackageKind::Code => {
+                    let (host, why) = (&mut *context.host, Reason::TooLarge.into());
+                    context.events.extend(context.changes.report_refused(
+                        host,
+                        Some(group),
+                        Asked::LinkDevice,
+                        why,
+                    ));
+                    self.upkeep.asked.push(Action::AddDevice(code.clone()));
                     Part::Done
                 }
                 // The key has been replaced since the lookup, or this user is no admin any more.
