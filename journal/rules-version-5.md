@@ -33,4 +33,7 @@ Version 5 keeps an entry only for a member that has lost a seat, or was added wi
 | Codes have a limit of their own | The thief can use each code, and fill the seats with devices. |
 | **What the key certifies has wider limits** | Chosen. No device can make such a credential. |
 
+That alone would not help an existing group, whose thief need not upgrade. So a recovery key that is locked out may take up version 5 over the heads of its own user's devices.
+Where another user's device is behind, that member can commit the thief's revocation instead.
+
 The roster cannot tell a used link code from a revoked device, since its lists hold only ids. A code's entry spares exactly one device, so those entries count only towards a wider bound of 640.

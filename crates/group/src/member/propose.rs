@@ -187,7 +187,8 @@ impl Member {
         unix_s: u64,
         nonce: Nonce,
     ) -> Result<(EpochValue, Prepared), Error> {
-        let (committer, rules) = (self.identity.device(), self.newest_rules.min(self.roster.newest_rules()));
+        let committer = self.identity.device();
+        let rules = self.newest_rules.min(self.roster.newest_rules_by(committer));
         let is_reset = matches!(basis, Basis::Reset { .. });
         let (leaves, previous) = (mls.leaves(), self.leaves().ok());
         let trees = [previous.as_ref().unwrap_or(&leaves), &leaves];

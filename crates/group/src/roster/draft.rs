@@ -82,7 +82,7 @@ impl<'a> Draft<'a> {
         rules: u16,
     ) -> Result<Draft<'a>, Error> {
         require(rules >= before.oldest_rules(), "the epoch goes back to older rules")?;
-        require(rules <= before.newest_rules(), "the epoch's rules would leave a device behind")?;
+        require(rules <= before.newest_rules_by(committer), "the epoch's rules would leave a device behind")?;
         require(!before.is_deleted(), "the group is deleted")?;
         require(
             matches!(basis, Basis::Founding { .. }) == (before.epochs == 0),

@@ -3,7 +3,7 @@
 use tessellate_wire::{DeviceId, Features};
 
 use super::{Draft, Fifth, Roster, SeatKind};
-use crate::{BASE_RULES, RULES_VERSION, Reason, Role};
+use crate::{BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION, Reason, Role};
 
 /// The newest rules, up to a release's `own`, that new epochs may name in a federation with these features.
 pub fn rules_in_use(own: u16, features: Features) -> u16 {
@@ -20,6 +20,17 @@ impl Roster {
         let least = || self.devices().map(|device| self.rules_of(device)).min();
         let common = (!fourth.follows.is_empty()).then(least);
         common.flatten().unwrap_or(BASE_RULES).max(fourth.accepted_rules).max(self.oldest_rules())
+    }
+
+    /// The same for this committer. Older rules keep a recovery key out once its user's seats are full, and the thief
+    /// who has filled them will consent to no others. So the key may then leave its own user's devices behind.
+    pub(crate) fn newest_rules_by(&self, committer: DeviceId) -> u16 {
+        let is_locked_out = self.seat(committer).is_some_and(|key| {
+            key.kind == SeatKind::Recovery
+                && self.seats_of(key.user).count() >= MAX_SEATS_PER_USER
+                && self.devices_behind(5).all(|device| self.user_of(device) == Some(key.user))
+        });
+        self.newest_rules().max(if is_locked_out { 5 } else { BASE_RULES })
     }
 
     /// The newest rules that the device has said it can follow.

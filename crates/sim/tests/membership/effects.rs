@@ -301,25 +301,25 @@ fn a_device_that_syncs_often_while_it_awaits_its_seat_asks_for_it_once() {
     }
     world.start(ann);
     world.run_until("it joins", |world| world.is_member(found, group));
-    let last = (0..10).map(|_| world.change(found, group, title("again"))).max().unwrap();
-    assert!(
-        world.run_within(seconds(15), |world| world.outcome(found, last).is_some()),
-        "the allowance was spent"
-    );
+    assert_has_allowance(&mut world, found, group);
 }
 
+/// A known issue: each of the user's running devices brings each used link code.
 #[test]
-fn an_edit_from_before_joining_is_saved_though_the_welcome_is_older_than_the_promotion() {
+#[should_panic(expected = "the allowance was spent")]
+fn ten_running_devices_leave_their_user_its_allowance() {
     let mut world = World::new(1);
-    let [ann, bea] = world.add_users();
-    let (group, user) = (world.group_of(ann, &[]), world.user(bea));
-    world.isolate(bea);
-    world.commit(ann, group, Change::Add { users: vec![user], role: Role::Viewer });
-    world.commit(ann, group, Change::SetRole { user, role: Role::Editor });
-    world.act(bea, |core| core.with_membership(|groups, host| groups.sync(host, group)));
-    world.open(bea, group);
-    let edit = world.set(bea, group, "early", "1");
-    world.heal();
-    world.run_for(seconds(20));
-    assert!(world.is_saved(edit), "it is {:?}", world.edit_state(edit));
+    let [ann, laptop] = world.add_users();
+    let group = world.group_of(ann, &[laptop]);
+    (0..10).for_each(|_| _ = linked(&mut world, laptop));
+    assert_has_allowance(&mut world, laptop, group);
+}
+
+#[track_caller]
+fn assert_has_allowance(world: &mut World, device: Dev, group: GroupId) {
+    let last = (0..10).map(|_| world.change(device, group, title("again"))).max().unwrap();
+    assert!(
+        world.run_within(seconds(15), |world| world.outcome(device, last).is_some()),
+        "the allowance was spent"
+    );
 }

@@ -3,6 +3,7 @@
 use tessellate_device::membership::{
     Asked, Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking,
 };
+use tessellate_group::{BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION};
 use tessellate_sim::{Dev, Setup, World};
 use tessellate_wire::Features;
 
@@ -126,21 +127,23 @@ fn a_device_gets_its_seats_back_at_each_pardon() {
 
 #[test]
 fn a_thiefs_link_codes_do_not_keep_the_recovery_key_out() {
-    recover_after_many_codes(World::new(1));
+    [BASE_RULES, RULES_VERSION].into_iter().for_each(|rules| recover_after_many_codes(World::new(1), rules));
 }
 
 /// A known issue: the rules before version 5 make no exception for it.
 #[test]
 #[should_panic(expected = "the recovery key is locked out")]
-fn nor_do_they_under_older_rules() {
-    recover_after_many_codes(World::with(Setup { features: Features::NONE, ..Setup::new(1) }));
+fn nor_do_they_before_the_operators_have_turned_on_newer_rules() {
+    recover_after_many_codes(World::with(Setup { features: Features::NONE, ..Setup::new(1) }), RULES_VERSION);
 }
 
-fn recover_after_many_codes(mut world: World) {
+fn recover_after_many_codes(mut world: World, thiefs_rules: u16) {
     let (stolen, key) = world.add_user();
+    world.await_accounts(&[stolen]);
+    world.install_release(stolen, thiefs_rules);
     let group = world.group_of(stolen, &[]);
     world.save(stolen, group, "diary");
-    for _ in 0..tessellate_group::MAX_SEATS_PER_USER {
+    for _ in 0..MAX_SEATS_PER_USER {
         world.act(stolen, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
     }
     world.run_for(seconds(10));
