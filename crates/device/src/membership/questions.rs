@@ -152,6 +152,11 @@ impl Membership {
         })
     }
 
+    /// Whether the device's relay has named a newer epoch in this session.
+    pub(crate) fn is_offered_epochs(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::is_offered_epochs)
+    }
+
     pub(crate) fn awaits_allowance(&self, group: GroupId, unix_s: u64) -> bool {
         self.groups.get(group).is_some_and(|group| group.awaits_allowance(unix_s))
     }

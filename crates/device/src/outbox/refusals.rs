@@ -103,6 +103,10 @@ impl Outbox {
 
     /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
     pub fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, board: BoardId) {
+        // The device may have started from a Welcome that is older than its promotion.
+        if core.standing(board.group) == Standing::Reader && core.membership.is_offered_epochs(board.group) {
+            return;
+        }
         if topic == Topic::Board(board) && self.own_edits(board).any(|(.., is_saved)| !is_saved) {
             self.credit_fenced(core, board);
         }

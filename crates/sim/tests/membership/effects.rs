@@ -1,11 +1,12 @@
 //! A change succeeds only if its effect holds, and what waits or was dropped is told.
 
-use tessellate_device::Code;
 use tessellate_device::membership::{Asked, Change, ChangeId, Enrolment, Role};
+use tessellate_device::{Code, YrsDocument};
 use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::{GroupId, Topic};
+use yrs::{Map, WriteTxn};
 
 use crate::devices::{revoke, revoke_with};
 use crate::invites::{accept, invite};
@@ -304,9 +305,7 @@ fn a_device_that_syncs_often_while_it_awaits_its_seat_asks_for_it_once() {
     assert_has_allowance(&mut world, found, group);
 }
 
-/// A known issue: each of the user's running devices brings each used link code.
 #[test]
-#[should_panic(expected = "the allowance was spent")]
 fn ten_running_devices_leave_their_user_its_allowance() {
     let mut world = World::new(1);
     let [ann, laptop] = world.add_users();
@@ -322,4 +321,22 @@ fn assert_has_allowance(world: &mut World, device: Dev, group: GroupId) {
         world.run_within(seconds(15), |world| world.outcome(device, last).is_some()),
         "the allowance was spent"
     );
+}
+
+#[test]
+fn an_edit_from_before_joining_is_saved_though_the_welcome_is_older_than_the_promotion() {
+    let mut world = World::new(1);
+    let [ann, bea] = world.add_users();
+    let (group, user) = (world.group_of(ann, &[]), world.user(bea));
+    world.isolate(bea);
+    world.commit(ann, group, Change::Add { users: vec![user], role: Role::Viewer });
+    world.commit(ann, group, Change::SetRole { user, role: Role::Editor });
+    world.kill(ann);
+    let ((), update) =
+        YrsDocument::new(1).edit(|edit| _ = edit.get_or_insert_map("early").insert(edit, "key", "1"));
+    world.act(bea, |core| core.submit_edit(group.first_board(), update.unwrap())).unwrap();
+    world.heal();
+    world.run_for(seconds(20));
+    let status = world.device(bea).board_status(group.first_board());
+    assert!(!status.has_refused_work() && status.unsaved_work() == 0, "{status:?}");
 }

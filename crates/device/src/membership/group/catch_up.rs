@@ -115,6 +115,10 @@ impl Group {
         }
     }
 
+    pub fn is_offered_epochs(&self) -> bool {
+        self.catch_up.offer.is_some()
+    }
+
     pub(super) fn note_offer(&mut self, epoch: u64) {
         self.catch_up.offer = self.catch_up.offer.max(self.if_newer(epoch));
     }

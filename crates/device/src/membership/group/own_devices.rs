@@ -1,18 +1,27 @@
 //! Keeping a group's seats in line with the directory of this device's user.
 
 use tessellate_group::{Action, KeyPackage, PackageKind, Revocation, Role, Roster};
+use tessellate_wire::identity::Credential;
 
 use crate::membership::account::Account;
 
 /// Brings every revocation that takes a seat away. The others need no intent, since relays check each new seat against
 /// the directory. Seats the user's secrets, and the devices that have used a code whose seat goes or never came.
-pub(super) fn user_chores(account: &Account, roster: &Roster, unix_s: u64) -> Vec<Action> {
+pub(super) fn user_chores(
+    account: &Account,
+    roster: &Roster,
+    unix_s: u64,
+    has_committed: bool,
+) -> Vec<Action> {
     let (identity, directory) = (account.identity(), &account.directory);
     // Before a handover takes the old key's seat, so that the group is never without one.
     let mut chores: Vec<_> = unseated_secrets(account, roster, unix_s).map(Action::AddDevice).collect();
     // This device could not commit its own removal, and would only get in the way of the one that revoked it.
     let mut revocations = directory.revocations();
     revocations.retain(|known| !known.disowns(&identity.credential));
+    // If each of the user's devices saw to each used code, they would soon spend its allowance.
+    let is_party = |heir: &Credential| [heir, &heir.certifier().certifier()].contains(&&identity.credential);
+    revocations.retain(|known| !known.is_of_code() || has_committed || is_party(&known.signer));
     for mut revocation in revocations {
         chores.extend(unseated_heir(account, roster, &revocation).map(Action::AddDevice));
         if !roster.upholds(&revocation) && roster.seats_any_disowned_by(&revocation) {

@@ -107,9 +107,13 @@ impl Group {
     fn find_chores(&mut self, context: &mut Context) {
         let (is_adding_own, unix_s) =
             (self.is_adding(context.account.identity().user()), context.host.clock().unix_s);
+        let has_committed = self.info().committer == Some(context.account.identity().device());
         let Some(member) = self.member(context.host, context.account) else { return };
-        let mut chores =
-            if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster(), unix_s) };
+        let mut chores = if is_adding_own {
+            Vec::new()
+        } else {
+            user_chores(context.account, member.roster(), unix_s, has_committed)
+        };
         chores.extend(member.missing_links());
         chores.into_iter().for_each(|chore| _ = self.ask_once(context, chore));
     }
