@@ -26,5 +26,4 @@ A graft that an earlier release has already skipped, or put in a snapshot, is tr
 
 **Tests.** `tests/edits/grafts.rs`. The planted bugs are `graft-proves-its-start` and `snapshot-covers-a-rootless-graft`.
 
-**Still open.** Relays that hold an empty graft at the head of a story take that story for copied, so its saved edit stays at its one honest signer. A reader that stays elsewhere does not get it.
-One test passed only for its seed, and fails for 7 of 24. A change of timing showed that. `such_an_edit_arrives_in_every_run` is expected to fail.
+Relays still [took such a graft for a copy](rootless-graft-passes-for-a-copy.md).

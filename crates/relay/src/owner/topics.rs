@@ -30,6 +30,8 @@ pub struct TopicState {
     pub first_hand: Heads,
     /// Branches whose last page fell short of its story's end, each with the relay that sent it.
     unfinished: Vec<(LogId, RelayId)>,
+    /// Each relay's logs of whose starts it has no more than the rootless grafts here.
+    pub startless: Vec<(RelayId, LogId)>,
     pub recent: Recent,
     /// Digests of the records that this node has rescued into its own log.
     pub handed_in: Set<Hash>,
@@ -121,6 +123,10 @@ impl TopicState {
 
     pub fn is_gone(&self) -> bool {
         self.is_released || self.group.standing.is_some_and(|standing| standing.is_deleted)
+    }
+
+    pub fn has_grafts(&self) -> bool {
+        self.logs.iter().any(|span| span.log.is_graft())
     }
 
     pub fn has_branches(&self) -> bool {

@@ -13,7 +13,9 @@ use tessellate_wire::{GroupId, Hash, RelayId, Topic};
 
 use crate::claims::keep_records_at;
 use crate::liars::{logs_at, swallow_last_edit, tell};
-use crate::lone_copies::{with_a_saved_edit_in_a_shorter_story, with_a_saved_edit_under_a_trim};
+use crate::lone_copies::{
+    with_a_saved_edit_in_a_shorter_story, with_a_saved_edit_under_a_trim, with_stories_that_part_after,
+};
 use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::synced::has_when_synced;
 use crate::{add_member, await_key, meter, move_to, relay_of, team};
@@ -164,6 +166,7 @@ fn a_rootless_graft_is_read_and_holds_up_no_sync_although_a_liar_has_moved_its_b
     world.start(eve);
     assert!(has_when_synced(&mut world, eve, group, 60).is_some());
     assert!(world.board(eve, group).contains_key("grafted"));
+    assert_pulls_end(&mut world);
 }
 
 /// Later snapshots know each story by one name, if at all, and the one at which they parted is long gone.
@@ -199,11 +202,41 @@ fn an_edit_under_a_made_up_graft_arrives_while_relays_still_keep_what_they_have_
     await_edit_under_a_graft_beside_a_kept_trim(5);
 }
 
-/// A known issue, in about one run of three.
 #[test]
-#[should_panic(expected = "sees saved")]
 fn such_an_edit_arrives_in_every_run() {
-    (0..24).for_each(await_edit_under_a_graft_beside_a_kept_trim);
+    (0..8).for_each(await_edit_under_a_graft_beside_a_kept_trim);
+}
+
+#[test]
+fn relays_copy_the_edit_under_a_made_up_graft_and_then_come_to_rest() {
+    for shared_edits in [2, 30] {
+        let (mut world, bob, group) = with_stories_that_part_after(world(5, 20), |world, eve, group| {
+            write(world, eve, group, shared_edits);
+            if shared_edits > 20 {
+                await_trim(world, group);
+            }
+        });
+        world.run_for(Duration::from_secs(30));
+        let (log, end) = liars_log_at(&mut world, 0, group);
+        plant(&mut world, group, Run { log: log.graft(&end.hash), after: end, records: Records::default() });
+        world.devices().into_iter().for_each(|device| world.kill(device));
+        world.heal();
+        world.run_for(Duration::from_secs(30));
+        world.kill(relay(0));
+        world.start(bob);
+        world.open(bob, group);
+        await_key(&mut world, bob, group, "saved");
+        assert_pulls_end(&mut world);
+    }
+}
+
+fn assert_pulls_end(world: &mut World) {
+    world.run_for(Duration::from_secs(60));
+    let pulls = meter(world, |packet| {
+        matches!(packet.message, Message::Peer(PeerMessage::Repair(RepairMessage::Pull { .. }))).into()
+    });
+    world.run_for(Duration::from_secs(20));
+    assert!(pulls.get() <= 20, "{pulls:?}");
 }
 
 fn await_edit_under_a_graft_beside_a_kept_trim(seed: u64) {

@@ -153,9 +153,17 @@ pub fn with_a_saved_edit_under_a_trim() -> (World, Dev, GroupId) {
     (world, bob, group)
 }
 
-pub fn with_a_saved_edit_in_a_shorter_story(mut world: World) -> (World, Dev, GroupId) {
+pub fn with_a_saved_edit_in_a_shorter_story(world: World) -> (World, Dev, GroupId) {
+    with_stories_that_part_after(world, |world, eve, group| write(world, eve, group, 2))
+}
+
+/// `begin` makes the records that both stories share.
+pub fn with_stories_that_part_after(
+    mut world: World,
+    begin: impl FnOnce(&mut World, Dev, GroupId),
+) -> (World, Dev, GroupId) {
     let ([ann, bob, _, dan, eve], group) = team(&mut world);
-    write(&mut world, eve, group, 2);
+    begin(&mut world, eve, group);
     world.run_for(Duration::from_secs(2));
     let liar = world.federation().owner(relay(4), group.shard());
     world.distrust(relay(4));

@@ -43,11 +43,18 @@ pub fn holds_claimed(
     }
 }
 
-/// For each of the teller's logs, every place from which this node could go on reading it.
-pub fn cursor_for(state: &TopicState, store: &impl Store, teller: RelayId, holding: &Holding) -> Heads {
+/// For each of the teller's logs, every place from which this node could go on reading it. It lacks the starts of
+/// those that are `wanted`.
+pub fn cursor_for(
+    state: &TopicState,
+    store: &impl Store,
+    teller: RelayId,
+    holding: &Holding,
+    wanted: &[LogId],
+) -> Heads {
     let mut cursor = state.heads();
     for &(log, head) in &holding.heads {
-        if !holds_claimed(state, store, holding, log, head) {
+        if wanted.contains(&log) || !holds_claimed(state, store, holding, log, head) {
             cursor.retain(|(named, _)| *named != log);
             let shorter = state.kin(log).filter(|span| span.head.position < head.position);
             let mut open = Vec::from_iter(shorter.filter(|span| state.is_open_to(teller, span.log)));

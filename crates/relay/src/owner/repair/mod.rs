@@ -8,5 +8,6 @@ pub mod notes;
 pub mod peer_reads;
 mod pull_window;
 pub mod pulls;
+mod starts;
 mod welcomes;
 mod withheld;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::log::{Heads, Records};
+use tessellate_wire::log::{Heads, LogId, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{GroupId, Map, NodeId, Time, Topic};
@@ -348,11 +348,19 @@ impl Pulls {
                 }
                 continue;
             }
-            let compare = |state: &TopicState, store: &_| {
-                let plan = || (cursor_for(state, store, peer.relay, &holding), state.heads());
-                (state.epoch(), lacks(state, store, &holding).then(plan))
+            let plan_for = |state: &TopicState, store: &_, starts: &[LogId]| {
+                (!starts.is_empty() || lacks(state, store, &holding))
+                    .then(|| (cursor_for(state, store, peer.relay, &holding, starts), state.heads()))
             };
-            let (epoch, plan) = shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
+            let compare = |state: &TopicState, store: &_| {
+                (state.epoch(), state.has_grafts(), plan_for(state, store, &[]))
+            };
+            let (epoch, has_grafts, mut plan) =
+                shared.peek_and_keep_if(&topic, compare, |(.., plan)| plan.is_some());
+            if has_grafts {
+                let starts = shared.wanted_starts(claimant.relay, &holding);
+                plan = shared.peek(&topic, |state, store| plan_for(state, store, &starts));
+            }
             if !is_urgent && plan.is_some() && reserve.turns_away(shared, peer.relay, topic, &holding.heads) {
                 self.backlog_of(peer).has_skipped = true;
             } else if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
@@ -461,7 +469,7 @@ impl Pulls {
                     backlog.ready.push_front(holding);
                 }
             }
-            if is_lacking(shared, &holding) {
+            if is_worth_pulling(shared, pull.peer, &holding) {
                 self.enqueue(pull.peer, pull.is_urgent, holding);
             }
         }
@@ -562,6 +570,12 @@ pub fn asks_for_epochs(shared: &mut Shared<impl Store>, peer: NodeId, holding: &
         shared.with_epochs(|epochs, host| epochs.catch_up(host, group, Some((peer, epoch))));
     }
     is_behind
+}
+
+pub fn is_worth_pulling(shared: &mut Shared<impl Store>, peer: NodeId, holding: &Holding) -> bool {
+    let (is_lacking, has_grafts) =
+        shared.peek(&holding.topic, |state, store| (lacks(state, store, holding), state.has_grafts()));
+    is_lacking || has_grafts && !shared.wanted_starts(peer.relay, holding).is_empty()
 }
 
 pub fn is_lacking(shared: &mut Shared<impl Store>, holding: &Holding) -> bool {

@@ -44,6 +44,8 @@ pub(in crate::owner) struct Told<'a> {
     pub digests: &'a [Hash],
     /// The teller's story goes on, to a head that this node lacks.
     pub is_cut_short: bool,
+    /// Grafts here that hold its head, and less of its start than the teller does.
+    pub outreached: &'a [LogId],
 }
 
 impl<S: Store> Owner<S> {
@@ -61,7 +63,10 @@ impl<S: Store> Owner<S> {
             return Absorbed::Held;
         }
         self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
-        self.absorb_from(*topic, Told { teller: run.log.relay, run, digests, is_cut_short: false })
+        self.absorb_from(
+            *topic,
+            Told { teller: run.log.relay, run, digests, is_cut_short: false, outreached: &[] },
+        )
     }
 
     /// A run is found by the hash at its end, which also matches if the log here begins inside it. Nothing need hold
@@ -103,12 +108,20 @@ impl<S: Store> Owner<S> {
             return false;
         }
         let length = self.shared.topic(&topic).length();
+        let outreached = &self.shared.outreached_grafts(page, run.log);
         let lacks_story = |owner: &mut Self| {
-            !owner
-                .shared
-                .peek(&topic, |state, store| holds_claimed(state, store, &page.holding, run.log, claimed))
+            !outreached.is_empty()
+                || !owner
+                    .shared
+                    .peek(&topic, |state, store| holds_claimed(state, store, &page.holding, run.log, claimed))
         };
-        let told = Told { teller, run, digests: &digests, is_cut_short: end != claimed && lacks_story(self) };
+        let told = Told {
+            teller,
+            run,
+            digests: &digests,
+            is_cut_short: end != claimed && lacks_story(self),
+            outreached,
+        };
         let mut absorbed = self.absorb_from(topic, told);
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
@@ -122,7 +135,7 @@ impl<S: Store> Owner<S> {
         if went_back
             && state.length() == length
             && !state.is_gone()
-            && !state.kin(run.log).any(can_go_on)
+            && !state.kin(run.log).filter(|span| !outreached.contains(&span.log)).any(can_go_on)
             && lacks_story(self)
         {
             absorbed = self.start_log(topic, told);
@@ -139,7 +152,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn absorb_from(&mut self, topic: Topic, told: Told) -> Absorbed {
-        let Told { teller, run, digests, is_cut_short } = told;
+        let Told { teller, run, digests, is_cut_short, outreached } = told;
         let state = self.shared.topic(&topic);
         if state.is_gone() {
             return Absorbed::Unverifiable;
@@ -149,7 +162,8 @@ impl<S: Store> Owner<S> {
             return self.extend(topic, run.log, run.after, told);
         }
         let state = self.shared.topic(&topic);
-        let kin: SmallVec<[LogSpan; 1]> = state.kin(run.log).copied().collect();
+        let kin: SmallVec<[LogSpan; 1]> =
+            state.kin(run.log).filter(|span| !outreached.contains(&span.log)).copied().collect();
         let (mut extendable, mut is_trimmed, mut is_held) = (None, false, false);
         for span in kin {
             let Some(known) = span.head.position.checked_sub(run.after.position) else { continue };
@@ -183,7 +197,7 @@ impl<S: Store> Owner<S> {
     /// Stores a run as a new log, under a branch's name if its own is taken. One that does not begin at the
     /// start is grafted onto a snapshot.
     pub(in crate::owner) fn start_log(&mut self, topic: Topic, told: Told) -> Absorbed {
-        let Told { teller, run, digests, is_cut_short } = told;
+        let Told { teller, run, digests, is_cut_short, outreached } = told;
         let is_own = run.log == self.origin.log();
         let state = self.shared.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
@@ -195,7 +209,9 @@ impl<S: Store> Owner<S> {
         // So may one that begins with the same page.
         while let Some(span) = self.shared.topic(&topic).span(log).copied()
             && span.base.position <= end.position
-            && (is_cut_short || hash_at(&self.shared.store, &topic, &span, end.position) != Some(end.hash))
+            && (is_cut_short
+                || outreached.contains(&log)
+                || hash_at(&self.shared.store, &topic, &span, end.position) != Some(end.hash))
         {
             log = rename(run.log, &Hash::of("tessellate next name", &(log, end.hash)));
         }
@@ -248,7 +264,7 @@ impl<S: Store> Owner<S> {
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.
     fn extend(&mut self, topic: Topic, log: LogId, meeting: Head, told: Told) -> Absorbed {
-        let Told { teller, run, digests, is_cut_short } = told;
+        let Told { teller, run, digests, is_cut_short, .. } = told;
         let known = (meeting.position - run.after.position) as usize;
         self.shared.cx.counters.records_copied += (digests.len() - known) as u64;
         let mut head = meeting;

@@ -110,7 +110,7 @@ impl<S: Store> Owner<S> {
         if pulls::asks_for_epochs(&mut self.shared, peer, &holding) {
             self.act_on_epochs();
         }
-        if pulls::is_lacking(&mut self.shared, &holding)
+        if pulls::is_worth_pulling(&mut self.shared, peer, &holding)
             && !self.reserve.turns_away(&mut self.shared, peer.relay, holding.topic, &holding.heads)
         {
             self.pulls.want_now(peer, holding);
@@ -249,10 +249,11 @@ impl<S: Store> Owner<S> {
         let unreachable = page.runs.iter().filter(|run| !self.absorb_pulled(from.relay, &page, run, &had));
         out_of_reach.extend(unreachable.map(|run| run.log));
         self.shared.cx.counters.records_repaired += self.shared.cx.counters.records_copied - copied;
+        self.shared.shorten_claim(&mut page.holding);
+        out_of_reach.extend(self.shared.note_startless(from.relay, &page));
         let mut holding = page.holding;
         let is_paused = self.new_logs.refusals > refusals;
         holding.heads.retain(|(log, _)| is_paused || !out_of_reach.contains(log));
-        self.shared.shorten_claim(&mut holding);
         self.retry_parked(topic);
         let has_grown = self.shared.topic(&topic).length() != length;
         answer.note_page(holding, has_grown);

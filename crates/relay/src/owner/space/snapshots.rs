@@ -269,7 +269,10 @@ impl<S: Store> Owner<S> {
                 self.skip_to(topic, log, base);
             } else if !is_behind {
                 let run = &Run { log, after: base, records: Records::default() };
-                self.start_log(topic, Told { teller, run, digests: &[], is_cut_short: false });
+                self.start_log(
+                    topic,
+                    Told { teller, run, digests: &[], is_cut_short: false, outreached: &[] },
+                );
             }
         }
     }
