@@ -40,6 +40,18 @@ Every row but 0.6.0's also adds the node's own lag to the briefing's waits. Duri
   With no growth at all, a pause at 0.003 took 10 s longer to clear.
 - **The rule for lagging.** When all five waits hovered around 200 ms, gateways followed whichever owner had just dipped under, with 25 restarts a second for 60 devices. The owner decides, since it has its peers' heartbeats, so older gateways gain too.
 
+## On the real programs
+
+The tester's case has 2,600 devices, 100 edits a second, and one owner and two gateways in each relay. An owner needs 13 to 16% of a processor. These are single runs on a machine with a load average of 60 to 200, and only 0.6.0's had a violation.
+
+| Fault | Each owner's share | Saved a second, 30 to 50 s later |
+|---|---|---|
+| A pause of 15 s, on 0.6.0 | 22% | 0, at 70 to 90 s |
+| A pause of 4 s | 16% | 101 |
+| A pause of 15 s | 16% | 101 |
+| A pause of 60 s | 22% | 104 |
+| Three times the load for 30 s, all of which was carried | 16% | 102 |
+
 ## What lost
 
 | Option | Why not |

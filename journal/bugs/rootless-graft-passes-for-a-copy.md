@@ -12,3 +12,5 @@ Each new copy begins earlier than the last, so they come to an end.
 **Tests.** `such_an_edit_arrives_in_every_run`, and `relays_copy_the_edit_under_a_made_up_graft_and_then_come_to_rest`, in which the honest signer may have trimmed too.
 
 **Cost.** A board with a rootless graft costs one more pull from each peer whenever it comes into use.
+
+The simulator's check of syncs changed with it. In one script the liar was the first to pull the story, and the check then allowed no sync with a claim. A liar can deny its copy, so that one no longer counts.

@@ -193,7 +193,7 @@ impl Synced {
                     && other.id.sequence <= made.id.sequence
                     && other.state == Some(EditState::Saved)
             };
-            let is_excused = !self.is_owed(&sync, made, claimant)
+            let is_excused = !self.is_owed(&sync, made, claimant, liars)
                 || self.lacks_chunks(&sync, made)
                 || all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
             assert!(is_excused, "{device:?} calls {board:?} synced without the saved edit {made:?}");
@@ -201,7 +201,7 @@ impl Synced {
     }
 
     /// Whether a majority held the edit, or a sound relay that held it has answered, or had to.
-    fn is_owed(&self, sync: &Sync, made: &Made, claimant: Option<RelayId>) -> bool {
+    fn is_owed(&self, sync: &Sync, made: &Made, claimant: Option<RelayId>, liars: RelaySet) -> bool {
         let Some(Saved { holders, .. }) = sync.saved.iter().find(|saved| saved.made.id == made.id) else {
             return false;
         };
@@ -209,8 +209,10 @@ impl Synced {
         let sound: RelaySet = holders.iter().filter(|relay| keepers.contains(*relay)).collect();
         let needed = if sync.were_few { MAJORITY } else { WITH_ONE_SIGNER };
         // One that has passed the edit on to nobody, and that the sync can do without, looks like a liar. The app must
-        // then be told of its claim.
-        let is_told = keepers.len() <= 1 && claimant.is_some_and(|relay| keepers.contains(relay));
+        // then be told of its claim. A copy at the liar is no better than none, since that can deny it.
+        let is_told = claimant.is_some_and(|claimant| {
+            keepers.contains(claimant) && keepers.iter().all(|it| it == claimant || liars.contains(it))
+        });
         let has_answered = |relays: &RelaySet| {
             (relays.len() == needed || relays.len() > needed && !is_told)
                 && sound.iter().any(|relay| relays.contains(relay))
