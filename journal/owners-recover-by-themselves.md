@@ -51,6 +51,9 @@ The tester's case has 2,600 devices, 100 edits a second, and one owner and two g
 | A pause of 15 s | 16% | 101 |
 | A pause of 60 s | 22% | 104 |
 | Three times the load for 30 s, all of which was carried | 16% | 102 |
+| All ten gateways restart at once | 16% | 101 |
+| A pause of 15 s, with one node in each relay | 30% | 101 |
+| A pause of 15 s, with eleven gateways in each relay | 30% | 101 |
 
 ## What lost
 
