@@ -8,11 +8,11 @@
 
 **Cause.** The other relays take the graft for the story itself, and so fetch nothing. The script passed only if the reader happened to change relays.
 
-**Fix.** When a round of witnesses fails, the reader visits a relay that has the start of a rootless graft. One of the 16 runs still takes over a minute. We did not trace it, but a routine round asks only two other relays.
+**First fix.** When a round of witnesses fails, the reader visits a relay that has the start of a rootless graft. One of the 16 runs still takes over a minute. We did not trace it, but a routine round asks only two other relays.
 
 **Test.** `an_edit_under_a_made_up_graft_arrives_while_relays_still_keep_what_they_have_trimmed`.
 
-**Cost.** A liar that has planted such a graft can draw readers to itself for a moment, once in each failed round.
+**Fix.** [Relays now copy the story](rootless-graft-passes-for-a-copy.md), and the visit is gone. It let a liar draw readers to itself.
 
 ## A deleted paste used up the room for its own deletion
 

@@ -185,14 +185,6 @@ impl Feed {
         }
     }
 
-    /// Whether a witness has more of a rootless graft's start, under whichever name.
-    pub fn lacks_a_start_of(&self, holds: &Holds) -> bool {
-        self.cursor.rootless().into_iter().any(|(graft, base)| {
-            let end = head_of(&self.cursor.heads(), graft);
-            holds.heads.iter().any(|(log, head)| *head == end && holds.lost_of(*log) < base)
-        })
-    }
-
     /// A mark is read only if its logs are. If the own relay holds one that the device has stepped back in, and names
     /// only the mark, then nothing but the snapshot can bring it back. Returns whether that is so.
     pub fn reread_retired(&mut self, held: &Heads) -> bool {

@@ -430,12 +430,6 @@ impl Witnesses {
         if unmatched.len() > 1 && context.relay().is_some_and(|own| tally.read().contains(own)) {
             context.link.visit_one_of(unmatched, context.clock.now);
         }
-        // Relays take a made-up graft for the story itself, so only one that has its start can supply that.
-        let has_a_start =
-            context.holdings.relays(feed.topic, round.question, |holds| feed.lacks_a_start_of(holds));
-        if !gains_a_start {
-            context.link.visit_one_of(has_a_start, context.clock.now);
-        }
         let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
         context.report(match round.asked.len() {
             _ if gains_a_start && self.failures == 0 => Trouble::Slow,

@@ -50,11 +50,9 @@ fn choose_unseen(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
     let (voters, before) = (Rc::new(Cell::new(RelaySet::default())), world.group(ann, group).unwrap().epoch);
     let seen = voters.clone();
     world.tamper(move |packet| match &packet.message {
-        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. }))
-            if packet.to.relay() > Some(relay(2)) =>
-        {
-            Fate::Drop
-        }
+        Message::Peer(PeerMessage::Epoch(
+            EpochPeerMessage::Accept { .. } | EpochPeerMessage::AskAssents(_),
+        )) if packet.to.relay() > Some(relay(2)) => Fate::Drop,
         Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) => {
             seen.set(seen.get().iter().chain([vote.relay]).collect());
             Fate::Drop
