@@ -105,6 +105,10 @@ fn a_liar_cannot_pass_off_its_shorter_story_as_trimmed() {
 
     world.stop_tampering();
     await_key(&mut world, bob, group, "saved");
+    // He may have seen it live, before the stories parted.
+    world.run_until("relay 0 has passed it on in its own log", |world| {
+        logs_at(world, relay(4), group).iter().any(|(log, _)| log.relay == relay(0))
+    });
     assert_eq!(claimant_of_a_sync(&mut world, bob, group), None);
 }
 
