@@ -16,8 +16,10 @@ A model tester then ruined 21 of 48 with a backup that was a single sync behind.
 | Take an empty `synced` for a sign that no log is wanted | That file is never synced, so a power cut can leave it empty beside a log that holds saved work. |
 | Mark the database as closed | A crash in the last checkpoint could write the mark and not the rest. A safe order takes two more checkpoints for each command. |
 
-**Limit.** A backup from another copy of the device, which has synced as often as the killed one, is not noticed. Nor is any backup beside a log that SQLite has begun again since the last sync. So the manual says to restore into an empty folder.
+**The second fix.** That missed a backup from another copy of the device which had synced as often, or more often. It also missed any backup beside a log that SQLite had begun again since the last sync.
+Every commit now includes the count, and each opening advances it by a random step of up to a million. A log belongs to its database only if it has that one's count, or begins with the next.
+So another copy passes only by a chance of about one in a million for each sync in the log.
 
-**Tests.** `a_backup_that_is_copied_over_the_files_of_a_killed_process_opens_whole` and `the_log_of_a_killed_process_is_kept_whenever_it_began`, in `crates/sdk/src/storage/sqlite.rs`.
+**Tests.** `a_backup_that_is_copied_over_the_files_of_a_killed_process_opens_whole`, `so_does_a_backup_of_another_copy_or_one_beside_a_log_that_has_begun_again` and `the_log_of_a_killed_process_is_kept_whenever_it_began`, in `crates/sdk/src/storage/sqlite.rs`.
 
-**Cost.** Three pages in the log for each time that a store is opened and written. After a kill, the start of the log is read once more.
+**Cost.** One more page of 4 KiB in the log for each commit, and four for each opening, with no further sync. After a kill, the log is read once more.

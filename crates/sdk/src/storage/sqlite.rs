@@ -22,12 +22,15 @@ use tessellate_device::{Batch, Store, StoreError};
 use super::Storage;
 use super::long_values::LongValues;
 use super::stray_log::syncs_behind_log;
+use crate::options::fresh_random;
 use crate::{Error, Result};
 
 /// Of the table alone. The device versions what it keeps there.
 const SCHEMA_VERSION: u32 = 1;
 const DATABASE: &str = "device.sqlite";
 const SYNC_COUNT: &str = "synced";
+/// Copies meet once in a million times. Counts wrap, and can be compared across some four thousand openings.
+const LONGEST_LEAP: i32 = 1 << 20;
 
 pub struct SqliteStorage {
     database: Connection,
@@ -123,14 +126,14 @@ impl SqliteStorage {
             }
         }
         let log = File::open(log_path)?;
-        let syncs: i32 = database.pragma_query_value(None, "application_id", |row| row.get(0))?;
+        let mut syncs: i32 = database.pragma_query_value(None, "application_id", |row| row.get(0))?;
         if let Err(damage) = check_count(syncs) {
             // What follows the damage in the log is the only copy.
             database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
             Err(damage)?
         }
         // A killed process may have been about to shred. A disk that has no room for that can still be read.
-        _ = empty_log(&database);
+        syncs = empty_log(&database).and_then(|()| leap(&database, syncs)).unwrap_or(syncs);
         File::open(directory)?.sync_all()?;
         Ok(SqliteStorage {
             long_values: LongValues::load(&database)?,
@@ -168,10 +171,9 @@ impl SqliteStorage {
 
     fn try_write(&mut self, batch: Batch) -> rusqlite::Result<()> {
         let transaction = self.database.transaction()?;
-        if !std::mem::replace(&mut self.has_written, true) {
-            // So that the log shows which database it belongs to, even before the first sync.
-            transaction.pragma_update(None, "application_id", self.syncs.get())?;
-        }
+        self.has_written = true;
+        // So that the log shows which database it belongs to, whenever it began.
+        transaction.pragma_update(None, "application_id", self.syncs.get())?;
         {
             let mut put = transaction.prepare_cached(
                 "INSERT INTO pairs VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value = excluded.value",
@@ -235,6 +237,14 @@ impl Storage for SqliteStorage {
         });
         async { syncing.await.map_err(failed)?.map_err(failed) }.boxed()
     }
+}
+
+/// Advances the count by a random step, so that no two copies of a store go on with the same. The log must be empty, and
+/// then begins with the count that the database has.
+fn leap(database: &Connection, syncs: i32) -> rusqlite::Result<i32> {
+    let later = syncs.wrapping_add(i32::from_le_bytes(fresh_random()).rem_euclid(LONGEST_LEAP));
+    [syncs, later].iter().try_for_each(|count| database.pragma_update(None, "application_id", count))?;
+    Ok(later)
 }
 
 /// SQLite writes over what is deleted, but only in the log's copy of a page, and the log has older copies too.
@@ -327,6 +337,27 @@ mod tests {
             copy_files(&backup, &killed);
             assert_eq!(SqliteStorage::open(&killed).unwrap().scan(b"").unwrap(), [(vec![1], vec![1; 10])]);
             running.sync().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn so_does_a_backup_of_another_copy_or_one_beside_a_log_that_has_begun_again() {
+        for is_of_twin in [true, false] {
+            let [home, backup, killed] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            drop(open_and_add(&home, 1, 10).await);
+            copy_files(&home, &backup);
+            if is_of_twin {
+                drop(open_and_add(&backup, 1, 10).await);
+            }
+            drop(open_and_add(&home, 2, 50_000).await);
+            let mut running = open_and_add(&home, 3, 10).await;
+            if !is_of_twin {
+                running.shred().unwrap();
+                running.write(batch(&[(b"a", Some(b"1"))])).unwrap();
+            }
+            copy_files(&home, &killed);
+            copy_files(&backup, &killed);
+            assert_eq!(SqliteStorage::open(&killed).unwrap().scan(b"").unwrap(), [(vec![1], vec![1; 10])]);
         }
     }
 

@@ -18,11 +18,14 @@ const MAX_PAGE_BYTES: usize = 1 << 16;
 /// The database's own count of syncs, if the log is a stray one.
 pub fn syncs_behind_log(database: &Path, log: &Path) -> Result<Option<i32>> {
     let compare = || -> Result<Option<i32>> {
-        let first_in_log = first_count(BufReader::new(File::open(log)?))?;
+        let counts = counts_in(BufReader::new(File::open(log)?))?;
         let mut header = [0; HEADER_BYTES];
         File::open(database)?.read_exact(&mut header)?;
         let own = number_at(&header, APPLICATION_ID_AT);
-        Ok(first_in_log.is_some_and(|first| first.wrapping_sub(own) > 1).then_some(own))
+        // The database is either as the log found it, or has taken in some of the log.
+        let is_stray =
+            counts.first().is_some_and(|first| *first != own.wrapping_add(1)) && !counts.contains(&own);
+        Ok(is_stray.then_some(own))
     };
     compare().or_else(|error| match error.kind() {
         ErrorKind::NotFound | ErrorKind::UnexpectedEof => Ok(None),
@@ -30,20 +33,22 @@ pub fn syncs_behind_log(database: &Path, log: &Path) -> Result<Option<i32>> {
     })
 }
 
-/// In the first copy of the page that holds the database's header.
-fn first_count(mut log: impl Read) -> Result<Option<i32>> {
+/// In each copy of the page that holds the database's header.
+fn counts_in(mut log: impl Read) -> Result<Vec<i32>> {
     let mut header = [0; LOG_HEADER_BYTES];
     log.read_exact(&mut header)?;
     let page_bytes = (number_at(&header, 8) as usize).clamp(HEADER_BYTES, MAX_PAGE_BYTES);
     let mut frame = vec![0; FRAME_HEADER_BYTES + page_bytes];
+    let mut counts = Vec::new();
     loop {
-        log.read_exact(&mut frame)?;
-        // Frames with other salts are left over from an earlier use of the file.
-        if frame[8..16] != header[16..24] {
-            return Ok(None);
+        match log.read_exact(&mut frame) {
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
+            // Frames with other salts are left over from an earlier use of the file.
+            Ok(()) if frame[8..16] == header[16..24] => {}
+            _ => return Ok(counts),
         }
         if number_at(&frame, 0) == 1 {
-            return Ok(Some(number_at(&frame, FRAME_HEADER_BYTES + APPLICATION_ID_AT)));
+            counts.push(number_at(&frame, FRAME_HEADER_BYTES + APPLICATION_ID_AT));
         }
     }
 }
