@@ -9,6 +9,10 @@ We noticed it in the simulator while large edits were made to pass through one r
 **Fix.** Mail goes through `take_again` like edits, in a directory and in an inbox. It is done after a submission has been judged, so the count of copies past a quota still bounds those that the relay has forgotten.
 A mark covers the record's header, and a match is compared whole.
 
-**What is left.** A repeat is still charged to its user's monthly allowance, as an edit's is. A relay that restarts stores one more copy.
+Each repeat was still charged to the user's monthly allowance. A submission or a recall in a directory is now free if the relay holds all of it, and counts only against the rate.
 
-**Test.** `one_relay_stores_a_directorys_record_once`.
+**What is left.** A repeat of an edit, or in an inbox, is still charged, since a relay may store those again. A relay that restarts stores one more copy.
+
+**Tests.** `one_relay_stores_a_directorys_record_once` and `one_relay_charges_a_directorys_record_once`. The second first renamed a device, as the first does, and passed without the fix: a name goes to the inbox. It now makes a link code.
+
+**Cost.** One look-up for each submission to a directory.

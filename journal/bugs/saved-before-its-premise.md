@@ -12,6 +12,6 @@
 - An update that went on from another device's unsaved ids in the same Yjs client did not count as building on them.
 - A marker, or the condensing of a backlog at the quota, waited for the gate, while the gate waited for a copy behind them. A restart used to end that, wrongly. Both now go ahead.
 
-**Test.** `an_edit_waits_for_the_copy_of_its_premise_across_a_restart_or_a_close`, in `crates/sim/tests/edits/unsafe_work/premises.rs`. `restart-forgets-the-awaited-copy` plants the bug.
+**Test.** `an_edit_waits_for_the_copy_of_its_premise_across_a_restart_or_a_close`, in `crates/sim/tests/edits/unsafe_work/premises.rs`. `restart-forgets-the-awaited-copy` plants the bug. Our first test passed with that bug planted, since it looked for a key that did not depend on the paste. The three faults from reading have no test of their own.
 
 **Cost.** The store has format 6, which release 0.6 does not open.

@@ -170,3 +170,27 @@ fn one_relay_stores_a_directorys_record_once() {
     world.run_for(Duration::from_secs(300));
     assert_eq!(records_taken(&world, group), taken, "it was stored again");
 }
+
+#[test]
+fn one_relay_charges_a_directorys_record_once() {
+    let (mut world, [ann, bob], _) = with_one_relay(false);
+    world.kill(bob);
+    world.act(ann, |device| device.with_membership(|membership, host| membership.link_device(host))).unwrap();
+    let owner = world.federation().owner(relay(0), Topic::Keys(world.user(ann)).shard());
+    let tries = crate::meter(&mut world, move |packet| {
+        let request = request_from(packet, ann);
+        matches!(
+            request,
+            Some(
+                Request::Submit { topic: Topic::Keys(_), .. } | Request::Recall { topic: Topic::Keys(_), .. }
+            )
+        )
+        .into()
+    });
+    let [before, after] = [60, 300].map(|seconds| {
+        world.run_for(Duration::from_secs(seconds));
+        world.store(owner).scan(&b"a"[..]..b"b", usize::MAX)
+    });
+    assert!(tries.get() > 20, "{} tries", tries.get());
+    assert!(!before.is_empty() && before == after, "her allowance was charged again");
+}

@@ -364,7 +364,12 @@ impl<S: Store> Owner<S> {
         records: &Records,
         count: u64,
     ) -> Result<(), Refusal> {
-        self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
+        // A directory stores no repeat, and a device that reaches one relay repeats for as long as that lasts.
+        if !(matches!(topic, Topic::Keys(_))
+            && records.iter().all(|it| self.find_stored(&topic, it).is_some()))
+        {
+            self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
+        }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         self.shared.topic(&rated_as(topic)).records.spend(now, count, per_s);
         Ok(())

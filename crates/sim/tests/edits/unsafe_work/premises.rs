@@ -44,7 +44,7 @@ fn an_edit_waits_for_the_copy_of_its_premise_across_a_restart_or_a_close() {
         let copies = count_published(&world, ann);
         world.destroy(ann);
         world.start(cat);
-        await_key(&mut world, cat, group, "word");
+        ["word", "paste"].into_iter().for_each(|key| await_key(&mut world, cat, group, key));
         assert_eq!(copies, 1);
     }
 }
