@@ -25,7 +25,6 @@ use crate::device::Sharing;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::reading::holdings::{Holdings, Question};
-use crate::reading::lists::Lists;
 use crate::rows::{Rows, Table, Ticket};
 use crate::sealing::parse_authored;
 use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
@@ -285,7 +284,7 @@ impl<S: Store> Host for Context<S> {
 
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool {
         let may_share_first = self.may_share_board(group.first_board(), wish);
-        if !Lists::is_stored(&self.rows, group) {
+        if !self.config.takes_snapshots {
             return may_share_first;
         }
         let waiting = self.shared_spaces.entry(group).or_default();
@@ -294,6 +293,10 @@ impl<S: Store> Host for Context<S> {
             self.agenda.touch(Topic::Group(group));
         }
         may_share_first && wish < waiting.start
+    }
+
+    fn knows_of_residue(&self, group: GroupId) -> bool {
+        self.rows.boards_in(Table::Residue, group).any(|id| crate::board::has_residue(&self.rows, id))
     }
 
     fn renewals(&self, group: GroupId) -> Renewals {

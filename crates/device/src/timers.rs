@@ -45,10 +45,8 @@ pub const LINGER: Duration = Duration::from_secs(3);
 pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The app is told of an epoch that no relay has released. No honest relay withholds one for longer.
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
-/// An add or a link has waited for a new snapshot of its board: it goes ahead without one.
+/// An add or a link has waited in vain for a space's snapshots to be confirmed: it only presents the rest.
 pub const SHARED_WITHIN: Duration = Duration::from_secs(10);
-/// The same while too few relays are in reach for a snapshot.
-pub const MAJORITY_WITHIN: Duration = Duration::from_secs(1);
 /// A board that the app has opened has yet to catch up: closed boards are checked for news all the same.
 pub const HEAD_START: Duration = Duration::from_secs(3);
 /// After the device has dated a board by an edit: the next edit dates it again.

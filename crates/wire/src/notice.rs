@@ -49,6 +49,15 @@ pub struct Inputs {
 }
 
 impl SnapshotNotice {
+    /// The sequence number of a proposal by an admin that is about to share the board. Users who join later start from
+    /// that snapshot, confirmed or not.
+    pub const PRESENTS: u64 = 2;
+
+    /// What witnesses name in place of its digest, while it is only presented.
+    pub fn presented_digest(digest: Hash) -> Hash {
+        Hash::of("tessellate presented snapshot", &digest)
+    }
+
     pub fn round(&self) -> Round {
         self.inputs.as_ref().map(|inputs| inputs.round).unwrap_or_default()
     }

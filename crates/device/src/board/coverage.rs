@@ -15,7 +15,7 @@ use tessellate_wire::{BlobId, BoardId, GroupId, Hash};
 use super::timers::COPY_WITHIN;
 use crate::Store;
 use crate::reading::cursor::{Cursor, Place};
-use crate::rows::{Rows, Table};
+use crate::rows::{Rows, Table, or_default};
 
 /// As many as a relay lists, proposed or standing.
 const MAX_SNAPSHOTS: usize = 24;
@@ -30,8 +30,11 @@ pub(super) struct Coverage {
     pub deletions: Places,
     /// Those that no other confirmed one includes, oldest first.
     snapshots: Vec<Known>,
-    /// The most records under any confirmed snapshot.
+    /// The most records under any confirmed or presented snapshot.
     records: u64,
+    /// Those of `snapshots` that an admin has presented.
+    #[serde(deserialize_with = "or_default")]
+    presented: Vec<BlobId>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -140,6 +143,24 @@ impl Coverage {
         }
     }
 
+    pub fn note_presented(&mut self, known: Known) {
+        self.records = self.records.max(known.records);
+        self.presented.extend((!self.is_presented(known.blob)).then_some(known.blob));
+        self.note(known);
+        self.presented.retain(|blob| self.snapshots.iter().any(|one| one.blob == *blob));
+    }
+
+    pub fn is_presented(&self, blob: BlobId) -> bool {
+        self.presented.contains(&blob)
+    }
+
+    /// Forgets the confirmations that relays have not accepted. Returns whether a deletion has rested on those.
+    pub fn forget_unaccepted(&mut self, is_accepted: impl Fn(&Hash) -> bool) -> bool {
+        let before = self.snapshots.len();
+        self.snapshots.retain(|one| !one.is_confirmed || is_accepted(&one.digest));
+        self.snapshots.len() < before && !self.deletions.is_empty() && !self.is_covered(&self.deletions)
+    }
+
     /// Takes over the deletions that it covers.
     pub fn note_confirmed(&mut self, known: Known, uncovered: &mut Places) {
         self.records = self.records.max(known.records);
@@ -187,11 +208,15 @@ impl Coverage {
             return Stage::Hidden;
         }
         // Of two proposals that race, one is confirmed before a third is made.
-        let in_the_way = || self.lacking(deletions).filter(|one| one.is_confirmed || is_covered);
+        let in_the_way = || {
+            self.lacking(deletions)
+                .filter(|one| one.is_confirmed || is_covered || self.is_presented(one.blob))
+        };
         let will_do = |new: &&Known| {
             !new.is_confirmed && new.reach.includes(deletions) && in_the_way().all(|old| new.includes(old))
         };
-        self.snapshots.iter().rfind(will_do).map_or(Stage::Exposed, |one| Stage::Proposed(one.blob))
+        let best = self.snapshots.iter().filter(will_do).max_by_key(|one| self.is_presented(one.blob));
+        best.map_or(Stage::Exposed, |one| Stage::Proposed(one.blob))
     }
 
     fn lacking(&self, deletions: &Places) -> impl Iterator<Item = &Known> {

@@ -275,11 +275,18 @@ impl Folding {
         };
         let named = self.notice.iter().flat_map(|notice| &notice.inputs).flat_map(|inputs| &inputs.bases);
         let is_named = |base: &SnapshotNotice| named.clone().any(|named| *named == base.digest());
-        let is_wanted =
-            |base: &_| self.notice.as_ref().is_none_or(|notice| is_named(base) || lies_under(base, notice));
+        let is_wanted = |base: &_| {
+            self.notice
+                .as_ref()
+                .is_none_or(|notice| is_named(base) || lies_under(base, notice) || base == notice)
+        };
         let mut bases = Vec::new();
         for mut choice in offers.confirmed(core, self.board, is_wanted) {
-            if choice.is_believed(core, feed.topic, witnesses)? {
+            // A user who may not read under a presented snapshot is asked about it only once nobody else can check it.
+            let is_itself = self.notice.as_ref() == Some(&choice.notice);
+            if (!is_itself || choice.is_only_presented())
+                && choice.is_believed(core, feed.topic, witnesses)?
+            {
                 bases.push(choice.notice);
             }
         }

@@ -153,7 +153,7 @@ impl<D: Document> Full<D> {
             }
             // Its downloads would go ahead of the page that it needs.
             if witnesses.is_synced && !feed.is_behind() {
-                self.renewing.advance(&mut core.context, &self.content, &mut self.snapshotting);
+                self.renewing.advance(core, &self.content, &mut self.snapshotting);
             }
             self.snapshotting.advance(core, outbox, &mut self.content, feed, witnesses);
         } else {

@@ -52,7 +52,7 @@ use self::offers::Offers;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 pub(crate) use self::residue::{has_come, has_residue, note_closed_edit};
-pub(crate) use self::snapshot::is_only_being_checked;
+pub(crate) use self::snapshot::{can_present, is_only_being_checked};
 use self::status::{Calls, Lag};
 pub(crate) use self::unreadable_blobs::note_replaced;
 pub(crate) use self::versions::BoardCopy;
@@ -201,14 +201,30 @@ impl<D: Document> Board<D> {
         self.full.as_ref().is_some_and(|full| full.renewing.is_due(context, &full.content))
     }
 
-    /// Returns whether nothing more can be done to keep deleted content from a newcomer.
-    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>) -> bool {
-        // The own relay may have yet to hear of a deletion.
-        let has_read_all = self.has_all_in_reach();
+    /// Returns whether relays keep all that has been deleted from a newcomer.
+    pub fn prepare_share<S: Store>(&mut self, core: &mut Core<S>, is_hurried: bool) -> bool {
         let Some(full) = &mut self.full else { return true };
-        has_read_all
-            && full.renewing.prepare_share(&mut core.context, &full.content, &mut full.snapshotting)
+        // No sync ends without a key that a reset has skipped, and the newcomer will not get that either.
+        if full.content.replica.is_blocked
+            && self.feed.is_caught_up()
+            && core.membership.lacks_keys(self.id.group)
+        {
+            return full.content.residue.is_empty();
+        }
+        let (context, witnesses) = (&mut core.context, &mut self.witnesses);
+        full.renewing.prepare_share(context, &mut full.content, &mut full.snapshotting, witnesses, is_hurried)
             && full.content.residue.witness_notices(core, &self.feed.cursor, &mut self.witnesses)
+    }
+
+    pub fn may_begin_renewal(&self, now: Time) -> bool {
+        self.full
+            .as_ref()
+            .is_some_and(|full| full.renewing.retry_at <= now && !full.content.replica.is_blocked)
+    }
+
+    /// Whether a relay has told two stories of one of its logs.
+    pub fn has_stories(&self) -> bool {
+        self.feed.cursor.heads().iter().any(|(log, _)| log.is_branch())
     }
 
     pub fn is_free_of_residue(&self) -> bool {

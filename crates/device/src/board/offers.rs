@@ -11,7 +11,7 @@ use tessellate_wire::{BlobId, BoardId, Map, Set, Topic, decode};
 use super::content::Content;
 use super::entrance::{reach, story_ending_at};
 use super::replica::{Replica, StreamKey, first_edits};
-use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
+use super::snapshot::{Fetched, Purpose, Snapshot, Stance, is_admin, parse_notice};
 use crate::context::Core;
 use crate::membership::{Authority, Role};
 use crate::reading::cursor::Place;
@@ -46,6 +46,8 @@ pub(super) struct Choice {
 /// Who stands behind a snapshot. Any but the best is a last resort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Backing {
+    /// An admin has presented it before this user joined, and nobody has confirmed it.
+    Inviter,
     /// It may be from when nobody else could write.
     OneUser,
     /// Two users, but this signer has been removed, and could have signed since in an old epoch.
@@ -62,6 +64,10 @@ enum Worth {
 }
 
 impl Choice {
+    pub fn is_only_presented(&self) -> bool {
+        self.backing == Backing::Inviter
+    }
+
     /// `None` while witnesses may yet vouch for it.
     pub fn is_believed<S: Store>(
         &mut self,
@@ -70,7 +76,10 @@ impl Choice {
         witnesses: &mut Witnesses,
     ) -> Option<bool> {
         if self.needs_vouchers {
-            self.needs_vouchers = !witnesses.vouch_for(&mut core.context, topic, self.notice.digest())?;
+            let digest = self.notice.digest();
+            let digest =
+                if self.is_only_presented() { SnapshotNotice::presented_digest(digest) } else { digest };
+            self.needs_vouchers = !witnesses.vouch_for(&mut core.context, topic, digest)?;
         }
         Some(!self.needs_vouchers)
     }
@@ -224,7 +233,7 @@ impl Offers {
         })
     }
 
-    /// Each of those that writers have confirmed, once.
+    /// Each of those that writers have confirmed, or that an admin has presented to this user, once.
     pub fn confirmed<S: Store>(
         &self,
         core: &mut Core<S>,
@@ -250,11 +259,28 @@ impl Offers {
                 Backing::FormerWriter
             };
             let statement = Endorsement { board, snapshot: notice.digest() };
-            let needs_vouchers = backing < Backing::Sound
-                && statement.find_in(self.notices.iter(), &core.context.config.federation).is_none();
+            let needs_vouchers = backing < Backing::Sound && !self.is_endorsed(core, statement);
             choices.push(Choice { notice: notice.clone(), backing, needs_vouchers });
         }
+        for (header, notice) in notices.iter().filter(|(header, _)| Stance::of(header) == Stance::Presents) {
+            if choices.iter().all(|choice| choice.notice != *notice)
+                && could_write(core, board, header)
+                && is_wanted(notice)
+                && let Some(inputs) = &notice.inputs
+                && core.membership.joined(&mut core.context, board.group) > Some(inputs.epoch)
+            {
+                let statement =
+                    Endorsement { board, snapshot: SnapshotNotice::presented_digest(notice.digest()) };
+                let needs_vouchers =
+                    !is_admin(core, board, header.author) && !self.is_endorsed(core, statement);
+                choices.push(Choice { notice: notice.clone(), backing: Backing::Inviter, needs_vouchers });
+            }
+        }
         choices
+    }
+
+    fn is_endorsed<S: Store>(&self, core: &Core<S>, statement: Endorsement) -> bool {
+        statement.find_in(self.notices.iter(), &core.context.config.federation).is_some()
     }
 }
 

@@ -6,16 +6,23 @@ use tessellate_wire::{Time, Topic};
 
 use super::content::Content;
 use super::coverage::{Places, Stage};
-use super::snapshot::Stance;
+use super::snapshot::{Stance, can_present, is_admin};
 use super::snapshotting::Snapshotting;
 use super::timers::{CONFIRMED_WITHIN, SOON};
-use crate::context::Context;
+use crate::agenda::doubled;
+use crate::context::{Context, Core};
+use crate::membership::Host;
+use crate::reading::holdings::Question;
+use crate::reading::witnesses::Witnesses;
 use crate::{EditId, Store};
+
+/// The pause between the renewals for one share doubles after this many.
+const QUICK_ATTEMPTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Renewing {
     /// A renewal that is due is not tried again before then.
-    retry_at: Time,
+    pub retry_at: Time,
     /// When the last proposal was read, or the wait for an earlier one began.
     proposed_at: Option<Time>,
     share: Option<Share>,
@@ -26,21 +33,32 @@ struct Share {
     unechoed: Option<EditId>,
     /// Known once that edit has come back.
     places: Option<Places>,
-    /// When the first renewal for it began, and the last.
-    attempts: Option<(Time, Time)>,
+    /// Precedes the questions of its own sync, until that has ended.
+    syncing_since: Option<Question>,
+    /// If so, a renewal begins during that sync, which seldom brings a further deletion.
+    was_synced: bool,
+    /// Relays have been asking in vain for a writer to confirm the last snapshot.
+    has_awaited_confirmation: bool,
+    /// How many renewals have begun for it, and when the next may.
+    attempts: u32,
+    retry_at: Time,
 }
 
 impl Renewing {
     /// Call it while the board is synced.
     pub fn advance<S: Store, D>(
         &mut self,
-        context: &mut Context<S>,
+        core: &mut Core<S>,
         content: &Content<D>,
         snapshotting: &mut Snapshotting,
     ) {
+        let context = &mut core.context;
         if !snapshotting.is_busy() && self.is_due(context, content) {
             self.retry_at = context.now() + context.config.renews_after;
-            snapshotting.renew(false);
+            // Anyone with a link may join at any moment.
+            let is_shared =
+                can_present(context) && !core.membership.invites(context, content.board.group).is_empty();
+            snapshotting.renew(is_shared && is_admin(core, content.board, core.id));
         }
     }
 
@@ -51,7 +69,7 @@ impl Renewing {
     }
 
     pub fn handle_notice(&mut self, now: Time, stance: Stance) {
-        if stance == Stance::Proposes {
+        if stance != Stance::Confirms {
             self.proposed_at = Some(now);
         }
     }
@@ -60,53 +78,78 @@ impl Renewing {
         self.share = None;
     }
 
-    /// Call it once all in reach is read. Returns whether nothing more can be done before the board is shared.
+    /// Returns whether relays keep all that has been deleted from a newcomer. No wait ever stands in for that.
+    /// `is_hurried` spares the wait for a second writer to check a presented snapshot.
     pub fn prepare_share<S: Store, D>(
         &mut self,
         context: &mut Context<S>,
-        content: &Content<D>,
+        content: &mut Content<D>,
         snapshotting: &mut Snapshotting,
+        witnesses: &mut Witnesses,
+        is_hurried: bool,
     ) -> bool {
-        let (residue, now) = (&content.residue, context.now());
-        let new = || Share { unechoed: residue.unechoed, places: None, attempts: None };
-        let share = self.share.get_or_insert_with(new);
-        if residue.is_empty() {
-            return true;
-        } else if share.unechoed.is_some_and(|edit| !content.echoes.has_come_back(edit)) {
+        let (residue, now, topic) = (&mut content.residue, context.now(), Topic::Board(content.board));
+        let share = self.share.get_or_insert_with(|| {
+            // The own relay may have yet to hear of a deletion, however long the board has been synced.
+            let was_synced = witnesses.is_synced;
+            match was_synced {
+                true => witnesses.resync_briefly(),
+                false => witnesses.resync(),
+            }
+            context.agenda.touch(topic);
+            let syncing_since = Some(context.new_question());
+            Share {
+                unechoed: residue.unechoed,
+                places: None,
+                syncing_since,
+                was_synced,
+                has_awaited_confirmation: false,
+                attempts: 0,
+                retry_at: now,
+            }
+        });
+        if let Some(question) = share.syncing_since.take_if(|_| witnesses.is_synced) {
+            share.has_awaited_confirmation = residue.check_confirmations(context, question);
+            if share.places.take().is_some_and(|places| Some(places) != residue.deletions()) {
+                snapshotting.restart_fold();
+            }
+        }
+        let has_read_all = share.syncing_since.is_none();
+        if !has_read_all && !share.was_synced || content.replica.has_unreadable {
             return false;
-        }
-        share.places = share.places.take().or_else(|| residue.deletions());
-        let is_proposed = match share.places.as_ref().map(|places| residue.coverage.stage(places)) {
-            None => return false,
-            Some(Stage::Hidden) => return true,
-            Some(Stage::Proposed(_)) => true,
-            Some(Stage::Exposed) => residue.is_proposed(),
-        };
-        if is_proposed {
-            // A further renewal, for a snapshot that has raced this one, gets its own time.
-            share.attempts = None;
-            // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
-            let wait =
-                context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
-            let is_overdue =
-                context.is_due(Topic::Board(content.board), *self.proposed_at.get_or_insert(now) + wait);
-            return is_overdue && !snapshotting.is_busy();
-        }
-        // A fold may give way to a confirmation, or meet a removal or a trim. It is tried for as long as a
-        // confirmation is waited for.
-        let topic = Topic::Board(content.board);
-        if snapshotting.is_busy()
-            || share.attempts.is_some_and(|(_, last)| !context.is_due(topic, last + SOON / 2))
+        } else if residue.is_empty() {
+            return has_read_all;
+        } else if share.unechoed.is_some_and(|edit| !content.echoes.has_come_back(edit))
+            && residue.unechoed.is_some()
         {
             return false;
         }
-        let first = share.attempts.map_or(now, |(first, _)| first);
-        let has_given_up = now >= first + context.patience(CONFIRMED_WITHIN);
-        if !has_given_up {
-            share.attempts = Some((first, now));
+        share.places = share.places.take().or_else(|| residue.deletions());
+        let (is_proposed, is_presented) = match share.places.as_ref().map(|it| residue.coverage.stage(it)) {
+            None => return false,
+            Some(Stage::Hidden) => return has_read_all,
+            Some(Stage::Proposed(blob)) => (true, residue.coverage.is_presented(blob)),
+            Some(Stage::Exposed) => (residue.is_proposed(), false),
+        };
+        // Until a federation has the feature, nothing but an absent writer's return could hide the records.
+        if is_presented || is_proposed && !can_present(context) {
+            // A further renewal, for a snapshot that has raced this one, begins at once.
+            (share.attempts, share.retry_at) = (0, now);
+            // A writer checks about a megabyte a second. One that is absent is not waited for any longer.
+            let wait =
+                context.patience(CONFIRMED_WITHIN) + Duration::from_secs(residue.snapshot_bytes() >> 20);
+            let is_overdue = is_hurried
+                || share.has_awaited_confirmation
+                || context.is_due(topic, *self.proposed_at.get_or_insert(now) + wait);
+            return has_read_all && is_overdue && (is_presented || !snapshotting.is_busy());
+        }
+        // A fold may give way to a confirmation, or meet a removal or a trim.
+        if !snapshotting.is_busy() && context.is_due(topic, share.retry_at) {
+            share.retry_at = now + doubled(SOON / 2, share.attempts / QUICK_ATTEMPTS);
+            share.attempts = share.attempts.saturating_add(1);
             snapshotting.renew(true);
             context.agenda.touch(topic);
         }
-        has_given_up
+        false
     }
 }

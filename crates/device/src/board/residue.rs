@@ -14,13 +14,14 @@ use tessellate_wire::{BlobId, BoardId, Hash, Topic};
 
 use super::coverage::{Coverage, Places, Stage};
 use super::echoes::Echoes;
-use super::snapshot::{Stance, parse_notice};
+use super::snapshot::{Stance, is_admin, parse_notice};
 use super::timers::{LONGEST_RENEWAL_WAIT, RENEWAL_BYTES_PER_S, SOON};
 use crate::context::{Context, Core};
 use crate::document::outline;
 use crate::membership::{Authority, Role};
 use crate::outbox::Outbox;
-use crate::reading::cursor::{Arrival, Cursor, Place};
+use crate::reading::cursor::{Arrival, Cursor, Place, WITH_ONE_HONEST};
+use crate::reading::holdings::Question;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
 use crate::sealing::{edits_of, parse_authored};
@@ -229,8 +230,10 @@ impl Residue {
         }
         let (_, notice) =
             (header.kind == Kind::Snapshot).then(|| parse_notice(self.board, &arrival.record))??;
-        let stance =
-            if header.sequence == Stance::Confirms as u64 { Stance::Confirms } else { Stance::Proposes };
+        let stance = match Stance::of(&header) {
+            Stance::Presents if !is_admin(core, self.board, header.author) => Stance::Proposes,
+            stance => stance,
+        };
         if core.authority(self.board.group, &header) == Authority::Never {
             return None;
         } else if self.last_notice.replace((stance, notice.blob)) != self.last_notice {
@@ -259,6 +262,24 @@ impl Residue {
         are_held
     }
 
+    /// Call it after a sync that began with this question. A notice alone does not show that relays have taken it for a
+    /// confirmation, since the board's writers may have changed while it was on its way. Returns whether they have not.
+    pub fn check_confirmations<S: Store>(&mut self, context: &mut Context<S>, question: Question) -> bool {
+        let answers = context.holdings.newest(Topic::Board(self.board), question);
+        let named: Vec<Vec<Hash>> = answers.map(|answer| answer.holds.snapshots.clone()).collect();
+        let is_accepted = |digest: &Hash| {
+            let presented = SnapshotNotice::presented_digest(*digest);
+            named.iter().filter(|it| it.contains(digest) || it.contains(&presented)).count()
+                >= WITH_ONE_HONEST
+        };
+        let is_exposed = self.change_coverage(context, |coverage, _| coverage.forget_unaccepted(is_accepted));
+        if is_exposed {
+            self.through.extend(self.coverage.deletions.iter());
+            self.reschedule(context, |schedule, context| schedule.add(context, false));
+        }
+        is_exposed
+    }
+
     /// `reach` is what the snapshot covers, with the retired logs if they are known.
     pub fn handle_notice<S: Store>(
         &mut self,
@@ -269,7 +290,8 @@ impl Residue {
         cursor: &Cursor,
     ) {
         let (is_last, date) = (self.schedule.proposal == Some(notice.blob), context.calendar.best_guess());
-        if stance == Stance::Proposes && is_last {
+        let is_presented = stance == Stance::Presents && self.coverage.is_presented(notice.blob);
+        if is_last && (stance == Stance::Proposes || is_presented) {
             return;
         }
         let has_new_mark = mark_in(reach).is_some_and(|(log, head)| !cursor.has_read((log, head.position)));
@@ -279,6 +301,7 @@ impl Residue {
             coverage.forget_unread(cursor);
             match stance {
                 Stance::Proposes => coverage.note(known),
+                Stance::Presents => coverage.note_presented(known),
                 Stance::Confirms => coverage.note_confirmed(known, through),
             }
         });
@@ -288,7 +311,9 @@ impl Residue {
         self.reschedule(context, |schedule, _| {
             (schedule.snapshot_bytes, schedule.since_s) = (notice.bytes, schedule.since_s.map(|_| date));
             (schedule.unconfirmed, schedule.proposal) = match stance {
-                Stance::Proposes => (schedule.unconfirmed.saturating_add(1), Some(notice.blob)),
+                Stance::Proposes | Stance::Presents => {
+                    (schedule.unconfirmed.saturating_add(1), Some(notice.blob))
+                }
                 Stance::Confirms => (0, schedule.proposal),
             };
         });
@@ -351,7 +376,7 @@ impl Residue {
             }
             schedule.covering = match stage {
                 Some(Stage::Proposed(blob)) => schedule.since_s.map(|_| blob),
-                _ => schedule.covering.filter(|_| stance == Stance::Proposes),
+                _ => schedule.covering.filter(|_| stance != Stance::Confirms),
             };
         });
         self.end_if_gone(context);

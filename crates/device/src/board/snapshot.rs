@@ -4,13 +4,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::Heads;
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
+use tessellate_wire::release::Features;
 use tessellate_wire::retired::Retired;
-use tessellate_wire::{BlobId, BoardId, Hash, Set, Topic, decode, encode};
+use tessellate_wire::{BlobId, BoardId, DeviceId, Hash, Set, Topic, decode, encode};
 
 use super::replica::{Fragments, Pending, StreamKey};
 use crate::blob::{self, Availability};
 use crate::compression::{compress, expand};
 use crate::context::{Context, Core, Errand};
+use crate::membership::Role;
 use crate::reading::cursor::Cursor;
 use crate::reading::renaming::Renaming;
 use crate::rows::{Table, or_default};
@@ -56,6 +58,25 @@ pub(super) enum Purpose {
 pub(super) enum Stance {
     Proposes = 0,
     Confirms = 1,
+    /// It proposes the snapshot, and has relays start later members from it meanwhile.
+    Presents = SnapshotNotice::PRESENTS as isize,
+}
+
+impl Stance {
+    pub fn of(header: &Header) -> Stance {
+        let mut others = [Stance::Confirms, Stance::Presents].into_iter();
+        others.find(|stance| *stance as u64 == header.sequence).unwrap_or(Stance::Proposes)
+    }
+}
+
+/// Whether relays serve snapshots that are only [presented](Stance::Presents).
+pub(crate) fn can_present<S: Store>(context: &Context<S>) -> bool {
+    context.config.federation.features.contains(Features::SAFEGUARDS)
+}
+
+pub(super) fn is_admin<S: Store>(core: &mut Core<S>, board: BoardId, device: DeviceId) -> bool {
+    let members = core.membership.members(&mut core.context, board.group);
+    members.iter().any(|member| member.role == Role::Admin && member.devices.contains(&device))
 }
 
 impl Purpose {

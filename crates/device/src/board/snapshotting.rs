@@ -18,7 +18,7 @@ use super::folding::{Folding, Progress};
 use super::notices::Notices;
 use super::offers::Offers;
 use super::residue::all_writers_sign;
-use super::snapshot::{Fetched, Purpose, Snapshot, Stance, parse_notice};
+use super::snapshot::{Fetched, Purpose, Snapshot, Stance, can_present, is_admin, parse_notice};
 use super::timers::{FOLD_STALLS_AFTER, SOON};
 use crate::blob::MAX_BLOB_BYTES;
 use crate::compression::compress;
@@ -236,7 +236,10 @@ impl Snapshotting {
             Some(Draft { notice, is_posted: is_posted @ false })
                 if !outbox.is_uploading(self.board, notice.blob) =>
             {
-                self.notices.post_snapshot(core, self.board, notice, Stance::Proposes);
+                let presents =
+                    notice.is_urgent && can_present(&core.context) && is_admin(core, self.board, core.id);
+                let stance = if presents { Stance::Presents } else { Stance::Proposes };
+                self.notices.post_snapshot(core, self.board, notice, stance);
                 *is_posted = true;
             }
             Some(Draft { is_posted: true, .. }) if self.notices.is_empty() => {

@@ -19,6 +19,8 @@ use crate::{Document, Edits, Event, Store};
 
 /// Each is whole in memory, and shares the link with the boards that the app waits for.
 pub(super) const AT_ONCE: usize = 4;
+/// For an add or a link that has stopped waiting for a second writer, and so is held up only by round trips.
+pub(super) const HURRIED_AT_ONCE: usize = 16;
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(
@@ -97,11 +99,13 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
-    /// An index stays open while the app shows its list, so it takes none.
     fn free_places(&self) -> usize {
-        AT_ONCE.saturating_sub(
-            self.core.context.backstage.keys().filter(|id| !self.is_followed_index(**id)).count(),
-        )
+        AT_ONCE.saturating_sub(self.taken_places())
+    }
+
+    /// An index stays open while the app shows its list, so it takes none.
+    fn taken_places(&self) -> usize {
+        self.core.context.backstage.keys().filter(|id| !self.is_followed_index(**id)).count()
     }
 
     /// Returns whether it could.
@@ -112,7 +116,9 @@ impl<S: Store, D: Document> Device<S, D> {
         if self.core.context.is_backstage(id) {
             return true;
         }
-        if !self.is_followed_index(id) && self.free_places() == 0 {
+        let is_hurried = self.core.context.is_sharing_in_a_hurry(id)
+            && self.core.context.backstage.len() < HURRIED_AT_ONCE;
+        if !self.is_followed_index(id) && self.free_places() == 0 && !is_hurried {
             if self.awaiting_backstage.is_empty() {
                 // Those that only linger make way.
                 let context = &mut self.core.context;
@@ -187,7 +193,8 @@ impl<S: Store, D: Document> Device<S, D> {
             || (self.outbox.has_edits_behind_quota(id) && may_wait_for_room)
             || self.doubtful_uploads.contains_key(&id)
             || self.needs_reading(id);
-        let linger = if self.awaiting_backstage.is_empty() { LINGER } else { Duration::ZERO };
+        let is_crowded = !self.awaiting_backstage.is_empty() || self.taken_places() > AT_ONCE;
+        let linger = if !is_crowded { LINGER } else { Duration::ZERO };
         let until = if is_needed { until } else { busy_at + linger };
         if !self.is_followed_index(id) && self.core.context.is_due(Topic::Board(id), until) {
             self.leave_backstage(id);

@@ -36,6 +36,17 @@ impl<S: Store, D: Document> Device<S, D> {
             let (board, found) = (Some(info.group.first_board()), diagnose_group(info));
             findings.extend(found.or_else(|| of_changes(Some(info.group))).map(|it| Finding { board, ..it }));
         }
+        for id in BTreeSet::from_iter(
+            self.core.context.sharing.keys().filter(|id| self.core.context.is_sharing(**id)),
+        ) {
+            let waits = "an add or a link waits until the board is read, and has a snapshot without its deleted content";
+            let found = match self.core.context.refusals.by_board.get(id) {
+                Some(refusal) => finding(refusal.into(), format!("{waits}: {refusal}")),
+                None => finding(Code::Syncing, waits),
+            };
+            let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { *id });
+            findings.push(Finding { board, ..found });
+        }
         let open = self.boards.keys().copied().filter(|id| self.shown_board(*id).is_some());
         for id in BTreeSet::from_iter(open.chain(self.ledger_boards())) {
             let board = Some(if id.key == BoardKey::INDEX { id.group.first_board() } else { id });

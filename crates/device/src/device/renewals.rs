@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tessellate_wire::limits::SETTLED_RELAYS;
-use tessellate_wire::{BoardId, Time, Topic};
+use tessellate_wire::{BoardId, GroupId, Time, Topic};
 
 use super::Device;
 use crate::board::{Board, has_come};
 use crate::context::{Context, Standing};
+use crate::membership::Role;
 use crate::rows::Table;
-use crate::timers::{MAJORITY_WITHIN, SHARED_WITHIN, TRY_AGAIN_AFTER};
+use crate::timers::{SHARED_WITHIN, TRY_AGAIN_AFTER};
 use crate::{Document, Store};
 
 /// A group's adds and links that wait for a renewal, by the ids of their wishes.
@@ -23,27 +24,43 @@ pub(crate) struct Sharing {
     done: u64,
     /// How long the last renewal took, if it left no deleted content.
     pub(super) well_spent: Duration,
+    /// Its space has waited long enough for confirmations.
+    is_hurried: bool,
 }
 
 impl<S: Store> Context<S> {
     pub(crate) fn may_share_board(&mut self, board: BoardId, wish: u64) -> bool {
-        let is_held = [Table::Residue, Table::Cursor]
-            .iter()
-            .any(|it| self.rows.get_bytes(&it.of_board(board)).is_some());
-        if !is_held || !self.config.takes_snapshots {
+        if !self.config.takes_snapshots {
             return true;
         }
         let sharing = self.sharing.entry(board).or_default();
         if wish >= sharing.asked {
-            sharing.asked = wish + 1;
+            (sharing.asked, sharing.is_hurried) = (wish + 1, false);
             self.agenda.touch(Topic::Board(board));
         }
         wish < sharing.done
     }
 
+    pub(super) fn hurry_sharing(&mut self, board: BoardId) {
+        if !std::mem::replace(&mut self.sharing.entry(board).or_default().is_hurried, true) {
+            self.agenda.touch(Topic::Board(board));
+        }
+    }
+
     pub(super) fn wake_for_renewals(&mut self) {
-        let keys = self.rows.keys(&Table::Renewals.key());
-        keys.iter().filter_map(|key| Topic::from_key(&key[1..])).for_each(|topic| self.agenda.touch(topic));
+        self.boards_with_renewals().into_iter().for_each(|id| self.agenda.touch(Topic::Board(id)));
+    }
+
+    fn boards_with_renewals(&self) -> Vec<BoardId> {
+        self.rows
+            .keys(&Table::Renewals.key())
+            .iter()
+            .filter_map(|key| Topic::from_key(&key[1..])?.board())
+            .collect()
+    }
+
+    pub(super) fn is_sharing_in_a_hurry(&self, board: BoardId) -> bool {
+        self.is_sharing(board) && self.sharing[&board].is_hurried
     }
 
     /// Whether an add or a link waits for the board.
@@ -61,24 +78,31 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    pub(super) fn is_admin_of(&self, group: GroupId) -> bool {
+        let role = self.core.membership.group(group).and_then(|info| info.role);
+        self.core.standing(group) == Standing::Writer && role == Some(Role::Admin)
+    }
+
     fn advance_sharing(&mut self, id: BoardId) {
         let (topic, now) = (Topic::Board(id), self.core.context.now());
-        // No snapshot can be made then, or none that has the own deletions.
-        let is_hopeless = self.core.standing(id.group) != Standing::Writer
-            || self.outbox.light.contains(&id)
-            || self.outbox.is_refused_in(id.group);
+        // The group will refuse the change, or the board is one that measures load and has no content.
+        let is_needless = self.core.standing(id.group) != Standing::Creator && !self.is_admin_of(id.group)
+            || self.outbox.light.contains(&id);
         let context = &mut self.core.context;
         // The change could not leave either. The next session's subscription leads back here.
-        if context.link.relay().is_none() && !is_hopeless {
+        if context.link.relay().is_none() && !is_needless {
             return;
         }
         let sharing = context.sharing.entry(id).or_default();
-        let (asked, began) = *sharing.serving.get_or_insert((sharing.asked, now));
-        let can_settle = context.link.storing_relays().len() >= SETTLED_RELAYS;
-        let is_over = is_hopeless
-            || context.is_overdue(topic, began + if can_settle { SHARED_WITHIN } else { MAJORITY_WITHIN })
+        let ((asked, began), is_hurried) =
+            (*sharing.serving.get_or_insert((sharing.asked, now)), sharing.is_hurried);
+        let is_over = is_needless
             || match self.boards.get_mut(&id) {
-                Some(board) => board.prepare_share(&mut self.core),
+                // A liar's stories can keep every fold from ending, and it could hand out the records anyway.
+                Some(board) => {
+                    board.prepare_share(&mut self.core, is_hurried)
+                        || board.has_stories() && self.core.context.is_overdue(topic, began + SHARED_WITHIN)
+                }
                 None => (self.open_backstage_or_retry(id), false).1,
             };
         if is_over {
@@ -92,6 +116,21 @@ impl<S: Store, D: Document> Device<S, D> {
             self.core.context.agenda.touch(Topic::Group(id.group));
             self.core.membership.resume_wishes(id.group);
         }
+    }
+
+    /// Whether an own deletion is owed a renewal that has yet to begin.
+    pub(super) fn has_due_renewal(&self) -> bool {
+        let (context, now) = (&self.core.context, self.core.context.now());
+        let is_due = |id: BoardId| {
+            let due_s: Option<u64> = context.rows.get(&Table::Renewals.of_board(id));
+            due_s.is_some_and(|due_s| due_s <= context.calendar.best_guess())
+                && self.core.standing(id.group) == Standing::Writer
+                && match self.boards.get(&id) {
+                    Some(board) => board.may_begin_renewal(now),
+                    None => self.renewal_retries.get(&id).is_none_or(|at| *at <= now),
+                }
+        };
+        context.config.takes_snapshots && context.boards_with_renewals().into_iter().any(is_due)
     }
 
     fn open_if_renewal_is_due(&mut self, id: BoardId) {

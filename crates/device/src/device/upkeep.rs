@@ -16,6 +16,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.link.storing_relays().len() >= SETTLED_RELAYS
             && (self.boards.iter().any(is_snapshotting)
                 || self.has_snapshot_wish()
+                || self.has_due_renewal()
                 || !self.undated_boards.is_empty()
                 || !self.unsaved_versions().is_empty()
                 || self.core.membership.is_making_checkpoint()

@@ -60,9 +60,11 @@ pub trait Host {
     fn withdraw(&mut self, topic: Topic, digest: Hash);
     /// Whether an edit or attachment to the board is unsaved. If so, the group is synced once none is.
     fn is_sending(&mut self, group: GroupId) -> bool;
-    /// Whether all has been done to keep deleted content from whoever this wish lets in. If not,
+    /// Whether relays keep all deleted content from whoever this wish lets in. If not,
     /// [`super::Membership::resume_wishes`] follows.
     fn may_share(&mut self, group: GroupId, wish: u64) -> bool;
+    /// Whether the device knows of deleted content that relays would give a newcomer.
+    fn knows_of_residue(&self, group: GroupId) -> bool;
     /// The latest confirmed snapshots that the device knows of, for an add or a link to name.
     fn renewals(&self, group: GroupId) -> Renewals;
 

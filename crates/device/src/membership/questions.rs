@@ -89,6 +89,11 @@ impl Membership {
         self.roster(host, group)?.joinings().into_values().max()
     }
 
+    /// Whether a backup's reset has skipped keys that the device has not found since.
+    pub(crate) fn lacks_keys(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(|group| group.is_wanting())
+    }
+
     /// The date of the oldest key in a seat. The group is no younger.
     pub(crate) fn oldest_key_s(&mut self, host: &mut impl Host, group: GroupId) -> Option<u64> {
         self.roster(host, group)?.seats().map(|(_, seat)| seat.keyed_unix_s).filter(|date| *date > 0).min()

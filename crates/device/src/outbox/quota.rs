@@ -4,7 +4,7 @@
 
 use tessellate_wire::device::Freeing;
 use tessellate_wire::limits::SNAPSHOT_STREAM;
-use tessellate_wire::{BlobId, BoardId, GroupId, RelayId, Topic};
+use tessellate_wire::{BlobId, BoardId, RelayId, Topic};
 
 use super::condensing::bytes_of;
 use super::queue::Queue;
@@ -95,11 +95,6 @@ impl Outbox {
     pub fn has_edits_behind_quota(&self, board: BoardId) -> bool {
         self.queues.get(&Topic::Board(board)).is_some_and(|queue| queue.room.refused.is_some())
             && self.unsaved(Topic::Board(board)).next().is_some()
-    }
-
-    /// Whether a relay has refused something of the group's for good, as it does at the quota.
-    pub fn is_refused_in(&self, group: GroupId) -> bool {
-        self.queues.iter().any(|(topic, queue)| topic.group() == Some(group) && !queue.refused_at.is_empty())
     }
 
     /// Whether a relay has refused a snapshot of the board for good.

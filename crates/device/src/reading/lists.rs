@@ -14,7 +14,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::{MAX_BOARDS, MAX_NEWS_GROUPS};
 use tessellate_wire::news::{GroupNews, Known, News, NewsMark};
 use tessellate_wire::{
-    BoardId, BoardKey, GroupId, Map, Refusal, RelayId, RelaySet, RelaySigned, Shards, Time, Topic,
+    BoardId, BoardKey, GroupId, Map, Refusal, RelayId, RelaySet, RelaySigned, Set, Shards, Time, Topic,
 };
 
 use super::exchange::Exchange;
@@ -37,6 +37,8 @@ pub(crate) struct Lists {
     by_group: Map<GroupId, List>,
     /// What this turn has yet to ask, so that groups share a question.
     unsent: BTreeMap<(RelayId, GroupId), Known>,
+    /// The groups that are no spaces to this device, and of which a relay has listed further boards.
+    unexplored: Set<GroupId>,
     /// By nonce.
     questions: Map<u64, Question>,
     /// That of the next question.
@@ -101,6 +103,10 @@ impl Lists {
             Marks::default()
         });
         self.by_group.entry(group).or_default().marks = Some(marks);
+    }
+
+    pub fn has_unexplored_boards(&self, group: GroupId) -> bool {
+        self.unexplored.contains(&group) && !self.is_space(group)
     }
 
     pub fn forget(&mut self, group: GroupId) {
@@ -171,6 +177,9 @@ impl Lists {
             }
             if let Some(page) = page {
                 page.epoch.into_iter().for_each(|epoch| core.hear_of_epoch(group, epoch, Some(news.relay)));
+                if list.marks.is_none() && page.boards.iter().any(|it| it.key != BoardKey::FIRST) {
+                    self.unexplored.insert(group);
+                }
                 boards.extend(list.store(&mut core.context, question.relay, news.relay, page));
             }
             match is_own {
@@ -188,7 +197,7 @@ impl Lists {
         let (Some(list), Some(own), Some(_)) = (self.by_group.get_mut(&group), context.relay(), epoch) else {
             return;
         };
-        if list.marks.is_none() && list.own.is_none() {
+        if list.marks.is_none() && list.own.is_none() && list.round.is_none() {
             return self.forget(group);
         }
         if list.is_hinted && context.is_due(topic, list.hint_due) {

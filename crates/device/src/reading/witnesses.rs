@@ -50,6 +50,7 @@ pub(crate) struct Witnesses {
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
     has_time: bool,
+    is_brief: bool,
     /// Something waits for a round that asks every relay.
     pub wants_everyone: bool,
     failures: u32,
@@ -67,6 +68,7 @@ struct Round {
     is_routine: bool,
     /// It asks all and ends with the first majority. The own relay can choose that one, so it replaces no other round.
     is_quick: bool,
+    awaits_stragglers: bool,
     /// It was asked with the subscription, and has yet to see the heads.
     is_early: bool,
     /// How many relays were storing when it last asked.
@@ -103,6 +105,12 @@ impl Witnesses {
 
     pub fn are_ahead(&self) -> bool {
         self.are_ahead
+    }
+
+    /// The same, but it ends with the first quorum. A last answer would matter only if a relay lied.
+    pub fn resync_briefly(&mut self) {
+        self.resync();
+        self.is_brief = true;
     }
 
     /// Nobody waits for the sync that is to begin, so its first answers may ride along with other traffic.
@@ -289,6 +297,7 @@ impl Witnesses {
             is_for_board_sync,
             is_routine,
             is_quick,
+            awaits_stragglers: !std::mem::take(&mut self.is_brief) && !is_quick,
             is_early: !feed.is_subscribed(),
             storing: context.link.storing_relays().len(),
             epoch,
@@ -496,7 +505,8 @@ impl Round {
             false => Quorum::Four,
         };
         let (reachable, unasked) = (context.link.reachable(), holdings.unasked(topic, self.question));
-        let is_expected = |it: &RelayId| !self.is_quick && reachable.contains(*it) && !unasked.contains(*it);
+        let is_expected =
+            |it: &RelayId| self.awaits_stragglers && reachable.contains(*it) && !unasked.contains(*it);
         let expected = self.asked.iter().filter(is_expected).collect();
         (Tally { words, quorum, expected, is_behind: reader.is_behind }, read)
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tessellate_wire::BoardId;
+use tessellate_wire::{BoardId, Features};
 
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World};
 
 const ERASED: &str = "an erased plaintext";
-/// An add waits at least this long for a writer to confirm the snapshot. Then it may go ahead without.
+/// Where no snapshot can be presented yet, an add waits at least this long for a confirmation, and then goes ahead.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
 
 pub fn write_and_erase(world: &mut World, founder: Dev, board: BoardId) {
@@ -23,7 +23,7 @@ pub fn write_and_erase(world: &mut World, founder: Dev, board: BoardId) {
 pub fn check(world: &World, newcomer: Dev, add_took: Duration) {
     assert!(
         !world.has_ever_stored(newcomer, ERASED)
-            || add_took >= CONFIRMED_WITHIN
+            || add_took >= CONFIRMED_WITHIN && !world.federation().features.contains(Features::SAFEGUARDS)
             || !world.checks.liars.is_empty(),
         "{newcomer:?} was given text that was deleted before it joined"
     );

@@ -53,7 +53,7 @@ pub fn with_quota(bytes: u64) -> World {
     World::with(setup)
 }
 
-fn is_refused(world: &World, device: Dev) -> bool {
+pub fn is_refused(world: &World, device: Dev) -> bool {
     count_events(world, device, |event| matches!(event, Event::Throttled { refusal: Refusal::Quota(_), .. }))
         > 0
 }

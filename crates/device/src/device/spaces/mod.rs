@@ -155,6 +155,8 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn restart_spaces(&mut self, shards: &Shards) {
         self.spaces.lists.restart(&mut self.core.context, shards);
         self.spaces.checks.restart(shards);
+        // No subscription leads to a closed board of a space.
+        self.core.context.wake_for_renewals();
     }
 
     pub(super) fn attend_to_space(&mut self, group: GroupId) {

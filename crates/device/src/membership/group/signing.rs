@@ -37,6 +37,7 @@ impl Group {
         }
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
+        let mut overtaken: Vec<u64> = Vec::new();
         let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
         let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
         let first_shutting_out =
@@ -60,11 +61,17 @@ impl Group {
                 && context.host.is_sending(self.id());
             let mut awaits_snapshot = || {
                 let mut later = removals.iter().filter(|(removal, _)| *removal > id);
-                wish.goal.shares()
-                    && !self.adds_a_member(&wish.goal)
-                    && !later
-                        .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()))
-                    && !context.host.may_share(self.id(), *id)
+                if !wish.goal.shares()
+                    || self.adds_a_member(&wish.goal)
+                    || context.host.may_share(self.id(), *id)
+                {
+                    return false;
+                }
+                let is_overtaken = later
+                    .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()));
+                let would_leak = is_overtaken && context.host.knows_of_residue(self.id());
+                overtaken.extend(would_leak.then_some(*id));
+                !is_overtaken || would_leak
             };
             if wish.intent.is_none()
                 && !is_held_back
@@ -76,6 +83,11 @@ impl Group {
             }
         }
         let (wishes, mut incomplete) = (self.wishes.len(), Set::default());
+        for id in overtaken {
+            let why =
+                Refused("a removal was asked for before the board was free of its deleted content".into());
+            self.end_wish(context, id, self.wishes[&id].goal.refused(why));
+        }
         ready.retain(|id| match self.is_seating_needed(context, *id) {
             Some(false) => {
                 self.end_wish(context, *id, Part::Done);
@@ -275,7 +287,7 @@ impl Goal {
             || matches!(self, Goal::Act(Action::RemoveUserKeepingLinks(_) | Action::RevokeInvite(_)))
     }
 
-    /// Whether an add or a link stops waiting for its snapshot, since this later removal would otherwise overtake it
+    /// Whether an add or a link cannot go on waiting for its snapshot, since this later removal would otherwise overtake it
     /// and change its outcome.
     fn must_precede(&self, removal: &Goal, own: &Identity) -> bool {
         match (self, removal) {

@@ -6,16 +6,17 @@
 use bytes::Bytes;
 use tessellate_storage::Store;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::record::{Endorsement, Record};
-use tessellate_wire::{BoardId, NodeId, RelaySigned, encode};
+use tessellate_wire::record::{Endorsement, Record, SnapshotNotice};
+use tessellate_wire::{BoardId, Hash, NodeId, RelaySigned, encode};
 
 use super::snapshot_list::Snapshot;
 use crate::owner::shared::Shared;
 
 impl<S: Store> Shared<S> {
     /// Call it on confirming, since readers are then offered no older snapshot, and again on trimming.
+    /// A [presented](super::presented) snapshot is endorsed as such, until it is confirmed.
     pub(super) fn seek_endorsements(&mut self, board: BoardId, snapshot: &mut Snapshot) {
-        let statement = Endorsement { board, snapshot: snapshot.notice.digest() };
+        let statement = Endorsement { board, snapshot: snapshot.endorsed_digest() };
         let own = self.cx.signer.sign(statement);
         snapshot.keep_endorsement(own.clone());
         for relay in self.cx.id.relay.others().filter(|_| !snapshot.is_endorsed()) {
@@ -40,8 +41,8 @@ impl<S: Store> Shared<S> {
             return;
         }
         let mut snapshots = self.snapshots_of(board);
-        let mut confirmed = snapshots.0.iter_mut().filter(|one| one.is_confirmed);
-        if let Some(snapshot) = confirmed.find(|one| one.notice.digest() == digest)
+        let mut offered = snapshots.0.iter_mut().filter(|one| one.is_confirmed || one.is_presented);
+        if let Some(snapshot) = offered.find(|one| one.endorsed_digest() == digest)
             && endorsement.is_valid(&self.cx.federation)
             && snapshot.keep_endorsement(endorsement)
         {
@@ -55,6 +56,18 @@ impl<S: Store> Shared<S> {
 }
 
 impl Snapshot {
+    /// What relays sign for, and name as witnesses.
+    pub(super) fn endorsed_digest(&self) -> Hash {
+        let digest = self.notice.digest();
+        if self.is_confirmed { digest } else { SnapshotNotice::presented_digest(digest) }
+    }
+
+    /// Any endorsements so far say only that it is presented.
+    pub(super) fn confirm(&mut self) {
+        self.is_confirmed = true;
+        self.records.retain(|record| Endorsement::parse(record).is_none());
+    }
+
     /// Returns whether it was wanted.
     pub(super) fn keep_endorsement(&mut self, new: RelaySigned<Endorsement>) -> bool {
         let is_wanted = !self.is_endorsed() && self.endorsements().all(|known| known.relay != new.relay);

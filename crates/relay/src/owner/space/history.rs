@@ -30,6 +30,8 @@ pub struct History {
     joined: Map<DeviceId, u64>,
     /// On the removed attachments that [versions](super::versions) keep.
     pub holds: Vec<Hold>,
+    /// The author and epoch of each snapshot that is only [presented](super::presented).
+    pub presenters: Vec<(DeviceId, u64)>,
     /// How many records are trimmed and still kept.
     pub retained_records: u64,
     /// Those that devices are not told of.
@@ -183,16 +185,19 @@ impl<S: Store> Shared<S> {
         is_named || self.dropped_in(board, blob).is_some_and(|epoch| epoch < joined)
     }
 
-    /// Without a snapshot that stands only because a later one has other names for a liar's stories.
+    /// With the snapshots that were presented before the member joined, and without those that are hidden from it. One
+    /// may stand only because a later one is unconfirmed, or has other names for a liar's stories.
     pub(in crate::owner) fn notices_for(&mut self, device: DeviceId, topic: Topic) -> Records {
-        let notices = self.snapshot_notices(&topic);
-        let (Topic::Board(board), true) = (topic, self.topic(&topic).has_branches()) else { return notices };
-        let mut hidden = self.snapshots_of(board).0;
-        hidden.retain(|one| self.is_hidden(device, board, one.notice.blob));
-        notices
-            .iter()
-            .filter(|record| hidden.iter().flat_map(|one| &one.records).all(|it| it != record))
-            .collect()
+        let Topic::Board(board) = topic else { return self.snapshot_notices(&topic) };
+        if !self.topic(&topic).has_branches() && self.history(board).presenters.is_empty() {
+            return self.snapshot_notices(&topic);
+        }
+        let (snapshots, joined) = (self.snapshots_of(board), self.history(board).joined(device));
+        let mut offered = self.on_offer(&topic, &snapshots);
+        let presented = snapshots.presented(&self.topic(&topic).logs);
+        offered.extend(presented.into_iter().filter(|one| one.epoch() < joined));
+        offered.retain(|one| !self.is_hidden(device, board, one.notice.blob));
+        offered.into_iter().flat_map(|one| &one.records).collect()
     }
 
     pub(super) fn history(&mut self, board: BoardId) -> &History {
@@ -213,9 +218,17 @@ impl<S: Store> Shared<S> {
             let replaced = snapshots.0.iter().filter(|old| fresh.replaces(old)).map(|old| old.notice.blob);
             let is_spent = |blob: &BlobId| !standing.contains(blob);
             let blobs = replaced.chain(fresh.notice.releases.iter().copied()).filter(is_spent).collect();
-            Curtain { epoch: fresh.epoch(), covers: fresh.covers().clone(), blobs }
+            Curtain { epoch: snapshots.hiding_epoch(fresh), covers: fresh.covers().clone(), blobs }
         };
         snapshots.0.iter().filter(is_fresh).map(curtain).collect()
+    }
+
+    fn curtain_of_presented(&self, presented: &Snapshot, snapshots: &Snapshots) -> Curtain {
+        let replaced = snapshots.0.iter().filter(|old| presented.replaces(old)).map(|old| old.notice.blob);
+        let is_no_snapshot = |blob: &BlobId| snapshots.0.iter().all(|one| one.notice.blob != *blob);
+        let released = presented.notice.releases.iter().copied().filter(is_no_snapshot);
+        let blobs = replaced.chain(released).filter(|blob| *blob != presented.notice.blob).collect();
+        Curtain { epoch: presented.epoch(), covers: presented.covers().clone(), blobs }
     }
 
     /// Trims go by names, and so leave some stories as they are. Each snapshot hides its part of those for good.
@@ -261,10 +274,13 @@ impl<S: Store> Shared<S> {
         } else {
             curtains.extend(self.curtains_before_trims(board, &logs, &snapshots));
         }
+        let presented = snapshots.presented(&logs);
+        curtains.extend(presented.iter().map(|one| self.curtain_of_presented(one, &snapshots)));
         // Writers decline such a proposal, since it may hold what was deleted before a standing snapshot.
         let is_stale = |one: &&Snapshot| {
             !one.is_confirmed
                 && !one.signers.is_empty()
+                && presented.iter().all(|it| it.notice.blob != one.notice.blob)
                 && snapshots.0.iter().all(|other| !other.is_confirmed || other.notice.blob != one.notice.blob)
                 && snapshots.standing().any(|it| it.notice.round() >= one.notice.round() && !one.includes(it))
         };
@@ -280,6 +296,7 @@ impl<S: Store> Shared<S> {
         let newest =
             snapshots.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.round().number).max();
         history.round = newest.unwrap_or(0);
+        history.presenters = presented.iter().map(|one| (one.signers[0].0, one.epoch())).collect();
         history.holds = self.holds_of(board, &snapshots);
         for snapshot in
             snapshots.0.iter().filter(|one| one.is_confirmed && Some(one.notice.round().number) == newest)

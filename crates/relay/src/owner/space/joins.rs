@@ -227,10 +227,13 @@ impl<S: Store> Owner<S> {
 }
 
 impl<S: Store> Shared<S> {
-    /// Whether a confirmed snapshot covers so many records, and they are all here. Others would be delivered live.
+    /// Whether a snapshot on offer covers so many records, and they are all here. Others would be delivered live.
     fn has_snapshot_of(&mut self, board: BoardId, records: u64) -> bool {
         let snapshots = self.snapshots_of(board);
-        snapshots.standing().any(|one| records_under(&one.notice.covers) >= records)
+        snapshots
+            .standing()
+            .chain(snapshots.presented(&[]))
+            .any(|one| records_under(&one.notice.covers) >= records)
             && !self.lacks_hidden_records(board)
     }
 

@@ -12,6 +12,7 @@ pub mod history;
 pub mod joins;
 mod objections;
 mod orphans;
+mod presented;
 pub mod quota;
 pub mod reserve;
 pub mod reserve_share;

@@ -18,6 +18,8 @@ use crate::owner::timers::REWRITE_BURST;
 
 const MAX_UNCONFIRMED: usize = 16;
 const MAX_UNCONFIRMED_BYTES: usize = 1 << 20;
+/// Presented ones have their own room, since each keeps records from some users.
+const MAX_PRESENTED: usize = 64;
 /// Writers that do not hear of each other make one each, and the next includes them all.
 const MAX_STANDING: usize = 8;
 /// With those that are replaced, which go when their grace period ends.
@@ -49,6 +51,9 @@ pub struct Snapshot {
     /// Its list will never come, since peers have replaced it and freed its blob.
     #[serde(skip)]
     pub is_freed: bool,
+    /// Its proposal [presents](super::presented) it.
+    #[serde(skip)]
+    pub is_presented: bool,
     #[serde(skip)]
     sorted_covers: OnceCell<Heads>,
 }
@@ -79,6 +84,7 @@ impl Snapshots {
                 vouchers,
                 retired,
                 is_freed,
+                is_presented: false,
                 sorted_covers,
             });
             self.0.len() - 1
@@ -124,12 +130,24 @@ impl Snapshots {
 
     /// Forgets unconfirmed ones while there are too many. Returns the blobs that a trim would have freed.
     pub fn make_room(&mut self) -> Vec<BlobId> {
+        [self.limit_unconfirmed(false, MAX_UNCONFIRMED), self.limit_unconfirmed(true, MAX_PRESENTED)].concat()
+    }
+
+    fn limit_unconfirmed(&mut self, are_presented: bool, most: usize) -> Vec<BlobId> {
         let mut freed = Vec::new();
         loop {
-            let unconfirmed = || self.0.iter().enumerate().filter(|(_, snapshot)| !snapshot.is_confirmed);
-            let is_crowded = unconfirmed().count() > MAX_UNCONFIRMED
+            let unconfirmed = || {
+                self.0
+                    .iter()
+                    .enumerate()
+                    .filter(|(_, one)| !one.is_confirmed && one.is_presented == are_presented)
+            };
+            let is_crowded = unconfirmed().count() > most
                 || unconfirmed().skip(1).map(|(_, one)| size_of(one)).sum::<usize>() > MAX_UNCONFIRMED_BYTES;
-            let Some((oldest, _)) = unconfirmed().next().filter(|_| is_crowded) else { return freed };
+            // The first presented one hides records from the most users.
+            let Some((oldest, _)) = unconfirmed().nth(are_presented.into()).filter(|_| is_crowded) else {
+                return freed;
+            };
             let spent = unconfirmed().find(|(_, one)| !one.signers.is_empty() && self.is_replaced(one));
             let spent = spent.map(|(index, _)| index);
             let blob = self.0.remove(spent.unwrap_or(oldest)).notice.blob;

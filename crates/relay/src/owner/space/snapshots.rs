@@ -9,6 +9,7 @@ use tessellate_wire::repair::TopicPage;
 use tessellate_wire::retired::{is_mark, mark_in};
 use tessellate_wire::{BoardId, DeviceId, Hash, RelayId, Topic, decode, encode};
 
+use super::presented::{is_confirmed_among, is_presentation};
 use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Owner;
@@ -17,7 +18,7 @@ use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
 /// Room for the standing snapshots, and for the one that each retained trim starts from.
-const MAX_NOTICES_FROM_PEER: usize = 160;
+pub(super) const MAX_NOTICES_FROM_PEER: usize = 160;
 const MAX_REPLACED_FOR_PEER: usize = 8;
 const MAX_DEFERRED_NOTICES: usize = 64;
 
@@ -51,7 +52,8 @@ impl<S: Store> Shared<S> {
     pub(in crate::owner) fn notices_for_peer(&self, topic: &Topic, cursor: &Heads) -> Records {
         let standing = self.snapshot_notices(topic);
         let Topic::Board(board) = topic else { return standing };
-        if standing.0.is_empty() {
+        let has_proposal = || Table::Proposed.get::<BoardId>(&self.store, &board.to_bytes()).is_some();
+        if standing.0.is_empty() && !has_proposal() {
             return standing;
         }
         let (trims, listed) = (self.retention_of(*board).trims, self.snapshots_of(*board));
@@ -68,6 +70,7 @@ impl<S: Store> Shared<S> {
         standing
             .iter()
             .chain(earlier.flat_map(|snapshot| &snapshot.records).map(|record| &record[..]))
+            .chain(self.presentations_for_peer(*board, &listed))
             .collect()
     }
 
@@ -75,8 +78,9 @@ impl<S: Store> Shared<S> {
         let topic = Topic::Board(board);
         let known = self.topics.get_mut(&topic).and_then(|state| state.confirmed_snapshots.take());
         let digests = known.unwrap_or_else(|| {
-            let confirmed = self.snapshots_of(board).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
-            confirmed.map(|snapshot| snapshot.notice.digest()).collect()
+            let listed = self.snapshots_of(board);
+            let confirmed = listed.0.iter().filter(|one| one.is_confirmed).map(|one| one.notice.digest());
+            confirmed.chain(listed.presented(&[]).iter().map(|one| one.endorsed_digest())).collect()
         });
         self.topics.entry(topic).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
         digests
@@ -84,6 +88,7 @@ impl<S: Store> Shared<S> {
 
     pub(super) fn snapshots_of(&self, board: BoardId) -> Snapshots {
         let mut snapshots: Snapshots = self.heavy_row(Table::Snapshots, board.group, &board.to_bytes());
+        snapshots.0.iter_mut().for_each(|one| one.is_presented = one.presentation(board).is_some());
         for one in snapshots.0.iter_mut().filter(|one| mark_in(&one.notice.covers).is_some()) {
             one.retired = self.retired_by(board, &one.notice);
             // A trim waits until this node has all that three others had.
@@ -108,7 +113,14 @@ impl<S: Store> Shared<S> {
                 roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
             writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
         });
-        move |device| shared.as_ref().is_none_or(|roster| roster.user_of(device) != roster.user_of(author))
+        let checkers = shared.as_ref().map(|roster| self.checkers(board, roster)).unwrap_or_default();
+        move |device| {
+            shared.as_ref().is_none_or(|roster| {
+                let pair = [author, device].map(|signer| roster.user_of(signer));
+                pair[0] != pair[1]
+                    && checkers.iter().all(|users| pair.iter().flatten().any(|user| users.contains(user)))
+            })
+        }
     }
 
     pub(super) fn save_snapshots(&mut self, board: BoardId, mut snapshots: Snapshots) {
@@ -170,15 +182,18 @@ impl<S: Store> Owner<S> {
 
     /// Takes note of a signed notice, from the log or from a peer that has trimmed. One that is passed over for
     /// want of time or room only leaves the board longer, and its writers are asked again.
-    fn note_snapshot(&mut self, board: BoardId, bytes: &[u8], teller: Option<RelayId>) {
+    fn note_snapshot(&mut self, board: BoardId, bytes: &[u8], told: Option<(RelayId, &Records)>) {
         let topic = Topic::Board(board);
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
-        let (author, blob) = (record.header.author, notice.blob);
+        let (author, blob, (teller, offered)) = (record.header.author, notice.blob, told.unzip());
         if record.header.kind != Kind::Snapshot
             || self.shared.heavy_reads.are_spent_on(board.group.0)
             || self.shared.is_dropped(board, blob)
-            || self.shared.access(board.group, author) < Access::Write
+            || match is_presentation(bytes) {
+                true => !self.shared.accepts_presentation(board, author, &notice, offered),
+                false => self.shared.access(board.group, author) < Access::Write,
+            }
         {
             return;
         }
@@ -186,7 +201,9 @@ impl<S: Store> Owner<S> {
         let (place, digest) = (snapshots.place_of(notice), Record::digest(&topic, bytes));
         let snapshot = &snapshots.0[place];
         // Readers take a snapshot only with its confirmation. A proposal that is signed again is none.
-        let is_proposal = |record: &[u8]| Header::of(record).is_some_and(|header| header.sequence == 0);
+        let is_proposal = |record: &[u8]| {
+            is_presentation(record) || Header::of(record).is_some_and(|header| header.sequence == 0)
+        };
         if snapshot.is_confirmed
             || (!snapshot.signers.is_empty()
                 && is_proposal(bytes)
@@ -209,9 +226,15 @@ impl<S: Store> Owner<S> {
         let Some(place) = place.filter(is_admitted) else { return };
         let snapshot = &mut snapshots.0[place];
         snapshot.signers.push((author, digest));
+        if snapshot.signers.len() >= 2 {
+            snapshot.confirm();
+        }
         snapshot.keep_record(bytes);
-        snapshot.is_confirmed = snapshot.signers.len() >= 2;
+        snapshot.is_presented = snapshot.presentation(board).is_some();
         if !snapshot.is_confirmed {
+            if snapshot.is_presented {
+                self.shared.seek_endorsements(board, snapshot);
+            }
             self.snapshot_questions.ask_open_boards(&mut self.shared, board, Some(snapshot));
             return self.shared.save_snapshots(board, snapshots);
         }
@@ -227,8 +250,10 @@ impl<S: Store> Owner<S> {
         let is_news =
             |record: &&[u8]| record.len() <= MAX_RECORD_BYTES && settled().all(|known| known != record);
         for record in offered.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
-            self.note_snapshot(board, record, Some(teller));
-            self.note_voucher(board, teller, record, offered);
+            self.note_snapshot(board, record, Some((teller, offered)));
+            if !is_presentation(record) || is_confirmed_among(record, offered) {
+                self.note_voucher(board, teller, record, offered);
+            }
         }
     }
 
@@ -310,7 +335,9 @@ impl<S: Store> Owner<S> {
         let Some(place) = place else { return };
         let snapshot = &mut snapshots.0[place];
         snapshot.vouchers.insert(teller);
-        snapshot.is_confirmed |= confirms;
+        if confirms {
+            snapshot.confirm();
+        }
         let is_new_record = snapshot.keep_record(bytes);
         endorsements.into_iter().flatten().for_each(|endorsement| _ = snapshot.keep_endorsement(endorsement));
         if (is_new_record || is_new_voucher || confirms)

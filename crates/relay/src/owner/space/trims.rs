@@ -113,6 +113,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
     let last = applied.notice.releases.get(MAX_RELEASES - 1);
     shared.set_more_to_free(board, last.is_some_and(|last| !shared.is_dropped(board, *last)));
 
+    let epoch = snapshots.hiding_epoch(&applied);
     let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
     let (earlier, unconfirmed): (Vec<_>, Vec<_>) = replaced.into_iter().partition(|old| old.is_confirmed);
     let is_spent =
@@ -131,7 +132,7 @@ fn apply_snapshot(shared: &mut Shared<impl Store>, board: BoardId, mut snapshots
         shared.release_blob(board, proposal);
     }
     let cuts = cuts.into_iter().map(|(span, head)| (span.log, head)).collect();
-    shared.retain(board, retention, Dropped { epoch: applied.epoch(), cuts, records, earlier, blobs });
+    shared.retain(board, retention, Dropped { epoch, cuts, records, earlier, blobs });
     shared.seek_endorsements(board, &mut applied);
     shared.count_held(board, &applied);
     let covers = applied.covers().clone();

@@ -36,7 +36,8 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn holds_of(&self, board: BoardId, snapshots: &Snapshots) -> Vec<Hold> {
-        let mut holds: Vec<Hold> = snapshots.standing().flat_map(|one| self.holds_in(board, one)).collect();
+        let offered = snapshots.standing().chain(snapshots.presented(&[]));
+        let mut holds: Vec<Hold> = offered.flat_map(|one| self.holds_in(board, one)).collect();
         if !holds.is_empty() {
             let mut disclosed = self.holds_row(board).disclosed;
             // One writer's word can only open an attachment.

@@ -3,6 +3,7 @@
 mod endorsements;
 mod freeing;
 mod loose_ends;
+mod presenting;
 mod questions;
 mod reading;
 mod removals;

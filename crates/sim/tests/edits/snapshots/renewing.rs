@@ -18,7 +18,7 @@ use super::{
 use crate::space::{attach, remove};
 use crate::{await_key, meter, team};
 
-const SECRET: &str = "the salary";
+pub const SECRET: &str = "the salary";
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Relays ask for no snapshot by themselves, and keep what they trim.
@@ -158,8 +158,11 @@ fn no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return() 
     let proposals = meter(&mut world, notices_from(ann));
     let (early, took) = add(&mut world, ann, group, [early], Role::Viewer);
     assert!(took < ms(5_000), "the add took {took:?}");
-    assert!(has_read_secret(&mut world, early, group), "one user has shortened the board alone");
+    assert!(!has_read_secret(&mut world, early, group));
     world.run_for(600 * MINUTE);
+    let laptop = world.link_device(ann);
+    world.open(laptop, group);
+    assert!(has_read_secret(&mut world, laptop, group), "one user has shortened the board alone");
     assert_eq!(proposals.get(), 1, "proposals pile up");
     world.start(bob);
     world.run_for(MINUTE);

@@ -223,7 +223,6 @@ fn a_newcomer_reads_a_story_that_was_trimmed_before_the_newest_snapshot_took_ano
 }
 
 #[test]
-#[should_panic(expected = "it was given deleted text")]
 fn a_sole_writers_renewal_holds_although_a_second_writer_overtakes_it() {
     let mut world = world(1, |_| {});
     let ([ann], group) = team(&mut world);

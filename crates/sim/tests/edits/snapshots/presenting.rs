@@ -1,0 +1,235 @@
+//! No delay and no absent writer gives a newcomer deleted content, and what it starts from destroys nobody's work.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
+use tessellate_sim::{Dev, World, ms, nth_board, relay};
+use tessellate_wire::GroupId;
+
+use super::renewing::{SECRET, add, has_read_secret, type_and_delete, world};
+use super::{await_trim, trimmed, write};
+use crate::{add_member, await_key, move_to, pin, team};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Bob has written and is switched off. Ann has then deleted something.
+fn with_absent_writer(world: &mut World) -> ([Dev; 2], GroupId) {
+    let ([ann, bob], group) = team(world);
+    world.set(bob, group, "early", "what Bob wrote");
+    await_key(world, ann, group, "early");
+    world.kill(bob);
+    type_and_delete(world, ann, group);
+    ([ann, bob], group)
+}
+
+fn let_in(world: &mut World, admin: Dev, group: GroupId, role: Role) -> Dev {
+    let guest = world.add_users();
+    let (guest, _) = add(world, admin, group, guest, role);
+    assert!(!has_read_secret(world, guest, group), "the guest reads deleted text");
+    guest
+}
+
+#[test]
+fn newcomers_share_the_board_in_turn_while_a_writer_stays_away() {
+    let mut world = super::world(1, 5_000);
+    let ([mut admin, bob], group) = with_absent_writer(&mut world);
+    for _ in 0..3 {
+        let next = let_in(&mut world, admin, group, Role::Admin);
+        assert!(world.board(next, group).contains_key("early"));
+        world.kill(std::mem::replace(&mut admin, next));
+        let edit = world.set(admin, group, "draft", &format!("the draft of {admin:?}"));
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.set(admin, group, "draft", "none");
+    }
+    let last = let_in(&mut world, admin, group, Role::Viewer);
+    assert!(!world.has_ever_stored(last, "the draft of"));
+    assert_eq!(trimmed(&mut world, group).1, 0);
+    world.start(bob);
+    await_trim(&mut world, group);
+}
+
+#[test]
+fn an_admin_and_its_newcomers_get_nothing_trimmed_until_the_absent_writer_is_demoted() {
+    let mut world = super::world(2, 20);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let guests = [(); 2].map(|()| let_in(&mut world, ann, group, Role::Editor));
+    [ann, guests[0], guests[1]].into_iter().for_each(|writer| write(&mut world, writer, group, 40));
+    world.run_for(5 * MINUTE);
+    assert_eq!(trimmed(&mut world, group).1, 0);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.kill(ann);
+    write(&mut world, guests[0], group, 200);
+    await_trim(&mut world, group);
+}
+
+#[test]
+fn a_newcomer_that_objects_after_the_writers_return_gets_nothing_older() {
+    let mut world = world(3);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let guest = let_in(&mut world, ann, group, Role::Viewer);
+    (0..2).for_each(|_| write(&mut world, ann, group, 1));
+    world.run_for(ms(2_000));
+    super::ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(ms(5_000));
+    world.start(bob);
+    world.run_for(10 * MINUTE);
+    world.act(guest, |core| core.recover_board(group.first_board())).unwrap();
+    world.run_for(MINUTE);
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn a_newcomer_reads_the_board_after_its_inviter_has_left() {
+    for is_refilled in [false, true] {
+        let mut world = world(4);
+        let ([ann, _], group) = with_absent_writer(&mut world);
+        let heir = add_member(&mut world, ann, group, 3, Role::Admin);
+        world.commit(heir, group, Change::Remove { user: world.user(ann) });
+        if is_refilled {
+            world.run_for(MINUTE);
+            world.wipe(relay(4));
+            world.start(relay(4));
+            world.run_for(5 * MINUTE);
+        }
+        move_to(&mut world, heir, relay(4));
+        pin(&mut world, heir, relay(4));
+        world.open(heir, group);
+        assert!(!has_read_secret(&mut world, heir, group), "{is_refilled}");
+    }
+}
+
+#[test]
+fn an_add_outlasts_an_outage_and_says_what_it_waits_for() {
+    let mut world = world(5);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    type_and_delete(&mut world, ann, group);
+    world.run_for(ms(2_000));
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    world.open(guest, group);
+    let change = world.change(ann, group, Change::Add { users: vec![world.user(guest)], role: Role::Viewer });
+    world.run_for(MINUTE);
+    assert!(world.device(ann).diagnose().iter().any(|it| it.message.starts_with("an add or a link waits")));
+    (2..5).for_each(|seat| world.start(relay(seat)));
+    world.await_outcome(ann, change).unwrap();
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn an_add_during_an_upload_waits_for_its_snapshot() {
+    let mut world = world(6);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    world.narrow(ann, 64, 64);
+    world.act(ann, |core| core.add_attachment(group.first_board(), &vec![7; 320_000])).unwrap();
+    world.run_for(ms(1_000));
+    let_in(&mut world, ann, group, Role::Viewer);
+}
+
+#[test]
+fn an_admin_keeps_back_what_was_deleted_on_boards_that_it_has_never_opened() {
+    let mut world = world(7);
+    let ([bob], group) = team(&mut world);
+    let ann = add_member(&mut world, bob, group, 1, Role::Admin);
+    let boards = [0, 1].map(|number| nth_board(group, number));
+    boards.into_iter().for_each(|board| world.open(bob, board));
+    for value in [SECRET, "for everyone"] {
+        boards.into_iter().for_each(|board| _ = world.set(bob, board, "note", value));
+        world.run_for(ms(2_000));
+    }
+    world.kill(bob);
+    let guest = add_member(&mut world, ann, group, 2, Role::Viewer);
+    for board in boards {
+        world.open(guest, board);
+        await_key(&mut world, guest, board, "note");
+    }
+    assert!(!has_read_secret(&mut world, guest, group));
+}
+
+#[test]
+fn a_hire_gets_no_deleted_text_of_any_board_while_the_other_writer_uses_only_the_first() {
+    let mut world = world(8);
+    let ([ann, bob], group) = team(&mut world);
+    let boards = Vec::from_iter((1..10).map(|number| nth_board(group, number)));
+    boards.iter().for_each(|board| world.open(ann, *board));
+    for is_absent in [false, true] {
+        if is_absent {
+            world.kill(bob);
+        }
+        for value in [SECRET, "for everyone"] {
+            boards.iter().for_each(|board| _ = world.set(ann, *board, "note", value));
+            world.run_for(ms(2_000));
+        }
+        let hire = add_member(&mut world, ann, group, 2, Role::Viewer);
+        boards.iter().for_each(|board| world.open(hire, *board));
+        boards.iter().for_each(|board| await_key(&mut world, hire, *board, "note"));
+        assert!(!world.has_ever_stored(hire, SECRET));
+    }
+}
+
+#[test]
+fn a_refused_attachment_does_not_end_the_wait_for_a_snapshot() {
+    let mut world = crate::space::with_quota(200_000);
+    let ([ann], group) = team(&mut world);
+    type_and_delete(&mut world, ann, group);
+    world.act(ann, |core| core.add_attachment(group.first_board(), &vec![7; 2_000_000])).unwrap();
+    world.run_until("it is refused", |world| crate::space::is_refused(world, ann));
+    let_in(&mut world, ann, group, Role::Viewer);
+}
+
+#[test]
+fn a_short_run_makes_the_renewal_that_is_due_and_an_open_link_leads_to_it() {
+    for number in [0, 1] {
+        let mut world = world(9);
+        let (([ann, bob], group), [guest]) = (team(&mut world), world.add_users());
+        let (board, (link, change)) = (nth_board(group, number), ask_for_link(&mut world, ann, group));
+        world.await_outcome(ann, change).unwrap();
+        world.kill(bob);
+        world.open(ann, board);
+        for value in [SECRET, "for everyone"] {
+            world.set(ann, board, "note", value);
+            world.run_for(ms(2_000));
+        }
+        world.close(ann, board);
+        world.run_for(ms(2_000));
+        world.kill(ann);
+        world.run_for(21 * MINUTE);
+        world.start(ann);
+        world.run_until("it is online", |world| crate::relay_of(world, ann).is_some());
+        world.run_until("it is done", |world| !world.device(ann).has_upkeep());
+        world.kill(ann);
+        world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
+        world.open(guest, board);
+        await_key(&mut world, guest, board, "note");
+        assert!(!world.has_ever_stored(guest, SECRET), "board {number}");
+    }
+}
+
+fn ask_for_link(world: &mut World, admin: Dev, group: GroupId) -> (InviteLink, ChangeId) {
+    let made = world.act(admin, |core| {
+        core.with_membership(|groups, host| groups.create_invite(host, group, Role::Viewer, 60 * MINUTE))
+    });
+    made.unwrap()
+}
+
+#[test]
+fn a_link_that_a_removal_overtakes_is_refused_while_the_board_has_deleted_text() {
+    let mut world = world(10);
+    let ([ann, bob], group) = with_absent_writer(&mut world);
+    let (_, change) = ask_for_link(&mut world, ann, group);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    assert!(world.await_outcome(ann, change).is_err());
+}
+
+#[test]
+#[should_panic(expected = "the guest reads deleted text")]
+fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
+    let mut world = world(11);
+    let (([ann], group), [guest]) = (team(&mut world), world.add_users());
+    let (link, change) = ask_for_link(&mut world, ann, group);
+    world.await_outcome(ann, change).unwrap();
+    type_and_delete(&mut world, ann, group);
+    world.run_for(MINUTE);
+    world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
+    world.open(guest, group);
+    assert!(!has_read_secret(&mut world, guest, group), "the guest reads deleted text");
+}
