@@ -6,6 +6,7 @@
 
 **Fix.** The sharer presents its snapshot, and relays start later members from it without a confirmation. It trims nothing.
 
-**Test.** `no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return` used to assert the leak. The others are in `snapshots::presenting`, and seeds no longer excuse a slow add.
+**Test.** `no_add_waits_for_an_absent_writer_and_later_newcomers_gain_from_its_return` used to assert the leak. The others are in `snapshots::presenting`, and seeds excuse a slow add only until the feature is on.
+In a browser, `nor does a deleted label while the other editor is offline, even for a moment` fails against relays of release 0.6.
 
 **Cost.** See [presenting a snapshot](../presenting-snapshots.md#costs).

@@ -320,6 +320,21 @@ test('a shape that was deleted before a link was made reaches no guest', async (
   assert.equal(shapes, 0);
 });
 
+test('nor does a deleted label while the other editor is offline, even for a moment', async () => {
+  await ada.draw('rectangle', [400, 200], [500, 300]);
+  await write(ada, [450, 250], 'Secret');
+  await agree(both);
+  bo.line.cut();
+  await ada.page.mouse.click(980, 130);
+  await press(ada, 'Control+a', 'Delete');
+  await ada.seesShapes([]);
+  await ada.sees('Saved');
+  const { page } = await program(world, await ada.inviteLink('Can edit'), { keepsDeleted: true });
+  const got = await page.evaluate(() => new TextDecoder().decode(lib.Y.encodeStateAsUpdate(provider.doc)));
+  await page.close();
+  assert.doesNotMatch(got, /Secret|rectangle/);
+});
+
 test('nor does a label or someone else’s picture, and Undo then brings all back for the guest too', async () => {
   await bo.pasteImage([750, 550], PICTURE, 'image/png');
   await hasPictures(ada);

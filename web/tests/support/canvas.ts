@@ -34,9 +34,15 @@ export async function newBoard(admin: Person, ...editors: Person[]): Promise<str
 const go = ({ page }: Person, hash: string) => page.evaluate((hash) => void (location.hash = hash), hash);
 
 /** A member without the app, who has the whole board when this returns. */
-export async function program(world: World, link: string) {
+export async function program(world: World, link: string, { keepsDeleted = false } = {}) {
   const { page, line } = await newUser(world, await buildHarness(world));
-  await page.evaluate(async (invite) => lib.open(await client.join(invite)), link.replace(/.*\//, ''));
+  await page.evaluate(
+    async ({ invite, gc }) => {
+      lib.open(await client.join(invite));
+      provider.doc.gc = gc;
+    },
+    { invite: link.replace(/.*\//, ''), gc: !keepsDeleted },
+  );
   await page.waitForFunction(() => provider.writable && provider.synced);
   const send = (update: Uint8Array) =>
     page.evaluate((bytes) => {
