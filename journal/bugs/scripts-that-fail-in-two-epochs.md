@@ -33,4 +33,4 @@ Before 0.7.0 we played three more of these scripts with 12 other seeds each.
 |---|---|---|
 | `steady_typing_beside_an_upload_of_any_size_keeps_its_allowance` | 0 of 12, with 26 uploads each | Nothing. The one dial stays untraced. |
 | `with_two_good_relays_and_an_empty_one` | 2 of 12 | Nothing. That stall of just over 3 s is an open bug. |
-| `a_crowd_goes_home_a_few_at_a_time` | In 2 of 72 runs, seven of twelve editors went home early. | The test was wrong. It wanted one to six of twelve random waits to end within 8 s, in a single run. It now wants that of the mean of six runs, and wants all to be home after 30 s in each of them. |
+| `a_crowd_goes_home_a_few_at_a_time` | In 2 of 72 runs, seven of twelve editors went home early. | The test was wrong. It wanted one to six of twelve random waits to end within 8 s, in a single run. It now wants that of the mean of six runs, allows one of them seven or eight, and wants all to be home after 30 s in each of them. |

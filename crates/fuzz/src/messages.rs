@@ -36,7 +36,10 @@ fn round_trip_frame<T: Framed + Serialize + DeserializeOwned + PartialEq + Debug
     let (mut bytes, mut has_known) = (0, false);
     for message in codec::messages::<T>(frame).flatten() {
         let again = encode(&message);
-        bytes += again.len();
+        // An earlier release's message ends before the fields that were added since.
+        let is_whole = |end: &usize| decode(&with_true_length(&again[..*end])).as_ref() == Ok(&message);
+        let shortest = (1..again.len()).rev().take_while(|end| again[*end] == 0).filter(is_whole).last();
+        bytes += shortest.map_or(again.len(), |end| with_true_length(&again[..end]).len());
         has_known |= message.as_unknown().is_none();
         if message.as_unknown().is_none() && again[0] != 0 {
             let grown = with_true_length(&[&again, &frame[..frame.len().min(8)]].concat());

@@ -131,7 +131,7 @@ impl<S: Disk> Rig<S> {
         });
         let federation = Federation {
             generation: 0,
-            features: Default::default(),
+            features: tessellate_wire::Features::of_federation(),
             admission_key: maker.public(),
             token_keys: None,
             relays,

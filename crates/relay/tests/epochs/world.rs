@@ -93,7 +93,7 @@ impl World {
         });
         let federation = Arc::new(Federation {
             generation: 0,
-            features: Default::default(),
+            features: tessellate_wire::Features::of_federation(),
             admission_key: keys[0].public(),
             token_keys: None,
             relays,

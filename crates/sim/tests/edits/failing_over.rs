@@ -221,6 +221,8 @@ fn count_at(world: &World, crowd: &[(Dev, GroupId)], seat: usize) -> usize {
 fn a_crowd_goes_home_a_few_at_a_time() {
     let early = [5, 6, 7, 8, 9, 10].map(editors_who_go_home_early);
     assert!((early.len()..=6 * early.len()).contains(&early.iter().sum()), "{early:?}");
+    let crowds: Vec<_> = early.into_iter().filter(|editors| *editors > 6).collect();
+    assert!(matches!(crowds[..], [] | [7 | 8]), "{early:?}");
 }
 
 /// The second relay tells twelve editors that it has a queue. Its trunk to their home is slow when that returns.

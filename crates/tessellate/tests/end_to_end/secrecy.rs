@@ -137,7 +137,8 @@ fn a_token_admits_only_its_user_and_an_expired_one_can_be_replaced() {
         std::fs::write(path, text.replace(line, &format!("token = {token:?}"))).unwrap();
     };
     give_alice(&expired);
-    alice.refused(&["board", "show", &group], "admission token");
+    let shown = alice.run(&["board", "show", &group]);
+    assert!(shown.code == Some(3) && shown.stderr.contains("admission token"), "{}", shown.stderr);
     give_alice(&hers);
     alice.set(&group, "a", "1");
 }
