@@ -88,23 +88,27 @@ impl Fleet {
     /// The report of each node in the newest map that any of them knows. Writes no file.
     pub fn survey(&mut self) -> Vec<Answer<Report>> {
         loop {
-            let caller = self.caller();
-            let reports = ask_each(&caller, caller.nodes(), Caller::report);
-            for Answer { node, outcome, .. } in &reports {
-                let charter = &mut self.seat.file.charter;
-                if outcome
-                    .as_ref()
-                    .is_ok_and(|report| report.edition.is_ahead_of(&charter.federation.edition()))
-                    && let Ok(Ok(Some(merged))) =
-                        caller.fetch_charter(node).map(|theirs| charter.merge(&theirs))
-                {
-                    *charter = merged;
-                }
-            }
-            if *self.seat.operator().nodes == caller.nodes() {
+            let nodes = self.seat.operator().nodes.to_vec();
+            let reports = self.learn_from(&nodes);
+            if *self.seat.operator().nodes == nodes {
                 return reports;
             }
         }
+    }
+
+    /// Takes in any newer maps that these nodes have, and returns their reports.
+    pub fn learn_from(&mut self, nodes: &[NodeInfo]) -> Vec<Answer<Report>> {
+        let caller = self.caller();
+        let reports = ask_each(&caller, nodes, Caller::report);
+        for Answer { node, outcome, .. } in &reports {
+            let charter = &mut self.seat.file.charter;
+            if outcome.as_ref().is_ok_and(|report| report.edition.is_ahead_of(&charter.federation.edition()))
+                && let Ok(Ok(Some(merged))) = caller.fetch_charter(node).map(|theirs| charter.merge(&theirs))
+            {
+                *charter = merged;
+            }
+        }
+        reports
     }
 }
 

@@ -37,6 +37,16 @@ fn apply(relays: &Relays, relay: &str, options: &str) -> Outcome {
     operator(&relays.cluster.dir, format!("{}{wait} {options}", apply_line(relays, relay)).trim())
 }
 
+/// A failure after the steps have been printed.
+#[track_caller]
+fn expect_stop(outcome: Outcome, phrases: &[&str]) {
+    assert!(
+        phrases.iter().all(|phrase| outcome.stderr.contains(phrase)),
+        "expected {phrases:?} in {outcome:?}"
+    );
+    outcome.expect(1);
+}
+
 fn kill_apply_at(relays: &Relays, progress: &str) {
     let mut command = tessellate();
     command
@@ -197,6 +207,28 @@ fn a_node_keeps_its_shards_and_votes_if_its_successor_never_starts() {
 }
 
 #[test]
+fn a_successor_that_is_lost_after_its_move_has_ended_is_written_off() {
+    let mut relays = Relays::start();
+    let successor = start_spare(&mut relays, "washington", 1);
+    let address = relays.node(successor).config.listen.trunks;
+    let line = format!(
+        "replace-node --number 0 {} --node {address} --ask nodes/washington-0/node.toml",
+        seat("washington")
+    );
+    operator(&relays.cluster.dir, &line).expect(0);
+    eventually(|| relays.node(0).report().is_err());
+    let version =
+        |relays: &Relays, node| relays.node(node).report().ok().map(|it| it.edition.map_versions[0]);
+    let last = version(&relays, successor);
+    relays.kill([0, successor]);
+    let spare = start_spare(&mut relays, "washington", 2);
+    eventually(|| version(&relays, spare) == last);
+    write_list(&relays, "washington", "", &[spare]);
+    let steps = apply(&relays, "washington", "--gone 1").expect(0);
+    assert!(steps.contains("write off washington-1") && !steps.contains("call off"), "{steps}");
+}
+
+#[test]
 fn a_move_to_a_node_whose_disk_fills_ends_with_the_way_out() {
     let mut relays = Relays::start();
     let spare = start_spare(&mut relays, "washington", 1);
@@ -209,7 +241,10 @@ fn a_move_to_a_node_whose_disk_fills_ends_with_the_way_out() {
     config.disk.reserve_mib = 1 << 30;
     config.save(&relays.node(spare).config_path()).unwrap();
     relays.restart([spare]);
-    assert!(apply(&relays, "washington", "").stderr.contains("washington-1 has no room for the shards"));
+    expect_stop(
+        apply(&relays, "washington", ""),
+        &["washington-1 has no room for the shards", "pass --gone 1"],
+    );
     relays.kill([spare]);
     write_list(&relays, "washington", "", &[0]);
     apply(&relays, "washington", "--gone 1").expect(0);
@@ -222,6 +257,6 @@ fn a_node_is_not_advertised_for_what_it_does_not_listen_to() {
     let list = relays.cluster.dir.join("washington.toml");
     std::fs::write(&list, std::fs::read_to_string(&list).unwrap() + "browser_url = 'wss://a.example'")
         .unwrap();
-    assert!(apply(&relays, "washington", "").stderr.contains("`browsers.listen`"));
+    expect_stop(apply(&relays, "washington", ""), &["`browsers.listen`"]);
     assert_eq!(relays.node(0).report().unwrap().edition.map_versions, [1; 5]);
 }

@@ -51,6 +51,14 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let (mut fleet, list) = (Fleet::open(self.relay)?, NodeList::load(&self.list)?);
         let _lock = (!self.dry_run).then(|| fleet.seat.lock()).transpose()?;
+        if !self.gone.is_empty() {
+            // A spare may be all that is left to know how far a plan has got.
+            let listed = list.nodes.iter().map(|entry| entry.node());
+            let spares = Vec::from_iter(
+                listed.filter(|node| fleet.seat.operator().nodes.numbered(node.number).is_none()),
+            );
+            fleet.learn_from(&spares);
+        }
         let answers = fleet.survey();
         fleet.seat.ensure_current()?;
         if let Some(number) = self.gone.iter().find(|number| list.entry(**number).is_some()) {
