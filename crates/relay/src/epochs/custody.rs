@@ -11,8 +11,6 @@ use tessellate_wire::epoch::{Announced, Incarnation};
 use tessellate_wire::peer::Bequest;
 use tessellate_wire::{Federation, NodeId, RelayId, Shards};
 
-use super::trail::Trail;
-
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Custody {
     kept: Vec<Kept>,
@@ -26,9 +24,6 @@ pub struct Custody {
     attempts: Vec<Announced>,
     /// The latest of this node's lives whose votes the disk may lack. A keeper's votes from before it are out of date.
     forgotten: Incarnation,
-    /// It has a row of its own.
-    #[serde(skip)]
-    pub trail: Trail,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,7 +66,7 @@ impl Custody {
     /// Where the kept votes that include this shard's end.
     pub fn kept_votes_end(&self, shard: u16) -> Option<u16> {
         let kept = self.kept.iter().find(|kept| kept.shards.contains(&shard))?;
-        kept.shards.range_from(shard).map(|range| range.end)
+        kept.votes.and(kept.shards.range_from(shard)).map(|range| range.end)
     }
 
     /// What each heir is offered. It gets all at once, since it may need every part before it can release one.
@@ -123,7 +118,6 @@ impl Custody {
     /// The node may have cast votes in this life that the disk lacks.
     pub fn note_forgotten(&mut self, life: Incarnation) {
         self.forgotten = self.forgotten.max(life);
-        self.trail.note_loss();
         self.inherited = Shards::default();
         self.contested.clear();
     }

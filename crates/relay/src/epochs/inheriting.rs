@@ -19,8 +19,7 @@ const WINDOW_GROUPS: usize = 256;
 /// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
 pub struct Inheriting {
     pub shards: Shards,
-    /// `None` if they are only a part of what is being [gathered](super::gathering).
-    pub votes: Option<Incarnation>,
+    votes: Incarnation,
     keeper: NodeId,
     /// `None` once every page has been copied.
     from: Option<GroupId>,
@@ -42,29 +41,24 @@ impl Epochs {
         self.memory.has_gained
     }
 
-    /// The operator says that this disk has the relay's last votes for these shards.
-    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) {
-        self.memory.vouch(host, shards);
+    /// The operator says that this disk has the relay's last votes for these shards. Returns those for which that can be so.
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) -> Shards {
+        self.memory.vouch(host, shards)
     }
 
     /// Each offer takes the copying a step further, so it rests while the keeper is away.
     pub fn handle_bequest(&mut self, host: &mut impl Host, keeper: NodeId, bequest: &Bequest) {
         let earlier = self.inheriting.remove(&keeper);
         let mut offered = bequest.votes.iter();
-        let whole = offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes));
-        let is_part_wanted =
-            self.gathering.wants(keeper, &bequest.shards) && self.memory.lacking().overlaps(&bequest.shards);
-        let part = is_part_wanted.then_some((&bequest.shards, None));
-        let Some((shards, votes)) = whole.map(|(shards, votes)| (shards, Some(*votes))).or(part) else {
+        let Some(&(ref shards, votes)) =
+            offered.find(|(shards, votes)| self.memory.wants_inheritance(shards, *votes))
+        else {
             return;
         };
         let earlier = earlier.filter(|earlier| earlier.shards == *shards && earlier.votes == votes);
         let mut inheriting = earlier.unwrap_or_else(|| Inheriting::new(keeper, shards.clone(), votes));
         if inheriting.from.is_none() {
-            return match votes {
-                Some(_) => self.memory.note_inherited(host, inheriting.shards),
-                None => self.gathering.note_merged(keeper, inheriting.shards),
-            };
+            return self.memory.note_inherited(host, inheriting.shards);
         }
         inheriting.prompt(host);
         self.inheriting.insert(keeper, inheriting);
@@ -107,7 +101,7 @@ impl Epochs {
 }
 
 impl Inheriting {
-    fn new(keeper: NodeId, shards: Shards, votes: Option<Incarnation>) -> Inheriting {
+    fn new(keeper: NodeId, shards: Shards, votes: Incarnation) -> Inheriting {
         let (from, differing, asked) = (shards.first().map(first_id), BTreeSet::new(), BTreeSet::new());
         Inheriting { shards, votes, keeper, from, through: None, differing, asked, active_at: None }
     }

@@ -6,15 +6,13 @@ use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
 use tessellate_storage::Store;
 use tessellate_wire::epoch::{
-    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Past, Report, Subject,
-    WholeVotes,
+    Announced, Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
 };
 use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::{Federation, GroupId, Hash, NodeId, RelayId, RelaySet, Shard, Shards, encode};
 
 use super::acceptor_row::AcceptorRow;
 use super::custody::{Contested, Custody, Kept};
-use super::trail::Trail;
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -25,7 +23,7 @@ const PAGE_GROUPS: usize = 2048;
 /// Read at once. Few, since those past the end of a range are read for nothing.
 const SCAN_GROUPS: usize = 128;
 const CUSTODY_ROW: &[u8] = b"custody";
-const TRAIL_ROW: &[u8] = b"trail";
+const EMPTIED_ROW: &[u8] = b"emptied";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Memory {
@@ -53,6 +51,9 @@ pub struct Memory {
     /// Whether this start found the disk empty.
     #[serde(skip)]
     is_new: bool,
+    /// The shards whose votes the disk has erased or began without, and has not had since. It has a row of its own.
+    #[serde(skip)]
+    emptied: Shards,
     /// It has a row of its own.
     #[serde(skip)]
     pub custody: Custody,
@@ -88,19 +89,20 @@ impl Memory {
             followed: Shards::default(),
             has_gained: false,
             is_new: true,
+            emptied: Shards::default(),
             custody: Custody::default(),
         });
         // Release 0.6 leaves the row as it is, so it counts only beside the memory that it was saved with.
-        let trail = Table::Memory.get::<(Hash, Trail)>(host.store(), TRAIL_ROW);
-        memory.custody.trail = match trail.filter(|(saved_with, _)| *saved_with == memory.digest()) {
-            Some((_, trail)) => trail,
-            None => Trail::beginning_at(memory.map_version, host.federation().operator(relay)),
-        };
+        if let Some((saved_with, emptied)) = Table::Memory.get::<(Hash, Shards)>(host.store(), EMPTIED_ROW)
+            && saved_with == memory.digest()
+        {
+            memory.emptied = emptied;
+        }
         if boot == Boot::Lost {
             memory.disown_votes();
             memory.custody.disown_kept_votes();
             if memory.is_new {
-                memory.custody.trail.emptied = Shards::all();
+                memory.emptied = Shards::all();
             }
         }
         memory.has_gained = memory.take_shard_map(host);
@@ -153,82 +155,29 @@ impl Memory {
         self.save(host);
     }
 
-    pub fn lacking(&self) -> Shards {
-        &self.owned - &self.all_intact()
-    }
-
-    pub fn past(&self, shards: &Shards) -> Past {
-        let mut past = Past { kept: self.custody.kept_shards(), ..self.custody.trail.past.clone() };
-        past.tenures.retain(|(_, tenure)| tenure.shards.overlaps(shards));
-        past.whole.retain(|whole| whole.shards.overlaps(shards));
-        past
-    }
-
-    /// The shards that one of these disks had whole, and for which no other node is known to have announced itself since.
-    pub fn unrivalled(&self, pasts: &BTreeMap<u16, Past>) -> Shards {
-        let without_rivals = |whole: &WholeVotes| {
-            let lives = self.ledger.all().filter(|held| held.relay == self.relay).map(|held| &held.statement);
-            let rivals =
-                lives.filter(|it| it.incarnation > whole.life && !pasts.contains_key(&it.incarnation.node));
-            rivals.fold(whole.shards.clone(), |left, rival| &left - &rival.shards)
-        };
-        let all = pasts.values().flat_map(|past| &past.whole);
-        let wanted = all.filter(|whole| self.wants_inheritance(&whole.shards, whole.life));
-        wanted.fold(Shards::default(), |found, whole| &found | &without_rivals(whole))
-    }
-
-    pub fn note_gathered(
-        &mut self,
-        host: &mut impl Host,
-        shards: &Shards,
-        keepers: impl Iterator<Item = u16>,
-    ) {
-        let trail = &mut self.custody.trail;
-        trail.awaited.retain(|_| !trail.gathered.is_empty());
-        trail.awaited.extend(keepers);
-        trail.gathered = &trail.gathered | shards;
-        self.note_inherited(host, shards.clone());
-    }
-
-    pub fn note_records_of(&mut self, host: &mut impl Host, keeper: u16) {
-        if self.custody.trail.awaited.remove(&keeper) {
-            self.save(host);
-        }
-    }
-
-    pub fn take_gathered(&mut self, host: &mut impl Host) -> Shards {
-        let Trail { gathered, awaited, .. } = &mut self.custody.trail;
-        if gathered.is_empty() || !awaited.is_empty() {
-            return Shards::default();
-        }
-        let gathered = std::mem::take(gathered);
-        self.save(host);
-        gathered
-    }
-
     pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Shards) {
         tracing::info!(?shards, "the new owner has the records and votes of these shards");
         self.custody.let_go(shards);
-        self.custody.trail.drop_votes(shards);
-        self.custody.trail.emptied = &self.custody.trail.emptied | shards;
+        self.emptied = &self.emptied | shards;
         self.save(host);
     }
 
-    /// The operator says that this disk has the relay's last votes for these shards.
-    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) {
-        let emptied = shards & &self.custody.trail.emptied;
+    /// The operator says that this disk has the relay's last votes for these shards. Returns those for which that can be so.
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Shards) -> Shards {
+        let emptied = shards & &self.emptied;
         if !emptied.is_empty() {
             tracing::error!(shards = ?emptied, "ignoring the vouch for these, since the disk has none of their votes");
         }
-        let shards = &(shards - &emptied);
+        let vouched = shards - &emptied;
         if !self.is_whole() {
-            self.custody.inherited = &self.custody.inherited | &(shards & &self.owned);
+            self.custody.inherited = &self.custody.inherited | &(&vouched & &self.owned);
         }
-        let shards = shards - &self.owned;
+        let shards = &vouched - &self.owned;
         if !shards.is_empty() {
             self.custody.keep(Kept { shards, owned_in: self.map_version, votes: Some(self.life()) });
         }
         self.save(host);
+        vouched
     }
 
     /// The disk has records of these shards, and nothing is known of its votes for them.
@@ -311,14 +260,6 @@ impl Memory {
     pub fn trusts(&mut self, host: &mut impl Host, peer: NodeId, report: &Report) -> bool {
         self.absorb(host, &report.known);
         self.heard.insert(peer.relay);
-        // Had this node voted for a gained shard on another disk, three relays would have recorded that life.
-        if self.custody.trail.past.speaks_after.is_none()
-            && self.heard.len() >= MAJORITY
-            && self.custody.may_inherit(Incarnation::default())
-        {
-            self.custody.trail.past.speaks_after = Some(0);
-            self.save(host);
-        }
         let ends = match &report.findings {
             Findings::Group { group, .. } => [group, group],
             Findings::Page { from, through, .. } => [from, through],
@@ -417,7 +358,6 @@ impl Memory {
     /// Whether the node has gained shards.
     fn take_shard_map(&mut self, host: &mut impl Host) -> bool {
         let owned = host.federation().shards_of(host.id());
-        self.custody.trail.follow(host.federation().operator(self.relay));
         let has_gained = !self.owned.covers(&owned);
         if owned != self.owned {
             self.keep_all_but(&owned, host.federation());
@@ -492,9 +432,8 @@ impl Memory {
     }
 
     fn save(&mut self, host: &mut impl Host) {
-        let whole = WholeVotes { shards: self.all_intact(), owned_in: self.map_version, life: self.life() };
-        self.custody.trail.note_whole(whole);
-        Table::Memory.put(host.store(), TRAIL_ROW, &(self.digest(), &self.custody.trail));
+        self.emptied = &self.emptied - &self.all_intact();
+        Table::Memory.put(host.store(), EMPTIED_ROW, &(self.digest(), &self.emptied));
         Table::Memory.put(host.store(), &[], &(FORMAT_VERSION, encode(self)));
         Table::Memory.put(host.store(), CUSTODY_ROW, &self.custody);
     }

@@ -11,7 +11,6 @@ mod checkpoints;
 mod clearance;
 mod custody;
 mod finishing;
-mod gathering;
 mod horizon;
 mod host;
 mod inheriting;
@@ -29,7 +28,6 @@ mod serving;
 mod suspension;
 mod sweep;
 pub(crate) mod timers;
-mod trail;
 mod turns;
 mod voting;
 mod welcomes;
@@ -39,7 +37,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use acceptor_row::AcceptorRow;
 use briefing::Briefing;
 use busy::{Busy, Group};
-use gathering::Gathering;
 pub use host::{Caller, Host};
 use inheriting::Inheriting;
 pub use job::{Job, JobDone};
@@ -70,7 +67,6 @@ pub struct Epochs {
     sweep: Sweep,
     /// By keeper.
     inheriting: BTreeMap<NodeId, Inheriting>,
-    gathering: Gathering,
     load: Load,
     budgets: PageBudgets,
     busy: Map<GroupId, Box<Busy>>,
@@ -121,7 +117,6 @@ impl Epochs {
             memory,
             briefing: Briefing::default(),
             inheriting: BTreeMap::new(),
-            gathering: Gathering::default(),
             load: Load::default(),
             budgets: PageBudgets::default(),
             busy: Map::default(),
@@ -302,11 +297,6 @@ impl Epochs {
             Message::Recover { announcement, subject } => {
                 self.memory.answer(host, from, &announcement, subject)
             }
-            Message::AskPast(shards) if from.relay == host.id().relay => {
-                host.send_when_synced(from, Message::Past(Box::new(self.memory.past(&shards))))
-            }
-            Message::Past(past) if from.relay == host.id().relay => self.handle_past(host, from, *past),
-            Message::AskPast(_) | Message::Past(_) => {}
             Message::Outdated(known) => self.memory.absorb(host, &known),
             Message::Report(report) if self.memory.trusts(host, from, &report) => match report.findings {
                 Findings::Group { group, state, values } => {
@@ -397,9 +387,6 @@ impl Epochs {
 
     /// Call after [`Host::federation`] has changed. The node recovers any shards that it gains.
     pub fn set_federation(&mut self, host: &mut impl Host) {
-        if host.federation().operator(host.id().relay).map_version != self.custody().trail.past.map_version {
-            self.gathering = Gathering::default();
-        }
         self.memory.follow_shard_map(host);
         self.sweep.follow(host, &self.memory);
     }

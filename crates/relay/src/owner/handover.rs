@@ -22,8 +22,8 @@ impl<S: Store> Owner<S> {
 
     /// Takes the operator's word that this disk has the relay's last votes, but not for shards that it has erased.
     pub fn vouch(&mut self, shards: &Shards) {
-        let shards = shards - &self.shedding.released;
-        self.run_epochs(|epochs, host| epochs.vouch(host, &shards));
+        let mut shards = shards - &self.shedding.released;
+        self.run_epochs(|epochs, host| shards = epochs.vouch(host, &shards));
         self.follower.filling.note_filled(&mut self.shared.store, &shards);
     }
 
@@ -40,11 +40,6 @@ impl<S: Store> Owner<S> {
                 }
             });
         }
-    }
-
-    pub(super) fn gather_votes(&mut self) {
-        let gathered = self.shared.with_epochs(|epochs, host| epochs.gather_votes(host));
-        self.follower.filling.note_filled(&mut self.shared.store, &gathered);
     }
 
     /// Returns the heirs.
@@ -83,7 +78,6 @@ impl<S: Store> Owner<S> {
             .votes
             .iter()
             .for_each(|(shards, _)| self.follower.filling.note_filled(&mut self.shared.store, shards));
-        self.shared.with_epochs(|epochs, host| epochs.note_records_of(host, keeper));
         let has_its_welcomes = self.upgrade.has_noted_welcomes && self.pulls.backlog(keeper) == 0;
         if self.shared.epochs.is_recovered() && has_its_welcomes {
             self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
@@ -100,16 +94,12 @@ impl<S: Store> Owner<S> {
 
 /// Whether a keeper and its heir may say this to each other. Nothing that counts towards a majority is among it.
 pub fn is_for_handover(message: &PeerMessage) -> bool {
-    use EpochPeerMessage::{
-        AskKept, AskPast, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept, Past,
-    };
+    use EpochPeerMessage::{AskKept, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept};
     match message {
         PeerMessage::Repair(_) => true,
         PeerMessage::Epoch(message) => matches!(
             message,
             AskKept(_)
-                | AskPast(_)
-                | Past(_)
                 | Kept { .. }
                 | Fetch { .. }
                 | Epochs { .. }

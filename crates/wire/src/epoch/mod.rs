@@ -23,9 +23,7 @@ pub use paxos::{
     Accept, Assent, Assented, Ballot, Certificate, Choice, Claim, Incarnation, Incarnations, PastVote,
     Prepare, Promise, Promised, Proposal, Reached, RoundMark, Vote, Voted,
 };
-pub use peer::{
-    AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Past, Report, Subject, WholeVotes,
-};
+pub use peer::{AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Report, Subject};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Records;

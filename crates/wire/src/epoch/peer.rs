@@ -120,30 +120,6 @@ pub enum EpochPeerMessage {
         group: GroupId,
         value: Hash,
     },
-    /// To the other nodes of the same relay, from an owner that lacks these shards' votes.
-    AskPast(Shards),
-    Past(Box<Past>),
-}
-
-/// What one node's disk knows of where its relay's shards have been.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Past {
-    pub map_version: u64,
-    /// The disk has all that the node did in tenures that began after this map.
-    pub speaks_after: Option<u64>,
-    /// From the maps that it has seen, oldest first, each with its owner's number.
-    pub tenures: Vec<(u16, Tenure)>,
-    pub whole: Vec<WholeVotes>,
-    /// Those that it keeps for their owners.
-    pub kept: Shards,
-}
-
-/// The disk has all of its relay's votes for these shards, up to the end of its tenure in that map.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WholeVotes {
-    pub shards: Shards,
-    pub owned_in: u64,
-    pub life: Incarnation,
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.
