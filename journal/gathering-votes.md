@@ -1,5 +1,7 @@
 # Gathering the votes of shards that move too fast
 
+This was built, forked groups, and was undone before any release had it. [The patch](gathering-votes.patch) keeps it.
+
 ## Problem
 
 An heir trusted only the last owner's votes. After two maps in quick succession that owner had none, so the relay counted as having lost its disk while every vote was on one of its disks.
@@ -17,10 +19,39 @@ Only the last was built.
 | Have the node in between say that it never voted. | It may have voted in some groups, and may have signed receipts. One that slept through the maps does not know that it was the owner. |
 | Follow the tenures back to a disk that was whole, and merge every disk since. | It needs no knowledge of who voted. Any node's sight of a map or a plan names the owners. |
 
-It runs only after a recovery has stalled, so ordinary moves are as before. The shards count as filled only once the records of all those keepers are here too.
-An empty disk speaks only for tenures after the first map that it learns, since it may have been started with an old file. It speaks for all once three relays know of no earlier life of its node.
+It ran only after a recovery had stalled.
+An empty disk spoke for tenures after the first map that it learned, and for all once three relays knew of no earlier life of its node.
 
 ## A wrong guess
 
 The first version forked a group in the last of the 48 sequences. A group kept one report for each relay, and one flag for "the keeper's report is merged", which was enough while a shard had one keeper.
 With two, one keeper's report passed for both. Each report now names its node. The search found this only because its groups hold a change that is chosen and unseen.
+
+## Why it was undone
+
+A model tester forked a group in two ways on the real programs, each in 3 of 3 runs, where 0.6.0 waits. None of the 48 sequences had lost a disk.
+
+Gathering needs each node in between to say "this disk has all that I did in that tenure". For a node that never voted, that is a claim about every other disk that it might have had. We looked for a positive proof of it.
+
+| Ground for the claim | Why it proves nothing |
+|---|---|
+| Three relays know of no earlier life of the node. | A ledger drops a life that a later one supersedes, as the third option above had said. This was [the first fork](bugs/gathered-votes-fork-a-group.md). |
+| The disk learned a map from before the tenure. | An emptied disk can learn an old map afterwards, from a stale sibling. This was [the second](bugs/emptied-node-with-old-file-forks-a-group.md). |
+| The disk was in use before the tenure, and shows no sign of loss. | So does a backup that is restored across a reboot. It has the same bytes as the disk of a node that was switched off all along, so no row can tell them apart. |
+| The earlier owner saw this very disk under its own map. | That owner may itself have missed the later maps. |
+| The disk had a first boot, and has been proved current at every start since. | This one is sound. But added nodes start as lost, and any reboot ends it, so it would hardly ever apply. |
+| The operator signs the disk's id into the map. | It rules out emptied disks. Against restored ones it needs proved starts too, so it would mend only pauses and crashes. It changes the signed map, and was not built. It is the next thing to try. |
+
+These were judged by argument, apart from the two forks.
+
+## Why the rule that remains is safe
+
+It is 0.6.0's. A keeper offers votes only if its disk recorded, when it gave the shards up, that it was intact for them, and in which map and life (`Kept`). An emptied disk has no such row, and a disk that is known to be old disowns it.
+The signed map must show that no tenure lies between that map and the heir's. So a backup from before the keeper's tenure offers nothing, and neither does an earlier owner. No node ever speaks for a tenure of which it has no record.
+An heir without an offer answers no recovery until three other relays have answered its own. Any three of the four others include a voter of each chosen value.
+
+One limit is older than gathering: a backup from within a node's own tenure, restored across a reboot, passes for intact. It counts as a faulty relay.
+
+The price is the wait that this entry began with. If three relays force a shard on before its handover has ended, it stops until operators vouch. The commands refuse such a map without `--unchecked`, and `status` reports the shard.
+
+`no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_votes` plays 30 sequences in which the node in between votes and then loses its disk. Any further attempt has to pass it.

@@ -6,8 +6,6 @@
 
 **Cause.** An heir took votes only from the last owner, and that one had never had them.
 
-**Fix.** The owner [gathers them](../gathering-votes.md) from every node that has had the shard since a disk was last whole. Until then it reports that it cannot vote.
+**Still open.** [Gathering the votes](../gathering-votes.md) forked groups, and was undone. The commands now refuse a map during a move without `--unchecked`, and the owner reports that it cannot vote. Operators then have to vouch.
 
-**Test.** `no_short_sequence_of_maps_makes_relays_forget_their_votes` plays 48 sequences with a killed or paused node, over a change that only the first owners know to be chosen.
-
-**Cost.** One more row, and two messages within a relay. If a node in between is gone for good, or first ran after the shards had left it, the relay still counts as having lost a disk. `shards_keep_their_votes_on_a_way_through_nodes_that_had_never_run` is expected to fail.
+**Test.** `no_short_sequence_of_maps_makes_relays_forget_their_votes` and the two `shards_keep_their_votes_on_a_way_through` tests are expected to fail.
