@@ -20,6 +20,9 @@ pub enum RepairMessage {
         in_bucket: Option<InBucket>,
         /// So many more answers follow, with the next ids, each with the next page of the one topic.
         further: u8,
+        /// Of the bucket's service, since two can each have a bucket of one name. Release 0.6 does not tell it.
+        #[serde(default)]
+        endpoint: Option<Hash>,
     },
     /// Topics that did not fit are left out.
     Pulled {

@@ -65,18 +65,8 @@ impl BucketJobs {
             .on_thread_start(yield_to_live_work)
             .enable_all()
             .build()?;
-        let settings = BucketSettings {
-            // Two providers can each have a bucket of one name.
-            id: Hash::of(
-                "tessellate bucket",
-                &String::from_iter(
-                    blobs.endpoint.iter().chain([&blobs.url]).map(|part| part.trim_end_matches('/')),
-                ),
-            ),
-            cache_bytes: blobs.cache_mib.saturating_mul(1 << 20),
-        };
         Ok(Some(BucketJobs {
-            settings,
+            settings: settings_of(blobs),
             bucket: Arc::new(bucket),
             runtime: Some(runtime),
             mailbox: mailbox.clone(),
@@ -252,11 +242,30 @@ fn failure(error: Error) -> BucketError {
     BucketError(error.to_string())
 }
 
+fn settings_of(blobs: &Blobs) -> BucketSettings {
+    let endpoint = blobs.endpoint.as_ref().map(|endpoint| endpoint.trim_end_matches('/'));
+    BucketSettings {
+        id: Hash::of("tessellate bucket", &blobs.url.trim_end_matches('/')),
+        endpoint: Hash::of("tessellate bucket endpoint", &endpoint),
+        cache_bytes: blobs.cache_mib.saturating_mul(1 << 20),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_bucket_keeps_the_id_that_release_0_6_gives_it() {
+        let [one, other] = ["https://one.example", "https://other.example"].map(|endpoint| {
+            let blobs = serde_json::json!({ "url": "s3://boards", "endpoint": endpoint });
+            settings_of(&serde_json::from_value(blobs).unwrap())
+        });
+        assert_eq!(one.id, Hash::of("tessellate bucket", &"s3://boards"));
+        assert_ne!(one.endpoint, other.endpoint);
+    }
 
     #[test]
     fn a_call_on_a_volume_that_hangs_fails() {

@@ -570,7 +570,9 @@ impl<S: Store> Owner<S> {
                 let fill = self.follower.filling.of(&ask.shards);
                 self.peer_reads.queue_changes(from, ask, fill)
             }
-            RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further } => {
+            RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further, endpoint } => {
+                let in_bucket =
+                    in_bucket.filter(|_| endpoint.is_none() || endpoint == self.shared.bucket.endpoint);
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors, in_bucket, further);
             }
             RepairMessage::Changes(mut changes) => {

@@ -337,6 +337,7 @@ impl Attacker {
                     cursors,
                     in_bucket: None,
                     further: 0,
+                    endpoint: None,
                 })
             }
             2 => {

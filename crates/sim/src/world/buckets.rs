@@ -84,8 +84,8 @@ impl World {
     }
 
     pub(super) fn bucket_settings(&self, node: NodeId) -> Option<BucketSettings> {
-        let id = Hash::of("bucket", &self.buckets.get(&node.relay)?.stranded.contains(&node.number));
-        Some(BucketSettings { id, cache_bytes: 16 << 20 })
+        let endpoint = Hash::of("endpoint", &self.buckets.get(&node.relay)?.stranded.contains(&node.number));
+        Some(BucketSettings { id: Hash::of("bucket", &node.relay), endpoint, cache_bytes: 16 << 20 })
     }
 
     pub(super) fn call_bucket(&mut self, node: NodeId, life: u64, job: BucketJob) {

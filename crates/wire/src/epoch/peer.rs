@@ -7,7 +7,6 @@ use super::{
     Accept, Assent, Ballot, Certificate, Choice, Claim, Epoch, Incarnation, PastVote, Prepare, Promise,
 };
 use super::{RoundMark, Trimmed, Value, Vote};
-use crate::tenure::Tenure;
 use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Shards, Signable};
 
 /// Between the owners of a shard.

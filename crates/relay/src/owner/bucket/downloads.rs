@@ -280,8 +280,14 @@ impl<S: Store> Shared<S> {
         cursor.iter_mut().filter(|(log, _)| log.is_kin_of(object.log)).for_each(|(_, head)| *head = next);
         (search.pull, search.asked_at) = (self.cx.random(), self.cx.now());
         let cursors = vec![(topic, cursor)];
-        let pull =
-            RepairMessage::Pull { id: search.pull, is_urgent: false, cursors, in_bucket: None, further: 0 };
+        let pull = RepairMessage::Pull {
+            id: search.pull,
+            is_urgent: false,
+            cursors,
+            in_bucket: None,
+            further: 0,
+            endpoint: None,
+        };
         self.cx.send(peer, Lane::Bulk, &PeerMessage::Repair(pull));
     }
 

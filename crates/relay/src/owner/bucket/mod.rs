@@ -36,8 +36,9 @@ use crate::{BucketStatus, Output};
 
 #[derive(Debug, Clone, Copy)]
 pub struct BucketSettings {
-    /// The same at the nodes of a relay that share their objects.
+    /// Both are the same at the nodes of a relay that share their objects.
     pub id: Hash,
+    pub endpoint: Hash,
     pub cache_bytes: usize,
 }
 
@@ -45,6 +46,7 @@ pub struct BucketSettings {
 pub struct BucketState {
     /// `None` at a node that keeps all blobs on its disk.
     id: Option<Hash>,
+    pub(super) endpoint: Option<Hash>,
     cache: Cache,
     uploads: Uploads,
     downloads: Downloads,
@@ -108,6 +110,7 @@ impl<S: Store> Owner<S> {
         let shared = &mut self.shared;
         shared.bucket = BucketState {
             id: Some(settings.id),
+            endpoint: Some(settings.endpoint),
             cache: Cache::new(settings.cache_bytes),
             ..BucketState::default()
         };

@@ -394,7 +394,9 @@ impl Pulls {
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
             pull.further = self.further_pages(&pull);
             let in_bucket = shared.in_bucket(peer, &cursors);
-            let request = RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further: pull.further };
+            let endpoint = in_bucket.as_ref().and(shared.bucket.endpoint);
+            let request =
+                RepairMessage::Pull { id, is_urgent, cursors, in_bucket, further: pull.further, endpoint };
             shared.cx.send(peer, lane, &PeerMessage::Repair(request));
             self.in_flight.insert(id, pull);
         }

@@ -308,6 +308,7 @@ impl Survey {
             cursors,
             in_bucket: None,
             further: 0,
+            endpoint: None,
         });
         for relay in shared.cx.id.relay.others().filter(|relay| !self.answered.contains(*relay)) {
             shared.cx.send(shared.cx.federation.owner(relay, board.shard()), Lane::Live, &pull);
