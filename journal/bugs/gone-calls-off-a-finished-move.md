@@ -6,7 +6,7 @@
 
 **Cause.** The operator's file still had the plan. Only the spare knew the later map, and the command did not ask it.
 
-**Fix.** With `--gone`, it first takes the maps of the list's spares. A spare that has yet to reach another relay has none, and the command must then be run again.
+**Fix.** With `--gone`, it first takes the maps of the list's spares. That alone still failed the tester's script, whose spare had only just started. So it also plans anew if a spare learns a later map while the call-off waits.
 
 **Test.** `a_successor_that_is_lost_after_its_move_has_ended_is_written_off`.
 

@@ -17,7 +17,7 @@ use super::seat::{Seat, SeatFiles};
 /// Each takes a thread and two descriptors.
 const CALLS_AT_ONCE: usize = 128;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Whereabouts {
     /// A node's node.toml, which names the federation file and your keys
     #[arg(long, value_name = "NODE_TOML", required_unless_present = "federation")]

@@ -217,15 +217,11 @@ fn a_successor_that_is_lost_after_its_move_has_ended_is_written_off() {
     );
     operator(&relays.cluster.dir, &line).expect(0);
     eventually(|| relays.node(0).report().is_err());
-    let version =
-        |relays: &Relays, node| relays.node(node).report().ok().map(|it| it.edition.map_versions[0]);
-    let last = version(&relays, successor);
     relays.kill([0, successor]);
     let spare = start_spare(&mut relays, "washington", 2);
-    eventually(|| version(&relays, spare) == last);
     write_list(&relays, "washington", "", &[spare]);
-    let steps = apply(&relays, "washington", "--gone 1").expect(0);
-    assert!(steps.contains("write off washington-1") && !steps.contains("call off"), "{steps}");
+    apply(&relays, "washington", "--gone 1").expect(0);
+    assert_eq!(relays.node(spare).report().unwrap().shards, tessellate_wire::Shards::all());
 }
 
 #[test]

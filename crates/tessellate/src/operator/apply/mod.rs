@@ -40,17 +40,35 @@ pub struct Arguments {
     wait: Option<u32>,
 }
 
-struct Run {
-    fleet: Fleet,
-    list: NodeList,
+#[derive(Debug, thiserror::Error)]
+#[error("a spare knows that the planned moves have got further")]
+struct StalePlan;
+
+struct Run<'a> {
+    fleet: &'a mut Fleet,
+    list: &'a NodeList,
     gone: BTreeSet<u16>,
     longest_wait: Duration,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let (mut fleet, list) = (Fleet::open(self.relay)?, NodeList::load(&self.list)?);
+        let (mut fleet, list) = (Fleet::open(self.relay.clone())?, NodeList::load(&self.list)?);
         let _lock = (!self.dry_run).then(|| fleet.seat.lock()).transpose()?;
+        let mut tried = None;
+        loop {
+            let outcome = self.plan_and_take(&mut fleet, &list);
+            let version = fleet.seat.operator().map_version;
+            match outcome {
+                Err(error) if error.is::<StalePlan>() && tried.replace(version) < Some(version) => {
+                    output::note(format!("{StalePlan}, so the steps start over"))
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn plan_and_take(&self, fleet: &mut Fleet, list: &NodeList) -> anyhow::Result<()> {
         if !self.gone.is_empty() {
             // A spare may be all that is left to know how far a plan has got.
             let listed = list.nodes.iter().map(|entry| entry.node());
@@ -76,7 +94,7 @@ impl Arguments {
                 "the number {number} may have been used before; a new node needs {unused} or a higher one"
             );
         }
-        let steps = steps::plan(fleet.seat.operator(), &list, &gone)?;
+        let steps = steps::plan(fleet.seat.operator(), list, &gone)?;
         (1..)
             .zip(&steps)
             .for_each(|(nth, step)| output::progress(format!("{nth:3}. {}", step.describe(&map.name))));
@@ -88,7 +106,7 @@ impl Arguments {
     }
 }
 
-impl Run {
+impl Run<'_> {
     fn take_all(&mut self, steps: &[Step]) -> anyhow::Result<()> {
         for (nth, step) in (1..).zip(steps) {
             self.take(step)
@@ -115,7 +133,7 @@ impl Run {
             moves(report).filter(|_| !are_moves_stuck).or_else(|| obstacle(step, report))
         })?;
         let (mut map, nodes) = (steps::start(self.fleet.seat.operator(), &self.gone), self.nodes());
-        step.change(&mut map, &self.list)?;
+        step.change(&mut map, self.list)?;
         self.fleet.seat.set_lasting_name(map.lasting_name);
         match step {
             Step::CallOff => self.fleet.seat.call_off_plan()?,
@@ -151,6 +169,11 @@ impl Run {
                 answers.iter().flat_map(|answer| &answer.outcome).any(|report| version_at(report) > last);
             ensure!(!is_overtaken, "another command has changed your map meanwhile");
             let reports = Vec::from_iter(answers.iter().flat_map(|answer| &answer.outcome));
+            let ahead = Vec::from_iter(reports.iter().filter(|report| version_at(report) > version));
+            let calls_off = steps::is_heir_gone(self.fleet.seat.operator(), &self.gone);
+            if calls_off && !ahead.is_empty() && ahead.iter().all(|report| report.is_spare) {
+                bail!(StalePlan);
+            }
             reports.iter().try_for_each(|report| self.ensure_listens(report))?;
             if awaits_moves {
                 self.ensure_heirs_have_room(&reports)?;

@@ -52,7 +52,7 @@ pub fn start(present: &Operator, gone: &BTreeSet<u16>) -> Operator {
 }
 
 /// Only the giver signs a step, and only at its heir's request. So the plan then stands still where the giver has it.
-fn is_heir_gone(present: &Operator, gone: &BTreeSet<u16>) -> bool {
+pub fn is_heir_gone(present: &Operator, gone: &BTreeSet<u16>) -> bool {
     present.plan.moves.first().is_some_and(|next| gone.contains(&next.to) && !gone.contains(&next.from))
 }
 
