@@ -21,6 +21,7 @@ Only an admin may present. An editor could otherwise name an old epoch, and have
 - A newcomer that folds from the presented snapshot repeats its mistakes. So while an earlier writer remains, one such writer must sign each snapshot.
 - When that writer returns, it may confirm a later snapshot than the presented one. That trim inherits the presented one's epoch, or the newcomer could read the retained records.
 - A relay that is refilled after the presenter has left cannot see that it was an admin. Relays therefore endorse a presentation, under another digest than a confirmation.
+- Changes of links go out in order, so revoking an old link would have waited for a new one's snapshot, now without a limit. It goes ahead.
 - A sharer that lacks a key which a reset has skipped never syncs. It shares if it knows of no deletion, since two scripts showed that the add may be what brings the key back.
 
 ## Wrong guesses and numbers

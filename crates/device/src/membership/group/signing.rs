@@ -32,11 +32,17 @@ impl Group {
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
         let own_user = context.account.identity().user();
-        if self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { .. })) {
+        if self
+            .wishes
+            .values()
+            .any(|wish| matches!(wish.goal, Goal::Add { .. } | Goal::Act(Action::RevokeInvite(_))))
+        {
             self.load(context.host, context.account);
         }
         let mut earlier: Set<Lane> = Set::default();
         let (mut ready, mut follows_removal) = (Vec::new(), false);
+        // Its snapshot may take long, and an older link must not stay open for that.
+        let mut is_link_waiting = false;
         let mut overtaken: Vec<u64> = Vec::new();
         let removals: Vec<_> = self.wishes.iter().filter(|(_, wish)| wish.goal.is_removal()).collect();
         let shutting_out = self.wishes.iter().filter(|(_, wish)| wish.goal.shuts_out_a_reader());
@@ -46,7 +52,7 @@ impl Group {
             let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
                 let follows =
                     earlier.contains(&Lane::Everything) || lane == Lane::Everything && !earlier.is_empty();
-                !earlier.insert(lane) || follows
+                !(earlier.insert(lane) || is_link_waiting && self.revokes_an_open_link(&wish.goal)) || follows
             });
             // Signed any sooner, a new link would be ended by the removal that was asked before it.
             let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
@@ -67,6 +73,7 @@ impl Group {
                 {
                     return false;
                 }
+                is_link_waiting |= matches!(wish.goal, Goal::Invite { .. });
                 let is_overtaken = later
                     .any(|(_, removal)| wish.goal.must_precede(&removal.goal, context.account.identity()));
                 let would_leak = is_overtaken && context.host.knows_of_residue(self.id());
@@ -125,6 +132,11 @@ impl Group {
     fn adds_a_member(&self, goal: &Goal) -> bool {
         matches!((goal, &self.replica), (Goal::Add { user, .. }, Some(replica))
             if replica.member.roster().role(*user).is_some())
+    }
+
+    fn revokes_an_open_link(&self, goal: &Goal) -> bool {
+        matches!((goal, &self.replica), (Goal::Act(Action::RevokeInvite(link)), Some(replica))
+            if replica.member.roster().invites().any(|(open, _)| open == *link))
     }
 
     /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
-use tessellate_sim::{Dev, World, ms, nth_board, relay};
+use tessellate_sim::{Dev, Fate, World, ms, nth_board, relay};
 use tessellate_wire::GroupId;
 
 use super::renewing::{SECRET, add, has_read_secret, type_and_delete, world};
@@ -232,4 +232,20 @@ fn a_link_that_is_used_just_after_a_deletion_leads_to_the_board_as_it_stands() {
     world.act(guest, |core| core.with_membership(|it, host| it.accept_invite(host, &link))).unwrap();
     world.open(guest, group);
     assert!(!has_read_secret(&mut world, guest, group), "the guest reads deleted text");
+}
+
+#[test]
+fn an_old_link_is_revoked_while_a_new_one_waits_for_its_snapshot() {
+    let mut world = world(12);
+    let ([ann], group) = team(&mut world);
+    let (_, old) = ask_for_link(&mut world, ann, group);
+    world.await_outcome(ann, old).unwrap();
+    let invite = world.act(ann, |core| core.with_membership(|it, host| it.invites(host, group)))[0].invite;
+    type_and_delete(&mut world, ann, group);
+    world.tamper(move |packet| super::notice_from(packet, ann).map_or(Fate::Deliver, |_| Fate::Drop));
+    let (_, new) = ask_for_link(&mut world, ann, group);
+    world.commit(ann, group, Change::RevokeInvite { invite });
+    assert!(world.outcome(ann, new).is_none());
+    world.stop_tampering();
+    world.await_outcome(ann, new).unwrap();
 }
