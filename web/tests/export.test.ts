@@ -4,9 +4,10 @@ import assert from 'node:assert/strict';
 import { appendFileSync, readFileSync, readdirSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, afterEach, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 
 import { Cluster } from '../scripts/cluster.js';
-import { buildHarness, createBoard, newUser, resume, save } from './support/harness.js';
+import { buildHarness, createBoard, newUser, pair, resume, save } from './support/harness.js';
 import { World, becomes, eventually } from './support/world.js';
 
 const nodesOf = (folder: string) =>
@@ -65,6 +66,31 @@ test('an edit that release 0.4.0 refused is exported and reported until it is di
   assert.deepEqual(await ada.page.evaluate(exported, board), { goal: 'May' });
 });
 
+test('a restore beside two relays reads them first', async () => {
+  const [ada, bo, board] = await pair(world, root);
+  await save(ada.page, 'goal', 'May');
+  const version = await ada.page.evaluate(async () => {
+    const id = await provider.board.saveVersion('Good');
+    await provider.board.version(id);
+    provider.destroy();
+    return id;
+  });
+  await save(bo.page, 'goal', 'spoilt');
+  const relays = await ada.page.evaluate(() => client.connectivity.relays);
+  const paused = relays.filter(({ current }) => !current).slice(1);
+  try {
+    for (const { name } of paused) world.signalRelay(name, 'SIGSTOP');
+    await becomes(ada.page, () => client.connectivity.state, 'cut-off');
+    // By then no call waits for a majority.
+    await sleep(5500);
+    ada.line.delayMs = 100;
+    await ada.page.evaluate(({ board, version }) => client.board(board).restoreVersion(version), { board, version });
+  } finally {
+    for (const { name } of paused) world.signalRelay(name, 'SIGCONT');
+  }
+  await becomes(bo.page, () => map.get('goal'), 'May');
+});
+
 test('an export ends although the board cannot be synced, since three relays are full', async () => {
   const ada = await newUser(world, root);
   const board = await createBoard(ada);
@@ -76,5 +102,11 @@ test('an export ends although the board cannot be synced, since three relays are
   await save(ada.page, 'saved', 'twice');
   await ada.page.reload();
   await resume(ada.page, board);
-  assert.deepEqual(await ada.page.evaluate(exported, board), { saved: 'twice' });
+  await assert.rejects(ada.page.evaluate(exported, board), /have not confirmed/);
+  const ownCopy = await ada.page.evaluate(async () => {
+    const copy = new lib.Y.Doc();
+    lib.Y.applyUpdate(copy, await provider.board.export({ ownCopy: true }));
+    return copy.getMap('board').toJSON();
+  });
+  assert.deepEqual(ownCopy, { saved: 'twice' });
 });

@@ -80,10 +80,13 @@ export class Board extends Group {
 
   /**
    * The board as one Yjs update, with this device's refused edits. It syncs first. Offline and after a removal it is
-   * the device's own copy, and rejects if the board has never reached the device.
+   * the device's own copy, and rejects if the board has never reached the device. While connected it rejects if
+   * relays cannot confirm the board, unless the app accepts its `ownCopy`.
    */
-  export(): Promise<Uint8Array> {
-    return this.client.tab.call('exportBoard', this.id);
+  async export(options: { ownCopy?: boolean } = {}): Promise<Uint8Array> {
+    check.options({ options });
+    check.flag({}, { ownCopy: options.ownCopy });
+    return this.client.tab.call('exportBoard', this.id, options.ownCopy === true);
   }
 
   /** The versions that this writer may see, oldest first. Like the other calls about versions, it syncs first if it can. */

@@ -76,6 +76,8 @@ impl Core {
         };
         to_js(&views::BoardStatus {
             synced: status.is_synced,
+            syncs_asked: status.syncs_asked as f64,
+            syncs_ended: status.syncs_ended as f64,
             claimed: status.claimed_by.is_some(),
             caught_up: status.is_caught_up,
             saving: self.device.is_saving(board, &status),

@@ -101,6 +101,8 @@ struct Relay {
 #[serde(rename_all = "camelCase")]
 pub struct BoardStatus {
     pub synced: bool,
+    pub syncs_asked: f64,
+    pub syncs_ended: f64,
     pub caught_up: bool,
     pub claimed: bool,
     pub saving: bool,

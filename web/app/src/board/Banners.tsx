@@ -59,7 +59,7 @@ export function Banners({ session, provider, info, freshness }: Props) {
     (isJoining && 'This device has yet to be let in. Any other member who is online can do that.');
   const clear = () => run(() => board.clear().then(() => location.replace('#/')));
   const restore = async () => {
-    const copy = await storeOldImagesAgain(board, doc, await board.export());
+    const copy = await storeOldImagesAgain(board, doc, await board.export({ ownCopy: true }));
     // On connecting, the device looks whether the board now has all that was refused.
     provider.disconnect();
     try {

@@ -142,7 +142,7 @@ export function makeCalls(
       );
       await driver.disk.database.shred();
     },
-    exportBoard: (board: BoardId) => openBoard(board).export(),
+    exportBoard: (board: BoardId, acceptsOwnCopy: boolean) => openBoard(board).export(acceptsOwnCopy),
     recoverBoard: (board: BoardId) => openBoard(board).recover(),
     ...makeVersionCalls(driver, openBoard, once, callerGone),
 

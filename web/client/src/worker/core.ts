@@ -51,6 +51,9 @@ export type CoreEvent =
 
 export interface BoardStatus {
   synced: boolean;
+  /** The calls of `syncBoard`, and how many of those have had their sync. */
+  syncsAsked: number;
+  syncsEnded: number;
   caughtUp: boolean;
   claimed: boolean;
   /** The board, or own work on it, is still on its way to being saved. */

@@ -8,11 +8,10 @@ import type { Contents, FromView, Outermost, ToView, ViewState } from '../protoc
 import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
+import { isOffline, readBoard } from './reading.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
 const FORWARD_BYTES = 128 << 10;
-/** How long a device may be without a majority, as after its start, before an export makes do with its own copy. */
-const REACH_WITHIN_MS = 5000;
 export const EMPTY_UPDATE_BYTES = 2;
 /** A smaller copy of a board costs little to send again, so it is stored at once. */
 const LARGE_COPY_BYTES = 64 << 10;
@@ -200,13 +199,20 @@ export class OpenBoard {
   }
 
   /** Syncs first, since the device may never have read the board, or not lately. */
-  async export(): Promise<Uint8Array> {
-    await this.readNow();
+  async export(acceptsOwnCopy: boolean): Promise<Uint8Array> {
+    const isSynced = await this.readNow(!acceptsOwnCopy);
+    const { claimed, creating, standing } = this.status();
+    const mayRead = (standing === 'writer' || standing === 'viewer') && !creating && !isOffline(this.driver);
+    if (mayRead && !acceptsOwnCopy && (!isSynced || claimed))
+      throw new TessellateError(
+        'unavailable',
+        'the relays have not confirmed that this copy has every saved edit; pass { ownCopy: true } to export it anyway',
+      );
     const update = this.driver.core.exportBoard(this.id);
     this.noteSeen();
-    if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
+    if (update.length <= EMPTY_UPDATE_BYTES && !isSynced && !creating)
       throw new TessellateError(
-        this.status().standing === 'outsider' ? 'not-member' : 'unavailable',
+        standing === 'outsider' ? 'not-member' : 'unavailable',
         'this device has no copy of the board, and cannot read it now',
       );
     return update;
@@ -248,18 +254,19 @@ export class OpenBoard {
     else await this.read();
   }
 
-  private readNow(): Promise<void> {
-    return this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh() : this.read();
+  private readNow(needsSync = false): Promise<boolean> {
+    return this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh(needsSync) : this.read(needsSync);
   }
 
   /** Views stay synced meanwhile. An app that exports at each `sync` event would otherwise never stop. */
-  private async readAfresh(): Promise<void> {
+  private async readAfresh(needsSync: boolean): Promise<boolean> {
     this.freshReads++;
     this.syncedAtChanges = this.driver.connectivityChanges;
     this.driver.act((core) => core.syncBoard(this.id));
-    await this.read();
+    const isSynced = await this.read(needsSync);
     this.freshReads--;
     this.driver.requestTurn();
+    return isSynced;
   }
 
   private get isSyncingAgain(): boolean {
@@ -267,23 +274,20 @@ export class OpenBoard {
     return this.freshReads > 0 && isInReach && connectivityChanges === this.syncedAtChanges;
   }
 
-  /** Resolves once the board is synced, or cannot be for now. */
-  private async read(): Promise<void> {
+  /** Resolves to true once the board is synced, and to false if it cannot be for now. */
+  private async read(needsSync = false): Promise<boolean> {
     this.load();
-    const askedAtMs = performance.now();
-    const isAsReadAsCanBe = () => {
-      const { synced, caughtUp, standing } = this.status();
-      // Relays that answer may still bear no witness, as when their disks are full.
-      if (caughtUp && performance.now() > askedAtMs + REACH_WITHIN_MS) return true;
-      if (synced || standing === 'outsider') return true;
-      if (standing === 'joining') return performance.now() > askedAtMs + REACH_WITHIN_MS;
-      return !this.driver.isInReach && performance.now() > this.driver.inReachAtMs + REACH_WITHIN_MS;
-    };
     this.reads++;
-    const ticks = setInterval(() => this.driver.requestTurn(), REACH_WITHIN_MS / 20);
-    await this.driver.until(() => isAsReadAsCanBe() || undefined);
-    clearInterval(ticks);
+    const isSynced = await readBoard(this.driver, this.id, needsSync);
     this.reads--;
+    return isSynced;
+  }
+
+  /** A restore that compared its version with an old copy would undo only some of the later edits. */
+  expectCaughtUp(): void {
+    const { caughtUp, standing } = this.status();
+    if (!caughtUp && !this.isSyncingAgain && standing === 'writer')
+      throw new TessellateError('unavailable', 'the board cannot be read now, so nothing was changed');
   }
 
   close(): void {

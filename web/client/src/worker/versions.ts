@@ -46,6 +46,7 @@ export function makeVersionCalls(
       }),
     prepareRestore: (board: BoardId, id: VersionId, keptAs: VersionId | undefined) =>
       openBoard(board).afterReading(async () => {
+        openBoard(board).expectCaughtUp();
         const prepared = await answer((core) => {
           const update = core.prepareRestore(board, id, keptAs);
           // The page makes the edit, which leaves out what the board has already.
@@ -58,6 +59,7 @@ export function makeVersionCalls(
       }),
     restoreVersion: (board: BoardId, id: VersionId) =>
       openBoard(board).afterReading(async () => {
+        if (!once.hasRun) openBoard(board).expectCaughtUp();
         // In one step, or a second call would prepare the same insertions.
         await answer((core) => {
           if (once.hasRun) return true;
