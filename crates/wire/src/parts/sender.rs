@@ -10,6 +10,8 @@ use crate::{Set, Time, Topic};
 
 /// Small messages that follow a large one are joined up to this, so that each does not cost a part.
 const JOINED_BYTES: usize = 16 << 10;
+/// A message that is owed more than this lets only small ones go first.
+const BORNE_BYTES: usize = 16 << 10;
 
 /// One direction of one connection.
 #[derive(Default)]
@@ -27,6 +29,15 @@ struct Bulk {
     topic: Option<Topic>,
     /// Empty once the message is withdrawn.
     rest: Bytes,
+    /// Its share of the line: half of what has gone ahead of it, less what it has sent since.
+    owed: usize,
+}
+
+impl Bulk {
+    fn gives_way_to(&self, other: &Bulk) -> bool {
+        other.rest.len() <= self.rest.len() / 2
+            && (self.owed <= BORNE_BYTES || other.rest.len() <= WHOLE_BYTES)
+    }
 }
 
 impl Sender {
@@ -41,7 +52,7 @@ impl Sender {
         if self.waiting.is_empty() && self.begun.is_empty() {
             self.window.begin_transfer();
         }
-        self.waiting.push_back(Bulk { topic, rest: message });
+        self.waiting.push_back(Bulk { topic, rest: message, owed: 0 });
     }
 
     /// Like [`Sender::push`], for a receiver that takes several messages at once.
@@ -91,6 +102,12 @@ impl Sender {
         let (next, size) = self.next_part()?;
         self.window.room_at(size).filter(|at| *at <= now)?;
         let mut bulk = next.map_or_else(|| self.begun.pop(), |index| self.waiting.remove(index))?;
+        if let Some(index) = next {
+            for passed in self.waiting.range_mut(..index).chain(&mut self.begun) {
+                passed.owed = (passed.owed + bulk.rest.len() / 2).min(2 * BORNE_BYTES);
+            }
+        }
+        bulk.owed = bulk.owed.saturating_sub(size);
         let bytes = bulk.rest.split_to(size);
         self.window.note_sent(size, now);
         let then = if bulk.rest.is_empty() {
@@ -118,7 +135,7 @@ impl Sender {
         let before = self.unsent_bytes();
         self.waiting.retain(|bulk| !is_doomed(bulk.topic));
         for bulk in self.begun.iter_mut().filter(|bulk| is_doomed(bulk.topic)) {
-            *bulk = Bulk { topic: None, rest: Bytes::new() };
+            *bulk = Bulk { topic: None, rest: Bytes::new(), owed: 0 };
         }
         self.unsent_bytes() < before
     }
@@ -178,10 +195,12 @@ impl Sender {
     /// The oldest goes next, unless a later one has half its size. Likewise that interrupts one that has begun.
     fn next_to_begin(&self) -> Option<usize> {
         let mut passed: Set<Topic> = self.begun.iter().filter_map(|bulk| bulk.topic).collect();
-        let (mut next, mut to_beat) = (None, self.begun.last().map_or(usize::MAX, |bulk| bulk.rest.len()));
+        let (mut next, mut to_beat) = (None, self.begun.last());
         for (index, bulk) in self.waiting.iter().enumerate() {
-            if bulk.topic.is_none_or(|topic| passed.insert(topic)) && bulk.rest.len() <= to_beat / 2 {
-                (next, to_beat) = (Some(index), bulk.rest.len());
+            if bulk.topic.is_none_or(|topic| passed.insert(topic))
+                && to_beat.is_none_or(|it| it.gives_way_to(bulk))
+            {
+                (next, to_beat) = (Some(index), Some(bulk));
             }
         }
         next
@@ -196,6 +215,23 @@ mod tests {
     use super::*;
     use crate::GroupId;
     use crate::parts::Assembler;
+
+    #[test]
+    fn a_large_message_keeps_a_share_beside_an_endless_run_of_smaller_ones() {
+        let (mut sender, mut assembler, mut now) = (Sender::default(), Assembler::default(), Time(0));
+        let [large, small] = [0, 1].map(|group| Topic::of_group(GroupId([group; 32])));
+        sender.push(Some(large), vec![0; 200_000].into(), now);
+        while sender.has_unsent(large) {
+            assert!(sender.sent_bytes() < 700_000, "the large one starves");
+            if !sender.has_waiting(small) {
+                sender.push(Some(small), vec![0; 10_000].into(), now);
+            }
+            now = Time(now.0 + 300_000);
+            let part = sender.poll(now).unwrap();
+            sender.handle_took(Took { bytes: part.bytes.len() as u32, at: now }, now);
+            assembler.take(part).unwrap();
+        }
+    }
 
     proptest! {
         /// Each step queues bulk, cuts a frame or withdraws a topic, and then lets the link run for a while.
