@@ -11,6 +11,10 @@ In each case a relay had lied, and a reader then fetched one useless page for ev
 | 160034043 | Two relays had different bases for a rootless graft. The round that showed the better one also failed, so the reader left before it could read there, and got the worse base again. | That first failure is not held against the relay. `a_reader_stays_at_the_first_relay_that_has_more_of_a_rootless_graft` |
 | 170022249 at 9929dda2 | The same with a retired log that a liar had made the reader unread. It went back and forth between the liar and honest relays. | The same. `a_reader_stays_at_the_relay_where_it_gets_back_a_retired_log` |
 
+**After 0.6.0.** A relay can have trimmed a story under a snapshot that has since given way to one of another story. No snapshot then ends where that story begins, and only a graft could be entered without one. Seed 181024018 at 230106d0 met this too.
+Now any story of a forked log is entered as [rootless](made-up-graft-hides-a-saved-edit.md) if the snapshot leaves it short. That gives a liar nothing that a made-up graft did not: the start proves nothing to a witness that still has it, and no fold covers it. Witnesses already named such starts.
+The test is `a_newcomer_syncs_at_a_relay_whose_own_story_no_snapshot_leads_into`.
+
 **Still open.** In seed 178003415 at 2f94b4f7, writers read a liar's story under the name of another of its logs. An honest relay's log of that name is shorter, so it hides all of it, and no snapshot leads there.
 
 **Wrong guesses.** The second fix alone moved the stall to the story with the log's own name: the reader gave that name's head to the branch, whose start now matched. So a name is also the last resort.

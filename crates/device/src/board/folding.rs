@@ -198,9 +198,11 @@ impl Folding {
         let mut start = Cursor::default();
         bases.iter().for_each(|base| start.skip_to(&reach(&base.covers, &offers.trimmed, feed)));
         if self.notice.is_none() {
-            // To cover a graft is to vouch for its start.
+            // To cover a story is to vouch for its start.
+            let rootless = feed.cursor.rootless();
             covers.retain(|(log, _)| {
-                !log.is_graft() || start.has_read((*log, head_of(&offers.trimmed, *log).position))
+                (!log.is_graft() && rootless.iter().all(|(story, _)| story != log))
+                    || start.has_read((*log, head_of(&offers.trimmed, *log).position))
             });
             let mut furthest = Cursor::at(covers, false);
             // The board loads a snapshot whose mark is new to it, and so knows the retired logs.

@@ -165,8 +165,9 @@ impl Journal {
         }
         if confirmed != self.stored_cursor {
             rows.put(Table::Cursor.of_topic(topic), &confirmed);
-            if confirmed.iter().any(|(log, _)| log.is_graft()) {
-                rows.put(Cursor::key_of_rootless(self.board), &cursor.rootless());
+            let (key, rootless) = (Cursor::key_of_rootless(self.board), cursor.rootless());
+            if !rootless.is_empty() || rows.get_bytes(&key).is_some() {
+                rows.put(key, &rootless);
             }
             self.stored_cursor = confirmed;
         }

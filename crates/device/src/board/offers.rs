@@ -178,8 +178,10 @@ impl Offers {
             // A lie may have made the device step back in a retired log.
             covers.extend(self.trimmed.iter().filter(|(log, _)| head_of(&notice.covers, *log).position == 0));
         }
-        let skips =
-            |covers: &Heads| [reach(covers, &self.trimmed, feed), self.rootless_under(covers)].concat();
+        let skips = |covers: &Heads| {
+            let entered = reach(covers, &self.trimmed, feed);
+            [&entered[..], &self.rootless_under(covers, &entered, feed)].concat()
+        };
         let saves = feed.cursor.distance_to(&skips(&covers));
         let is_only_start = feed.cursor.distance_to(&self.trimmed) > 0 || content.dispute.is_some();
         // The records under it may hold content that has been deleted since, or stand for oversized edits.
@@ -208,13 +210,23 @@ impl Offers {
         }
     }
 
-    /// The grafts that begin at no head of any snapshot on offer, if this one covers as much of another story.
-    fn rootless_under(&self, covers: &Heads) -> Heads {
+    /// The stories that begin at no head of any snapshot on offer, if this one covers as much of another. `entered` is how
+    /// far it leads into the relay's logs.
+    fn rootless_under(&self, covers: &Heads, entered: &Heads, feed: &Feed) -> Heads {
         let is_rooted = |log: LogId, base: Head| {
             self.unchecked_notices().any(|notice| story_ending_at(&notice.covers, log, base).is_some())
         };
-        let grafts = self.trimmed.iter().copied().filter(|(log, _)| log.is_graft());
-        grafts.filter(|&(log, base)| covers_base(covers, log, base) && !is_rooted(log, base)).collect()
+        // The snapshot that it was trimmed under may have given way to one of another story.
+        let is_stranded = |log: LogId, base: Head| {
+            let mut held = feed.target().into_iter().flatten();
+            head_of(entered, log).position < base.position
+                && held.any(|(other, _)| other.is_branch() && other.is_family_of(log))
+        };
+        let stories =
+            self.trimmed.iter().copied().filter(|&(log, base)| log.is_graft() || is_stranded(log, base));
+        stories
+            .filter(|&(log, base)| covers_base(covers, log.graft(&base.hash), base) && !is_rooted(log, base))
+            .collect()
     }
 
     fn unchecked_notices(&self) -> impl Iterator<Item = SnapshotNotice> {
@@ -318,8 +330,8 @@ impl Snapshot {
         let named = self.covers.iter().chain(feed.target().into_iter().flatten()).copied();
         let branches: Vec<LogId> =
             named.chain(feed.cursor.heads()).map(|(log, _)| log).filter(|log| log.is_branch()).collect();
-        let (covered, cursor) = (self.enter(&offers.trimmed, feed, &feed.cursor), &mut feed.cursor);
-        let rootless = offers.rootless_under(&self.covers);
+        let covered = self.enter(&offers.trimmed, feed, &feed.cursor);
+        let (rootless, cursor) = (offers.rootless_under(&self.covers, &covered, feed), &mut feed.cursor);
         let reach: Heads = [&covered[..], &rootless].concat();
         let is_base = content.skipped.distance_to(&cursor.heads()) == 0;
         // Nothing links what was read of a skipped log to the snapshot's head, so it may have been another story.

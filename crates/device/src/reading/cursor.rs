@@ -53,7 +53,7 @@ struct Log {
     confirmed: Head,
     /// The chain hash after each record beyond `confirmed`.
     trail: VecDeque<Hash>,
-    /// How many of a graft's first records were skipped on a relay's word, with no snapshot that ends there.
+    /// How many of a story's first records were skipped on a relay's word, with no snapshot that ends there.
     unproven: u64,
 }
 
@@ -73,10 +73,10 @@ impl Cursor {
     pub fn stored<S: Store>(rows: &Rows<S>, board: BoardId) -> Cursor {
         let mut cursor = Cursor::at(rows.get(&Table::Cursor.of_board(board)).unwrap_or_default(), true);
         cursor.retire(rows.get::<Heads>(&Table::Retired.of_board(board)).unwrap_or_default());
-        if cursor.logs.iter().any(|log| log.id.is_graft()) {
-            let bases: Vec<Place> = rows.get(&Cursor::key_of_rootless(board)).unwrap_or_default();
-            bases.into_iter().for_each(|(log, base)| cursor.log_mut(log).unproven = base);
-        }
+        let mut bases: Vec<Place> = rows.get(&Cursor::key_of_rootless(board)).unwrap_or_default();
+        // Earlier releases left the row behind when its last graft had gone.
+        bases.retain(|base| cursor.has_read(*base));
+        bases.into_iter().for_each(|(log, base)| cursor.log_mut(log).unproven = base);
         cursor
     }
 
@@ -106,7 +106,7 @@ impl Cursor {
         self.retired.values().map(|log| (log.id, log.confirmed)).filter(|head| !is_mark(head))
     }
 
-    /// The grafts whose starts nothing accounts for, with their bases.
+    /// The stories whose starts nothing accounts for, with their bases.
     pub fn rootless(&self) -> Vec<Place> {
         self.logs.iter().filter(|log| log.unproven > 0).map(|log| (log.id, log.unproven)).collect()
     }
@@ -313,7 +313,7 @@ impl Cursor {
         }
     }
 
-    /// The same for the bases of grafts that are no snapshot's heads.
+    /// The same for the bases of stories that are no snapshot's heads.
     pub fn skip_to_rootless(&mut self, bases: &Heads) {
         for &(id, base) in bases {
             if self.relation(id, base) == Relation::Ahead {

@@ -129,7 +129,6 @@ fn a_graft_is_rooted_by_a_snapshot_that_has_retired_its_log() {
 
 /// Only relay 2 had its story when the second snapshot covered a longer one under the same name.
 #[test]
-#[should_panic(expected = "it never syncs at relay 2")]
 fn a_newcomer_syncs_at_a_relay_whose_own_story_no_snapshot_leads_into() {
     let mut world = world(1, |limits| limits.keep_trimmed_s = 0);
     let ([ann], group) = team(&mut world);
