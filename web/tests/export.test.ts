@@ -84,7 +84,10 @@ test('a restore beside two relays reads them first', async () => {
     // By then no call waits for a majority.
     await sleep(5500);
     ada.line.delayMs = 100;
-    await ada.page.evaluate(({ board, version }) => client.board(board).restoreVersion(version), { board, version });
+    await ada.page.evaluate(({ board, version }) => client.board(board).restoreVersion(version), {
+      board,
+      version,
+    });
   } finally {
     for (const { name } of paused) world.signalRelay(name, 'SIGCONT');
   }

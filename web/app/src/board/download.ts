@@ -8,7 +8,10 @@ import { readContents } from './contents';
  * Resolves to the number of images that it lacks.
  */
 export async function downloadCopy({ board }: TessellateProvider, title: string): Promise<number> {
-  const { elements, files, missingImages, notes } = await readContents(board, await board.export({ ownCopy: true }));
+  const { elements, files, missingImages, notes } = await readContents(
+    board,
+    await board.export({ ownCopy: true }),
+  );
   const scene = JSON.parse(serializeAsJSON(elements, {}, files, 'local')) as object;
   const copy = JSON.stringify({ ...scene, notes }, null, 2);
   const link = document.createElement('a');

@@ -255,7 +255,9 @@ export class OpenBoard {
   }
 
   private readNow(needsSync = false): Promise<boolean> {
-    return this.isLoaded && (this.isSyncingAgain || this.status().synced) ? this.readAfresh(needsSync) : this.read(needsSync);
+    return this.isLoaded && (this.isSyncingAgain || this.status().synced)
+      ? this.readAfresh(needsSync)
+      : this.read(needsSync);
   }
 
   /** Views stay synced meanwhile. An app that exports at each `sync` event would otherwise never stop. */

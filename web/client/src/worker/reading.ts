@@ -12,12 +12,14 @@ const CONFIRMED_WITHIN_MS = 15_000;
 /** Resolves to whether a sync has ended. A caller that can do without one waits less long. */
 export async function readBoard(driver: Driver, board: BoardId, needsSync: boolean): Promise<boolean> {
   const status = () => driver.core.boardStatus(board) as BoardStatus;
-  const [askedAtMs, call] = [performance.now(), status().syncsAsked];
+  const askedAtMs = performance.now();
+  // A sync that has ended already says nothing of the present.
+  const call = status().syncsEnded < status().syncsAsked ? status().syncsAsked : Infinity;
   let behindAtMs = askedAtMs;
   const outcome = () => {
     const { synced, syncsEnded, caughtUp, standing } = status();
     const nowMs = performance.now();
-    if (synced || (call > 0 && syncsEnded >= call)) return true;
+    if (synced || syncsEnded >= call) return true;
     if (!caughtUp) behindAtMs = nowMs;
     const hasWaited = nowMs > askedAtMs + REACH_WITHIN_MS;
     if (standing === 'outsider') return false;
