@@ -4,8 +4,8 @@ use rand::SeedableRng;
 use serde::Serialize;
 use tessellate_device::Event;
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, LATER_FEATURE, Message, Unsealed, World, ms, relay};
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_sim::{Dev, Fate, LATER_FEATURE, Message, Unsealed, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{
@@ -120,13 +120,49 @@ fn a_relay_cannot_make_up_a_later_record_for_devices_that_have_every_feature() {
 #[test]
 fn a_device_that_lacks_a_feature_waits_for_any_later_record_until_it_is_upgraded() {
     let (mut world, [ann, bob, cy], group) = team(86_000_013);
-    world.asked_of_devices = Features::NONE;
-    RelayId::ALL.into_iter().for_each(|relay| world.upgrade(relay));
-    world.turn_on(tessellate_sim::LATER_FEATURE).unwrap();
+    turn_on_later_feature(&mut world);
     world.settle();
     world.kill(cy);
     put_in_log(&mut world, group, Records::one(&[LATER, 1]));
     assert_outdated(&mut world, [ann, bob], group, LATER_FEATURE);
     [ann, bob].into_iter().for_each(|device| world.upgrade(device));
     assert_mended(&mut world, [ann, bob], group);
+}
+
+fn turn_on_later_feature(world: &mut World) {
+    world.asked_of_devices = Features::NONE;
+    RelayId::ALL.into_iter().for_each(|relay| world.upgrade(relay));
+    world.turn_on(LATER_FEATURE).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it is synced without the record")]
+fn a_device_from_which_a_feature_is_hidden_waits_for_a_removed_writers_later_record() {
+    let (mut world, [ann, bob, cy], group) = team(1);
+    crate::move_to(&mut world, bob, relay(4));
+    crate::pin(&mut world, bob, relay(4));
+    world.tamper(move |packet| match crate::message_to(packet, bob) {
+        Some(ToDevice::Charter(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    turn_on_later_feature(&mut world);
+    world.run_for(ms(30_000));
+    let key = world.device(cy).membership().identity().key.clone();
+    let record = of_later_kind(group, epoch(&world, cy, group), &key);
+    put_in_log(&mut world, group, Records::one(&record));
+    world.run_for(ms(2_000));
+    world.commit(ann, group, Change::Remove { user: world.user(cy) });
+    let is_fooled = world.run_within(ms(30_000), |world| is_synced(world, bob, group));
+    assert!(!is_fooled, "it is synced without the record");
+}
+
+#[test]
+#[should_panic(expected = "two bytes hold it up")]
+fn a_relay_cannot_make_up_a_later_record_for_a_device_that_lacks_a_feature() {
+    let (mut world, [_, bob, _], group) = team(2);
+    turn_on_later_feature(&mut world);
+    world.settle();
+    put_in_log(&mut world, group, Records::one(&[LATER, 1]));
+    world.run_for(ms(30_000));
+    assert!(is_synced(&world, bob, group), "two bytes hold it up");
 }
