@@ -129,9 +129,7 @@ impl Membership {
     fn introduce_again(&mut self, host: &mut dyn Host) -> Option<Time> {
         // Relays give a device the inbox only once they have that mail.
         let is_unknown = || self.shared.unread.contains(&Topic::Inbox(self.identity().user()));
-        let is_linking = self.reported_standing == DeviceStanding::Linking;
-        let is_due = self.was_mail_refused && is_unknown() && self.may_act()
-            || is_linking && self.shared.account.may_yet_use_code();
+        let is_due = self.was_mail_refused && is_unknown() && self.may_act();
         let Shared { account, changes, .. } = is_due.then_some(&mut self.shared)?;
         if self.introducing.fire(host, FIRST_RETRY, LONGEST_RETRY) {
             self.was_mail_refused = false;

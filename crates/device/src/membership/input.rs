@@ -111,7 +111,7 @@ impl Membership {
     ) {
         if topic == self.shared.account.keys_topic() {
             if let Err(refusal) = &result {
-                self.was_mail_refused = true;
+                self.was_mail_refused = *refusal != Refusal::BadCredential;
                 if self.shared.account.directory.withdraw_code(digest) {
                     self.shared.changes.report_refused(
                         host,

@@ -71,7 +71,7 @@ pub struct Membership {
     is_following_inbox: bool,
     has_exhausted_recovery_key: bool,
     seen_trust_changes: u64,
-    /// Relays have refused some of the device's mail for its directory.
+    /// Relays have refused some of the device's mail for its directory, for a reason that may pass.
     was_mail_refused: bool,
     introducing: retry::Retry,
     has_majority: bool,
@@ -199,6 +199,7 @@ impl Membership {
             is_following_inbox: false,
         };
         membership.reported_standing = membership.standing();
+        membership.was_mail_refused = membership.shared.account.may_yet_use_code();
         membership
     }
 
