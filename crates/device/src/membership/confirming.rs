@@ -170,7 +170,8 @@ impl Confirming {
             {
                 Some(Ending::Overtaken)
             }
-            Some((revocation, _)) if !directory.is_disowned(&revocation.signer) => None,
+            // A later page may hold the pardon.
+            Some((revocation, _)) if !is_fresh || !directory.is_disowned(&revocation.signer) => None,
             _ => Some(Ending::Overtaken),
         };
         let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;

@@ -4,8 +4,9 @@ use tessellate_device::membership::{
     Asked, Committed, DeviceStanding, Enrolment, RecoveryKey, Refused, Revoking,
 };
 use tessellate_group::{BASE_RULES, MAX_SEATS_PER_USER, RULES_VERSION};
-use tessellate_sim::{Dev, Setup, World};
-use tessellate_wire::Features;
+use tessellate_sim::{Dev, Fate, Message, Setup, World};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::{Features, Topic};
 
 use crate::devices::revoke_with;
 use crate::pardons::revoked;
@@ -172,4 +173,28 @@ fn a_kept_device_outlasts_what_its_pardon_restates() {
     world.run_for(seconds(5));
     let is_revoked = |device| crate::one_user::is_listed_as_revoked(&world, desktop, world.device_id(device));
     assert_eq!([laptop, tablet, watch].map(is_revoked), [true, true, false]);
+}
+
+#[test]
+fn a_pardoned_device_links_one_that_reads_of_the_theft_before_the_pardon() {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    let stolen = linked(&mut world, laptop);
+    revoked(&mut world, stolen, laptop);
+    // Its log is read last.
+    world.prefer_relay(laptop, tessellate_sim::relay(4));
+    world.restart(laptop);
+    world.run_for(seconds(5));
+    revoke_keeping(&mut world, [laptop, stolen], &[], Some(&key)).unwrap();
+    let code = crate::devices::make_code(&mut world, laptop);
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Keys(_), runs, more }) = &mut packet.message {
+            runs.truncate(1);
+            runs.iter_mut().for_each(|run| (run.records, *more) = (run.records.split_at(1).0, true));
+        }
+        Fate::Deliver
+    });
+    let tablet = world.add_device(Enrolment::Link(code));
+    world.run_for(seconds(20));
+    assert_eq!(world.device(tablet).membership().standing(), DeviceStanding::Active);
 }
