@@ -42,7 +42,7 @@ Gathering needs each node in between to say "this disk has all that I did in tha
 | The disk had a first boot, and has been proved current at every start since. | This one is sound. But added nodes start as lost, and any reboot ends it, so it would hardly ever apply. |
 | The operator signs the disk's id into the map. | It rules out emptied disks. Against restored ones it needs proved starts too, so it would mend only pauses and crashes. It changes the signed map, and was not built. It is the next thing to try. |
 
-These were judged by argument, apart from the two forks.
+These were judged by argument, apart from the first three.
 
 ## Why the rule that remains is safe
 
@@ -54,4 +54,4 @@ One limit is older than gathering: a backup from within a node's own tenure, res
 
 The price is the wait that this entry began with. If three relays force a shard on before its handover has ended, it stops until operators vouch. The commands refuse such a map without `--unchecked`, and `status` reports the shard.
 
-`no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_votes` plays 30 sequences in which the node in between votes and then loses its disk. Any further attempt has to pass it.
+`no_short_sequence_of_maps_lets_an_emptied_or_restored_disk_answer_for_lost_votes` plays 30 sequences in which the node in between votes and then loses its disk. With gathering it failed at the third, a backup restored across a reboot, which is one more way to the fork. Its first sequence, with an emptied disk, passed even then, so it may not meet the tester's two ways. Any further attempt has to pass it.

@@ -8,6 +8,6 @@
 
 **Fix.** It marks only those that the acceptor has taken.
 
-**Test.** `an_empty_heir_does_not_count_the_listing_of_an_emptied_disk_that_is_vouched_for`.
+**Test.** `an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled`.
 
 **Cost.** None.

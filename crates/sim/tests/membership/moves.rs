@@ -12,6 +12,7 @@ use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::{Fill, RepairMessage};
 use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, Topic, encode};
 
 use crate::chapters::reach_chapter;
@@ -602,19 +603,25 @@ fn a_vouch_for_an_emptied_disk_counts_for_nothing() {
 }
 
 #[test]
-fn an_empty_heir_does_not_count_the_listing_of_an_emptied_disk_that_is_vouched_for() {
+fn an_emptied_disk_that_is_vouched_for_does_not_list_itself_as_filled() {
     let mut world = World::new(1);
-    let [ann, bob] = world.add_users();
-    let group = world.group_of(ann, &[bob]);
-    save_and_vanish(&mut world, [ann, bob], group);
+    world.settle();
     (0..5).for_each(|seat| world.kill(relay(seat)));
     world.wipe(relay(0));
-    world.move_shards(relay(1), &[1]);
-    tell_all(&mut world);
-    [node(0, 0), node(1, 1), node(3, 0), node(4, 0)].into_iter().for_each(|node| world.start(node));
+    (0..2).for_each(|seat| world.start(relay(seat)));
     world.feed_node(node(0, 0), |core| core.vouch(&tessellate_wire::Shards::all()));
-    world.run_for(seconds(30));
-    assert!(!world.status(node(1, 1)).unwrap().is_repaired, "it has copied only two whole relays");
+    let listed = Rc::new(Cell::new(None));
+    let seen = listed.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Changes(changes))) = &packet.message
+            && packet.from.relay() == Some(relay(0))
+        {
+            seen.set(Some(changes.fill));
+        }
+        Fate::Deliver
+    });
+    world.run_until("it lists its topics", |_| listed.get().is_some());
+    assert_eq!(listed.get(), Some(Fill::Lost));
 }
 
 /// Three relays give their shards to new nodes and take them back, while the first nodes are down.
