@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { after, afterEach, test } from 'node:test';
 
-import type * as Y from 'yjs';
+import * as Y from 'yjs';
 
 import { buildHarness, createBoard, newUser, pair, save } from './support/harness.js';
 import { World, becomes } from './support/world.js';
@@ -36,23 +36,41 @@ test('an edit that a listener makes just before a merge is sent', async () => {
   }
 });
 
+/** An update in which two authors have made one word bold at once. */
+function boldTwice(): number[] {
+  const [one, other] = [new Y.Doc(), new Y.Doc()];
+  one.getText().insert(0, 'draft plan');
+  Y.applyUpdate(other, Y.encodeStateAsUpdate(one));
+  for (const doc of [one, other]) doc.getText().format(0, 5, { bold: true });
+  return [...Y.mergeUpdates([one, other].map((doc) => Y.encodeStateAsUpdate(doc)))];
+}
+
+test('a viewer may load a cached copy before it has a provider', { todo: 'a known issue' }, async () => {
+  const [[ada, bo], cached] = [await pair(world, root, 'viewer'), boldTwice()];
+  await ada.page.evaluate((cached) => lib.Y.applyUpdate(provider.doc, Uint8Array.from(cached)), cached);
+  await becomes(bo.page, () => provider.doc.getText().toJSON(), 'draft plan');
+  await bo.page.evaluate((cached) => {
+    const doc = new lib.Y.Doc();
+    doc.getText();
+    lib.Y.applyUpdate(doc, Uint8Array.from(cached));
+    lib.open(provider.board.id, doc);
+  }, cached);
+  await assert.doesNotReject(bo.page.evaluate(() => provider.whenSaved()));
+});
+
 test('neither a cached copy nor a restore makes Yjs delete formats', async () => {
   const origins = await (
     await alone()
-  ).evaluate(async () => {
-    const [one, other, text] = [new lib.Y.Doc(), new lib.Y.Doc(), provider.doc.getText()];
-    one.getText().insert(0, 'draft plan');
-    lib.Y.applyUpdate(other, lib.Y.encodeStateAsUpdate(one));
-    for (const doc of [one, other]) doc.getText().format(0, 5, { bold: true });
-    const cached = lib.Y.mergeUpdates([one, other].map((doc) => lib.Y.encodeStateAsUpdate(doc)));
+  ).evaluate(async (cached) => {
+    const text = provider.doc.getText();
     const origins: unknown[] = [];
     provider.doc.on('update', (_, origin) => origins.push(origin));
-    lib.Y.applyUpdate(provider.doc, cached, 'cache');
+    lib.Y.applyUpdate(provider.doc, Uint8Array.from(cached), 'cache');
     const version = await provider.board.saveVersion('Bold');
     provider.doc.transact(() => text.delete(0, text.length), 'editor');
     await provider.restoreVersion(version, 'restore');
     return origins;
-  });
+  }, boldTwice());
   assert.deepEqual(origins, ['cache', 'editor', 'restore']);
 });
 
@@ -137,3 +155,56 @@ test('an export that outlasts an outage does not make the provider synced ahead 
   await becomes(bo.page, () => provider.synced, true);
   assert.equal(await bo.page.evaluate(() => map.get('had it')), true);
 });
+
+test('a subdocument that is made, filled and moved in one transaction keeps its content', async () => {
+  const page = await alone();
+  await page.evaluate(() => {
+    const doc = new lib.Y.Doc();
+    lib.variables.provider = new lib.TessellateProvider(client, provider.board.id, doc, { subdocs: true });
+    const pages = doc.getMap<Y.Doc>();
+    doc.transact(() => {
+      pages
+        .set('draft', new lib.Y.Doc({ guid: 'page' }))
+        .getText()
+        .insert(0, 'kept');
+      pages.delete('draft');
+      pages.set('final', new lib.Y.Doc({ guid: 'page' }));
+    });
+  });
+  await becomes(
+    page,
+    () => provider.doc.getMap<Y.Doc>().get('final')?.isSynced && provider.saveState,
+    'saved',
+  );
+  assert.equal(
+    await page.evaluate(() => provider.doc.getMap<Y.Doc>().get('final')?.getText().toJSON()),
+    'kept',
+  );
+});
+
+test('a file from an iframe can be attached', async () => {
+  const bytes = await (
+    await alone()
+  ).evaluate(async () => {
+    const frame = document.body.appendChild(document.createElement('iframe')).contentWindow as typeof window;
+    const id = await provider.board.addAttachment(new frame.File([Uint8Array.of(1, 2)], 'pasted'));
+    return [...(await provider.board.attachment(id))];
+  });
+  assert.deepEqual(bytes, [1, 2]);
+});
+
+test(
+  'the author of half a surrogate pair in a value sees what members see',
+  { todo: 'a known issue' },
+  async () => {
+    const [own, theirs] = await (
+      await alone()
+    ).evaluate(async () => {
+      const copy = new lib.Y.Doc();
+      map.set('title', 'Hi 😀'.slice(0, 4));
+      lib.Y.applyUpdate(copy, await provider.board.export());
+      return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
+    });
+    assert.equal(own, theirs);
+  },
+);

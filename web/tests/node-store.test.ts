@@ -10,7 +10,7 @@ import { signToken } from 'tessellate-sync/tokens';
 import { buildHarness } from './support/harness.js';
 import { Line } from './support/line.js';
 import { scriptsIn } from './support/scripts.js';
-import { World, openTab } from './support/world.js';
+import { World, openTab, run } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -292,4 +292,14 @@ test('LevelDB stays loaded once its worker has ended', async () => {
   });
   // Its thread for compactions outlives the worker.
   assert.ok(libraries.some((path) => path.includes('classic-level')));
+});
+
+test('it also stays loaded if the client was opened in a worker, which has ended too', async () => {
+  const options = { federation: world.cluster.federation, name: join(world.folder, 'in-a-worker') };
+  const inWorker = `import('tessellate-sync')
+    .then(({ Tessellate }) => Tessellate.open(${JSON.stringify(options)}))
+    .then((client) => client.close())`;
+  const main = `new worker_threads.Worker(${JSON.stringify(inWorker)}, { eval: true })
+    .on('exit', () => console.log(process.report.getReport().sharedObjects.join()))`;
+  assert.match((await run(process.execPath, ['--eval', main], root)).stdout, /classic-level/);
 });

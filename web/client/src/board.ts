@@ -1,5 +1,6 @@
 import { check } from './arguments.js';
 import { addAttachment, attachmentStream } from './attachments.js';
+import { inOwnRealm } from './bytes.js';
 import { Group, groupOf } from './group.js';
 import type {
   Adding,
@@ -43,6 +44,7 @@ export class Board extends Group {
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
   async addAttachment(content: AttachmentContent, options: Adding = {}): Promise<AttachmentId> {
+    content = inOwnRealm(content);
     if (
       !ArrayBuffer.isView(content) &&
       ![ArrayBuffer, Blob, ReadableStream].some((kind) => content instanceof kind)

@@ -14,3 +14,11 @@ export async function readWhole(blob: Blob): Promise<Uint8Array> {
   checkWhole(size, bytes.length);
   return bytes;
 }
+
+/** A file or buffer from an iframe is no instance of this page's classes. */
+export function inOwnRealm<T>(content: T): T | Blob | Uint8Array {
+  if (content instanceof Blob) return content;
+  const kind = Object.prototype.toString.call(content);
+  if (kind === '[object Blob]' || kind === '[object File]') return new Blob([content as Blob]);
+  return kind === '[object ArrayBuffer]' ? bytesOf(content as ArrayBuffer) : content;
+}

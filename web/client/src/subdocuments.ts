@@ -1,7 +1,7 @@
 // No update of a document carries what is inside its subdocuments. Each needs a provider and a board of its own.
 
 import { uint32 } from 'lib0/random';
-import type * as Y from 'yjs';
+import * as Y from 'yjs';
 
 import { TessellateError } from './errors.js';
 
@@ -21,6 +21,21 @@ export function giveOwnClientId(doc: Y.Doc): void {
 
 function giveOwnClientIds({ added }: Record<'added', Set<Y.Doc>>): void {
   added.forEach(giveOwnClientId);
+}
+
+/** By transaction. Yjs reports no subdocument that one both adds and deletes, even if another takes its guid. */
+const shortLived = new WeakMap<Y.Transaction, Y.Doc[]>();
+
+/** It must run before Yjs collects what was deleted. */
+function noteShortLived(transaction: Y.Transaction): void {
+  const { deleteSet, subdocsAdded, subdocsRemoved } = transaction;
+  if (subdocsAdded.size === 0) return;
+  const [guids, found] = [new Set([...subdocsAdded].map(({ guid }) => guid)), [] as Y.Doc[]];
+  Y.iterateDeletedStructs(transaction, deleteSet, (struct) => {
+    const doc = struct instanceof Y.Item && struct.content instanceof Y.ContentDoc && struct.content.doc;
+    if (doc && guids.has(doc.guid) && !subdocsAdded.has(doc) && !subdocsRemoved.has(doc)) found.push(doc);
+  });
+  shortLived.set(transaction, found);
 }
 
 export function hasProvider(doc: Y.Doc): boolean {
@@ -67,12 +82,19 @@ export abstract class Subdocuments {
       'subdocs',
       new Set([giveOwnClientIds, ...((doc._observers.get('subdocs') ?? []) as Iterable<unknown>)]),
     );
+    doc.on('afterTransaction', noteShortLived);
     doc.on('subdocs', this.handleSubdocs);
     doc.subdocs.forEach(this.watch);
   }
 
-  private readonly handleSubdocs = (change: Record<'added' | 'removed' | 'loaded', Set<Y.Doc>>) => {
-    change.removed.forEach(this.unwatch);
+  private readonly handleSubdocs = (
+    change: Record<'added' | 'removed' | 'loaded', Set<Y.Doc>>,
+    _: Y.Doc,
+    transaction: Y.Transaction,
+  ) => {
+    const moved = shortLived.get(transaction) ?? [];
+    moved.forEach(this.watch);
+    [...moved, ...change.removed].forEach(this.unwatch);
     change.added.forEach(this.watch);
     for (const subdoc of change.loaded) if (this.watched.has(subdoc)) this.notice(subdoc, false, true);
   };

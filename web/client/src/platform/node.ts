@@ -1,6 +1,7 @@
 // In Node.js the clients of one thread that open one folder are its tabs. The store's own lock keeps out all others.
 
 import { mkdirSync, realpathSync } from 'node:fs';
+import { constants } from 'node:os';
 import { dirname, join } from 'node:path';
 import { fileURLToPath, pathToFileURL } from 'node:url';
 import threads from 'node:worker_threads';
@@ -14,6 +15,9 @@ import type { DeviceWorker, Platform } from './index.js';
 const scope = crypto.randomUUID();
 /** For each lock, its holder and then those who wait. */
 const queues = new Map<string, Set<() => void>>();
+
+/** The flag of `dlopen` that keeps a library loaded. Node.js has no name for it. */
+const RTLD_NODELETE: Partial<Record<NodeJS.Platform, number>> = { linux: 0x1000, darwin: 0x80 };
 
 export const platform: Platform = {
   broadcastsBlobs: false,
@@ -74,7 +78,13 @@ function startWorker(start: Start, receive: (message: FromWorker) => void): Devi
 function keepLevelDbLoaded(workerFile: string): void {
   try {
     // This too is spelled so that a bundler leaves it alone.
-    process.getBuiltinModule('node:module').createRequire(realpathSync(workerFile))('classic-level');
+    const load = process.getBuiltinModule('node:module').createRequire(realpathSync(workerFile));
+    load('classic-level');
+    // This thread may be a worker too.
+    const library = Object.keys(load.cache).find((path) => /classic-level.*\.node$/.test(path));
+    const forGood = RTLD_NODELETE[process.platform];
+    if (!threads.isMainThread && library && forGood)
+      process.dlopen({ exports: {} }, library, constants.dlopen.RTLD_LAZY | forGood);
   } catch {
     // The worker says why it cannot start.
   }
