@@ -22,3 +22,5 @@ Each restore gave its copies a random client id, so two at once brought lost tex
 The content is left out of the digest, since an id outlasts a deletion and would let a newcomer test guesses of deleted words. The version's id and the copied ids fix the content anyway.
 
 Restores from copies that lack different parts still double what both bring back. An id for each gap would narrow that, but would add a client to every state vector for each restored shape.
+
+The price is that the two share their copies. If one undoes the restore, it is undone for both, with whatever the other has written inside restored shapes, just as if only the first had restored.

@@ -193,18 +193,18 @@ test('a file from an iframe can be attached', async () => {
   assert.deepEqual(bytes, [1, 2]);
 });
 
-test(
-  'the author of half a surrogate pair in a value sees what members see',
-  { todo: 'a known issue' },
-  async () => {
-    const [own, theirs] = await (
-      await alone()
-    ).evaluate(async () => {
-      const copy = new lib.Y.Doc();
-      map.set('title', 'Hi 😀'.slice(0, 4));
-      lib.Y.applyUpdate(copy, await provider.board.export());
-      return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
-    });
-    assert.equal(own, theirs);
-  },
-);
+test('half of a surrogate pair in a value is the same for its author, also after a catch-up', async () => {
+  const [own, theirs] = await (
+    await alone()
+  ).evaluate(async () => {
+    const [copy, half] = [new lib.Y.Doc(), 'Hi 😀'.slice(0, 4)];
+    provider.disconnect();
+    map.set('title', half);
+    provider.connect();
+    await provider.whenSaved();
+    map.set('shape', { labels: [half] });
+    lib.Y.applyUpdate(copy, await provider.board.export());
+    return [map, copy.getMap('board')].map((map) => JSON.stringify(map));
+  });
+  assert.equal(own, theirs);
+});

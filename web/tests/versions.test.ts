@@ -9,7 +9,7 @@ import * as Y from 'yjs';
 import { describe } from './differential/describe.js';
 import { editAtRandom } from './differential/edits.js';
 import { Random } from './differential/random.js';
-import { buildHarness, createBoard, invite, newUser, save, shows } from './support/harness.js';
+import { buildHarness, createBoard, invite, newUser, pair, save, shows } from './support/harness.js';
 import { World, becomes } from './support/world.js';
 
 const SEEDS = Number(process.env.SEEDS ?? 6);
@@ -132,4 +132,42 @@ test('a read that waits for an upload ends when the attachment is removed, with 
   await setTimeout(5000);
   await ada.page.evaluate((id) => provider.board.removeAttachment(id), id);
   await hasFailed;
+});
+
+/** Each shortens "Launch" offline, to this length, and then restores it. */
+async function restoreApart(lengths: [number, number]): Promise<string> {
+  const [ada, bo] = await pair(world, root);
+  const id = await ada.page.evaluate(async () => {
+    provider.doc.getText().insert(0, 'Launch');
+    const id = await provider.board.saveVersion('Whole');
+    provider.doc.getText().delete(3, 3);
+    await provider.whenSaved();
+    return id;
+  });
+  for (const { page, line } of [ada, bo]) {
+    await page.evaluate(async (id) => (await provider.board.version(id)).length, id);
+    line.cut();
+  }
+  const restore = ({ id, length = 0 }: { id: string; length: number | undefined }) => {
+    provider.doc.getText().delete(length, 3 - length);
+    return provider.board.restoreVersion(id);
+  };
+  await Promise.all(
+    [ada, bo].map(({ page }, index) => page.evaluate(restore, { id, length: lengths[index] })),
+  );
+  for (const { page, line } of [bo, ada]) {
+    line.mend();
+    await page.evaluate(() => provider.whenSaved());
+  }
+  await save(bo.page, 'last', 'edit');
+  await shows(ada.page, { last: 'edit' });
+  return ada.page.evaluate(() => provider.doc.getText().toJSON());
+}
+
+test('two members who restore a version apart get its text once', async (context) => {
+  const [alike, unlike] = await Promise.all([restoreApart([3, 3]), restoreApart([3, 2])]);
+  assert.equal(alike, 'Launch');
+  await context.test('also if they lack different parts of it', { todo: 'a known issue' }, () =>
+    assert.equal(unlike, 'Launch'),
+  );
 });

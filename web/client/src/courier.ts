@@ -234,8 +234,7 @@ export class Courier {
     const [{ view }, isApplied] = [this, !transaction.local];
     if (view && this.hostStateVector) {
       this.tab.send({ type: 'edit', view, update, isApplied, sequence: (this.lastOwn = ++this.sequence) });
-      if (replaceHalfPairs(transaction))
-        this.recipient.handleError(new TessellateError('invalid', HALF_PAIR));
+      this.adoptEncoding(update, transaction.beforeState.get(this.doc.clientID));
     } else {
       this.noteUnsent();
     }
@@ -249,6 +248,12 @@ export class Courier {
     this.tab.send({ type: 'catch-up', view, ...contents, sequence: ++this.sequence });
     if (this.hasUnsent) this.lastOwn = this.sequence;
     this.hasUnsent = false;
+    this.adoptEncoding(contents.update);
+  }
+
+  private adoptEncoding(sent: Uint8Array, start?: number): void {
+    if (replaceHalfPairs(this.doc, sent, start))
+      this.recipient.handleError(new TessellateError('invalid', HALF_PAIR));
   }
 
   /** The host is told, so that no other tab signs out in ignorance of it. */

@@ -211,6 +211,7 @@ impl<'a> Restore<'a, '_> {
             let copy = Block { ids, anchor, content: block.content };
             self.descend(&block, &copy);
             self.inserted.push(copy);
+            self.originals.insert(block.ids);
             (self.next.clock, left) = (ids.end, Some(ids.last()));
         }
     }
