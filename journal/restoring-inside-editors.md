@@ -17,10 +17,13 @@ The rule needs no knowledge of Lexical, and changes nothing for texts without em
 
 ## Two restores at once
 
-Each restore gave its copies a random client id, so two at once brought lost text back twice. The id is now a digest of the version's id, the ids that are copied, and the places that they go to. Equal restores are then one update, which merges with itself.
+Each restore gives its copies a random client id, so two at once bring lost text back twice. We built [another design](restoring-with-shared-ids.patch), and took it out again before any release.
 
-The content is left out of the digest, since an id outlasts a deletion and would let a newcomer test guesses of deleted words. The version's id and the copied ids fix the content anyway.
+Its id was a digest of the version's id, the ids that are copied, and the places that they go to. Equal restores were then one update, which merged with itself. Restores from copies that lacked different parts still doubled text.
 
-Restores from copies that lack different parts still double what both bring back. An id for each gap would narrow that, but would add a client to every state vector for each restored shape.
+A model tester broke it in two ways within twenty minutes.
 
-The price is that the two share their copies. If one undoes the restore, it is undone for both, with whatever the other has written inside restored shapes, just as if only the first had restored.
+- One member's restore and undo deleted the note that another had restored offline, with all that he had typed in it. We had foreseen that, and wrongly judged it no worse than an undo after a single restore. But he had never seen her restore, and nor had she his work. No form of shared ids avoids this.
+- Different words got one id, so documents differed. The first form had left the copied ids out of the digest by mistake. The patch has them.
+
+Doubled words can be seen and deleted, and lost work cannot, so the random id stays.

@@ -1,13 +1,11 @@
-# Two restores at once doubled text
+# Two restores at once double text
 
-**Found by** the developers. The manual named it as a limit.
+**Open.** The developers found it, and the manual names it.
 
-**How it showed.** Two members shortened "Launch" to "Lau", and restored the earlier version at once. The board read "Launchnch".
+**How it shows.** "Launch" is shortened to "Lau", and two members restore the earlier version at once. The board reads "Launchnchnch".
 
-**Cause.** Each restore inserted its own copies, under a random client id.
+**Cause.** Each restore inserts its own copies, under a random client id.
 
-**Fix.** Equal restores [give their copies the same ids](../restoring-inside-editors.md#two-restores-at-once). **Still open** where the two lack different parts of the version.
+**Failed attempt.** We [gave equal restores the same ids](../restoring-inside-editors.md#two-restores-at-once). A model tester showed that one member's undo then erased the other's saved work, and that different words could share an id. We undid it.
 
-**Tests.** "two members who restore a version apart get its text once" in `web/tests/versions.test.ts`, whose second part is expected to fail, and `two_writers_who_restore_at_once_bring_lost_text_back_once`.
-
-**Cost.** One hash for each restore. An undo by either member takes back both restores.
+**Tests.** "undoing a restore spares that of another member" in `web/tests/versions.test.ts`. Its inner test shows this bug, and is expected to fail.

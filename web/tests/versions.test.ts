@@ -134,8 +134,8 @@ test('a read that waits for an upload ends when the attachment is removed, with 
   await hasFailed;
 });
 
-/** Each shortens "Launch" offline, to this length, and then restores it. */
-async function restoreApart(lengths: [number, number]): Promise<string> {
+/** Ada and Bo each bring back "nch" offline, and Ada may undo that. Returns the text once they have met. */
+async function restoreApart(adaUndoes: boolean): Promise<string> {
   const [ada, bo] = await pair(world, root);
   const id = await ada.page.evaluate(async () => {
     provider.doc.getText().insert(0, 'Launch');
@@ -144,30 +144,31 @@ async function restoreApart(lengths: [number, number]): Promise<string> {
     await provider.whenSaved();
     return id;
   });
+  await becomes(bo.page, () => provider.doc.getText().toJSON(), 'Lau');
   for (const { page, line } of [ada, bo]) {
     await page.evaluate(async (id) => (await provider.board.version(id)).length, id);
     line.cut();
   }
-  const restore = ({ id, length = 0 }: { id: string; length: number | undefined }) => {
-    provider.doc.getText().delete(length, 3 - length);
-    return provider.board.restoreVersion(id);
+  const restore = async ({ id, undoes }: { id: string; undoes: boolean }) => {
+    const history = new lib.Y.UndoManager(provider.doc.getText());
+    await provider.restoreVersion(id);
+    if (undoes) history.undo();
   };
-  await Promise.all(
-    [ada, bo].map(({ page }, index) => page.evaluate(restore, { id, length: lengths[index] })),
-  );
-  for (const { page, line } of [bo, ada]) {
-    line.mend();
-    await page.evaluate(() => provider.whenSaved());
-  }
+  await Promise.all([
+    ada.page.evaluate(restore, { id, undoes: adaUndoes }),
+    bo.page.evaluate(restore, { id, undoes: false }),
+  ]);
+  for (const { line } of [ada, bo]) line.mend();
+  await bo.page.evaluate(() => provider.whenSaved());
   await save(bo.page, 'last', 'edit');
   await shows(ada.page, { last: 'edit' });
   return ada.page.evaluate(() => provider.doc.getText().toJSON());
 }
 
-test('two members who restore a version apart get its text once', async (context) => {
-  const [alike, unlike] = await Promise.all([restoreApart([3, 3]), restoreApart([3, 2])]);
-  assert.equal(alike, 'Launch');
-  await context.test('also if they lack different parts of it', { todo: 'a known issue' }, () =>
-    assert.equal(unlike, 'Launch'),
+test('undoing a restore spares that of another member', async (context) => {
+  const [afterUndo, afterBoth] = await Promise.all([true, false].map(restoreApart));
+  assert.equal(afterUndo, 'Launch');
+  await context.test('two restores at once bring text back once', { todo: 'a known issue' }, () =>
+    assert.equal(afterBoth, 'Launch'),
   );
 });

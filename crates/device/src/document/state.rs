@@ -253,18 +253,16 @@ impl BoardState {
         Union { forgotten: None, catalogue: Catalogue::default(), ..self.gather(&[]).0 }.pruned().encode()
     }
 
-    /// The update after which the board shows what `version` does. `salt` must tell the version from others.
-    /// Writers who bring back the same at once give their copies the same ids, so the board gets them only once.
+    /// The update after which the board shows what `version` does. Its client id is the first unused one from `client` on.
     pub fn restoring_update(
         &self,
         version: &[u8],
         kept: Option<&[u8]>,
-        salt: u32,
+        client: u32,
     ) -> Result<Vec<u8>, BadUpdate> {
         Outline::of(version)?;
         let is_unused = |client: &u64| !self.held.overlaps(Ids { client: *client, start: 0, end: u32::MAX });
-        let client = |digest: u32| ((digest ^ salt).into()..).find(is_unused).expect("few are used");
-        let board = self.encode();
+        let (client, board) = ((client.into()..).find(is_unused).expect("few are used"), self.encode());
         let spared = kept
             .map(Outline::of)
             .transpose()?

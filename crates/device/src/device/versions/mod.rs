@@ -7,6 +7,7 @@ mod making;
 
 use std::collections::BTreeMap;
 
+use rand::RngExt;
 use tessellate_wire::{BlobId, BoardId, Topic, UserId};
 
 use super::Device;
@@ -91,11 +92,11 @@ impl<S: Store, D: Document> Device<S, D> {
             Some(None) => return Ok(None),
             fetched => fetched.flatten(),
         };
-        let salt = u32::from_le_bytes(*version.0.first_chunk().expect("16 bytes"));
+        let client = self.core.context.rng.random();
         let update = self.board_state(id).ok_or(Error::NotMember)?.restoring_update(
             &content,
             kept.as_deref(),
-            salt,
+            client,
         )?;
         self.restore_attachments(id, &self.catalogue(id).held_by(&entry));
         Ok(Some(update))

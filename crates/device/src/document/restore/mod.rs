@@ -10,16 +10,11 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tessellate_wire::Hash;
-
 use super::block::{Anchor, Block, Content, Parent, kind};
 use super::ids::{Id, IdSet, Ids};
 use super::reader::Reader;
 use super::tree::{Slot, Tree, is_shown};
 use super::union::{Union, cut};
-
-/// The client of the copies until they are all known. No update can name it.
-const UNCHOSEN: u64 = u64::MAX;
 
 struct Restore<'a, 't> {
     version: &'t Tree<'a>,
@@ -28,8 +23,6 @@ struct Restore<'a, 't> {
     spared: &'t IdSet,
     next: Id,
     inserted: Vec<Block<'a>>,
-    /// What those are copies of.
-    originals: IdSet,
     deleted: Vec<Ids>,
     /// Types of the version, each with the type of the board that has yet to be made like it.
     due: Vec<(Parent<'a>, Parent<'a>)>,
@@ -42,26 +35,17 @@ enum Unit<'a> {
     Value { kind: u8, bytes: &'a [u8] },
 }
 
-/// `choose_client` must give one that is new to the board. It gets a digest of which ids are copied, and where to.
+/// `client` must be new to the board.
 pub(super) fn restoring_update<'a>(
     version: &Tree<'a>,
     board: &Tree<'a>,
     spared: &IdSet,
-    choose_client: impl FnOnce(u32) -> u64,
+    client: u64,
 ) -> Vec<u8> {
     let roots: BTreeSet<Parent> = version.roots().chain(board.roots()).collect();
-    let (next, due) =
-        (Id { client: UNCHOSEN, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
-    let mut restore = Restore {
-        version,
-        board,
-        spared,
-        next,
-        inserted: Vec::new(),
-        originals: IdSet::default(),
-        deleted: Vec::new(),
-        due,
-    };
+    let (next, due) = (Id { client, clock: 0 }, roots.into_iter().map(|root| (root, root)).collect());
+    let mut restore =
+        Restore { version, board, spared, next, inserted: Vec::new(), deleted: Vec::new(), due };
     while let Some((from, to)) = restore.due.pop() {
         for key in restore.keys(from, to) {
             let wanted = version.shown((from, key));
@@ -71,25 +55,8 @@ pub(super) fn restoring_update<'a>(
             }
         }
     }
-    // Not of the content, which the id would outlast.
-    let places = restore.inserted.iter().map(|copy| Block { content: Content::Deleted, ..*copy }).collect();
-    let plan = Union { blocks: places, deleted: restore.originals, ..Union::default() }.encode();
-    let client =
-        choose_client(u32::from_le_bytes(*Hash::of_parts(&[&plan]).0.first_chunk().expect("32 bytes")));
-    let blocks = restore.inserted.into_iter().map(|copy| with_client(copy, client)).collect();
-    Union { blocks, deleted: restore.deleted.into_iter().collect(), ..Union::default() }.encode()
-}
-
-fn with_client(copy: Block, client: u64) -> Block {
-    let chosen = |id: Id| if id.client == UNCHOSEN { Id { client, ..id } } else { id };
-    let anchor = match copy.anchor {
-        Anchor::Between { left, right } => Anchor::Between { left: left.map(chosen), right },
-        Anchor::Inside { parent: Parent::Type(id), key } => {
-            Anchor::Inside { parent: Parent::Type(chosen(id)), key }
-        }
-        in_root => in_root,
-    };
-    Block { ids: Ids { client, ..copy.ids }, anchor, ..copy }
+    Union { blocks: restore.inserted, deleted: restore.deleted.into_iter().collect(), ..Union::default() }
+        .encode()
 }
 
 impl<'a> Restore<'a, '_> {
@@ -211,7 +178,6 @@ impl<'a> Restore<'a, '_> {
             let copy = Block { ids, anchor, content: block.content };
             self.descend(&block, &copy);
             self.inserted.push(copy);
-            self.originals.insert(block.ids);
             (self.next.clock, left) = (ids.end, Some(ids.last()));
         }
     }

@@ -259,18 +259,3 @@ fn a_restore_deletes_nothing_that_came_after_the_board_was_kept() {
     });
     assert_eq!(ann.shown(), expected.shown());
 }
-
-#[test]
-fn two_writers_who_restore_at_once_bring_lost_text_back_once() {
-    let [mut ann, mut bob] = [1, 2].map(Writer::new);
-    ann.edit(|edit| edit.get_or_insert_text("text").push(edit, "Launch"));
-    let version = ann.state.encode_version();
-    ann.edit(|edit| edit.get_or_insert_text("text").remove_range(edit, 3, 3));
-    bob.take(&ann.state.encode());
-    bob.edit(|edit| edit.get_or_insert_text("text").insert(edit, 0, "No "));
-    let (hers, his) = (ann.restore(&version, 9), bob.restore(&version, 9));
-    ann.take(&his);
-    bob.take(&hers);
-    assert_eq!([&ann.shown()[2], &bob.shown()[2]], ["Launch"; 2]);
-    assert!(!ann.state.take_rivals());
-}
